@@ -1,0 +1,61 @@
+package com.vadelma.vault.common;
+
+import java.util.List;
+
+/**
+ * The nodes of a cluster.
+ *
+ * @param version increases with each change
+ */
+public record Membership(long version, List<GatewayMember> gateways, List<StorageMember> nodes) {
+  public static final int PROVIDER_COUNT = 4;
+
+  /**
+   * A gateway.
+   *
+   * @param httpPort the client API
+   * @param forwardPort requests forwarded by other gateways
+   * @param raftPort directory replication
+   * @param draining whether its shard replicas are being moved to other gateways
+   */
+  public record GatewayMember(
+      String name, String host, int httpPort, int forwardPort, int raftPort, boolean draining) {}
+
+  /**
+   * A storage node of a provider.
+   *
+   * @param id positive, unique in the cluster and never reused; the directory stores it
+   * @param provider which of the four shares the node stores, 0 to 3
+   * @param operator the organization that runs the node; nodes copy shares only within one operator
+   * @param machine the failure domain; an extent's copies go to different machines where possible
+   * @param draining whether the node takes no new extents and its extents are being moved away
+   */
+  public record StorageMember(
+      int id,
+      String name,
+      int provider,
+      String operator,
+      StorageKind kind,
+      String machine,
+      String host,
+      int port,
+      boolean draining) {}
+
+  /** The software behind a storage node. */
+  public enum StorageKind {
+    /** A {@code vadelma provider} process. The gateway writes three copies. */
+    NATIVE(3),
+    /** A PostgreSQL server, which replicates by itself. The gateway writes one copy. */
+    POSTGRESQL(1);
+
+    private final int replicaCount;
+
+    StorageKind(int replicaCount) {
+      this.replicaCount = replicaCount;
+    }
+
+    public int getReplicaCount() {
+      return replicaCount;
+    }
+  }
+}

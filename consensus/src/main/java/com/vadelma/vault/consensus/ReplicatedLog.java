@@ -1,0 +1,13 @@
+package com.vadelma.vault.consensus;
+
+/** One member's handle on the replicated log of one shard. Thread-safe. */
+public interface ReplicatedLog {
+  /**
+   * Appends {@code entry} without blocking, if this member still leads in {@code term}. Entries
+   * proposed by one thread are appended in order. Success shows as {@link
+   * LogStateMachine#applyEntry}.
+   *
+   * @param onFailure runs on any thread if the commit is not confirmed; the entry may still commit
+   */
+  void propose(long term, byte[] entry, Runnable onFailure);
+}

@@ -1,0 +1,32 @@
+package com.vadelma.vault.crypto;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import javax.crypto.Mac;
+
+/** HMAC-SHA256 under a key derived for one purpose. Not thread-safe: use one per thread. */
+public final class KeyedHash {
+  private static final String ALGORITHM = "HmacSHA256";
+
+  private final Mac mac;
+  private final ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
+
+  /** Hashes of different {@code purpose} values are independent. Key rotation changes none. */
+  public KeyedHash(Keyring keyring, String purpose) {
+    try {
+      mac = Mac.getInstance(ALGORITHM);
+      mac.init(keyring.deriveIndexKey("hash/" + purpose, ALGORITHM));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(ALGORITHM + " is unavailable", e);
+    }
+  }
+
+  /** Returns the 32-byte hash of {@code parts}, each prefixed with its length. */
+  public ByteBuffer computeHash(byte[]... parts) {
+    for (byte[] part : parts) {
+      mac.update(length.putInt(0, part.length).array());
+      mac.update(part);
+    }
+    return ByteBuffer.wrap(mac.doFinal());
+  }
+}

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.vadelma.vault</groupId>
+    <artifactId>vadelma-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>vadelma-deployment</artifactId>
+  <description>Topology, certificates, bundles and local clusters</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-common</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-crypto</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-client</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,12 @@
+package com.vadelma.vault.directory;
+
+/**
+ * Identifies a store or delete that is applied at most once.
+ *
+ * @param high with {@code low}, a 96-bit keyed hash of the caller, the record id and the header
+ * @param fingerprint a keyed hash of the method, the precondition and the body
+ */
+public record IdempotencyKey(long high, int low, long fingerprint) {
+  /** How long the first result is kept, at least. */
+  public static final long RETENTION_MILLIS = 300_000;
+}

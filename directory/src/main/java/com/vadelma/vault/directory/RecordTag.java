@@ -1,0 +1,13 @@
+package com.vadelma.vault.directory;
+
+/**
+ * The 96-bit keyed hash of a record id, which is its key in the directory. Among 600 million
+ * records two tags are equal with probability below 3e-12, and the key keeps anyone from searching
+ * for them.
+ */
+public record RecordTag(long high, int low) {
+  @Override
+  public String toString() {
+    return "RecordTag[redacted]";
+  }
+}

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.vadelma.vault</groupId>
+    <artifactId>vadelma-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>vadelma-gateway</artifactId>
+  <description>HTTP API, access control, routing and the gateway process</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-shard</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,42 @@
+package com.vadelma.vault.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A storage node's answer to a {@link Request}. Its contents are untrusted. */
+public sealed interface Response {
+  /** An answer that the node itself sent. */
+  sealed interface Reply extends Response {
+    NodeState state();
+  }
+
+  /**
+   * What a node reports with every reply.
+   *
+   * @param incarnation random, drawn again at each start, after which the node may hold less data
+   * @param lowSpace whether only the space reserved for relocation is left
+   */
+  record NodeState(long incarnation, boolean lowSpace) {}
+
+  /** The request succeeded. */
+  record Done(NodeState state) implements Reply {}
+
+  /**
+   * The shares in the order of the requested labels; null where missing or failing its checksum.
+   */
+  record Shares(NodeState state, List<byte @Nullable []> shares) implements Reply {}
+
+  /** The extents of one owner. */
+  record Extents(NodeState state, List<ExtentSummary> extents) implements Reply {}
+
+  /** An extent and the number of distinct, durable, intact shares that the node holds of it. */
+  record ExtentSummary(Label extent, int shareCount) {}
+
+  /** The node is alive but did not carry out the request, for example because its disk is full. */
+  record Rejected(NodeState state, String reason) implements Reply {}
+
+  /**
+   * No reply: connection failure, full send queue or timeout. The request may still take effect.
+   */
+  record Unreachable(String reason) implements Response {}
+}

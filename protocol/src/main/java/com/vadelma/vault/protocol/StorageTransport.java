@@ -1,0 +1,13 @@
+package com.vadelma.vault.protocol;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import java.util.function.Consumer;
+
+/** Sends requests to storage nodes. Thread-safe. */
+public interface StorageTransport {
+  /**
+   * Sends {@code request} without blocking. Calls {@code callback} exactly once, on any thread, at
+   * most {@code timeoutNanos} later. Connections are opened and reopened as needed.
+   */
+  void send(StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback);
+}

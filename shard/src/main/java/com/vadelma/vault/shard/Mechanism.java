@@ -1,0 +1,30 @@
+package com.vadelma.vault.shard;
+
+/**
+ * A mechanism that a control run or a benchmark may switch off to measure it. No configuration file
+ * can do so: the set is passed in by code that only the verification module contains.
+ */
+public enum Mechanism {
+  /** Serves popular records without reading from providers. */
+  CACHE,
+  /** Relocates the live entries of each page that is read, so that no label is read twice. */
+  READ_ONCE,
+  /** Delays each relocation by a random number of rounds. */
+  RELOCATION_FLOOR,
+  /** Writes pads long before the page that uses them. */
+  PAD_POOL,
+  /** Fills each round to 8 reads and 8 writes with cover traffic. */
+  ROUND_FLOOR,
+  /** Sorts each request by label. */
+  LABEL_ORDER,
+  /** Limits the fragments of one record in a round and closes them at different providers. */
+  FRAGMENT_SPREADING,
+  /** Takes cover reads from the fixed group of 8 pages that the requested page belongs to. */
+  PAGE_GROUPS,
+  /** Sweeps pages in write order, live or dead, and not as soon as they die. */
+  WRITE_ORDER_SWEEP,
+  /** Makes the sweep read pages that have no live entry. */
+  DEAD_PAGE_READS,
+  /** Asks the other replicas when a read is slow. */
+  HEDGED_READS
+}

@@ -1,0 +1,35 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.protocol.StorageTransport;
+import java.security.SecureRandom;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Everything that a shard replica takes from outside.
+ *
+ * @param scheduler the shard's own thread
+ * @param keyring read again periodically; the leader moves to a new key generation by itself
+ * @param membership read again periodically; the leader uses new nodes and drains others by itself
+ * @param disabledMechanisms empty in production
+ */
+public record ShardEnvironment(
+    int shard,
+    ShardSettings settings,
+    Scheduler scheduler,
+    SecureRandom random,
+    Supplier<Keyring> keyring,
+    Supplier<Membership> membership,
+    StorageTransport transport,
+    RecordCache cache,
+    ShardMetrics metrics,
+    ShardObserver observer,
+    Set<Mechanism> disabledMechanisms) {
+
+  public boolean isEnabled(Mechanism mechanism) {
+    return !disabledMechanisms.contains(mechanism);
+  }
+}

@@ -1,0 +1,41 @@
+package com.vadelma.vault.shard;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot of one shard replica.
+ *
+ * @param oldestKeyGeneration the oldest key generation that stored pages need
+ * @param leader null on a follower
+ */
+public record ShardStatus(
+    int shard,
+    long recordCount,
+    long liveBytes,
+    long storedSlots,
+    int quarantinedPages,
+    int oldestKeyGeneration,
+    @Nullable LeaderStatus leader) {
+
+  /**
+   * What only the leader knows.
+   *
+   * @param refusalCause why operations are refused now, or null while they are served
+   * @param unreachableProviders the providers of which no node replies
+   * @param padPoolSize the unused pads of the provider that has fewest
+   * @param sweepBacklogPages the pages beyond the space factor
+   * @param repairBacklogExtents the extents that lack a copy
+   */
+  public record LeaderStatus(
+      Outcome.@Nullable RefusalCause refusalCause,
+      List<Integer> unreachableProviders,
+      int padPoolSize,
+      int relocationPoolSize,
+      long sweepBacklogPages,
+      int repairBacklogExtents,
+      List<NodeStatus> nodes) {}
+
+  /** One storage node as the leader sees it; {@code extentCount} counts this shard's extents. */
+  public record NodeStatus(String name, boolean reachable, boolean lowSpace, int extentCount) {}
+}
