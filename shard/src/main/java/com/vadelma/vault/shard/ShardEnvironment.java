@@ -2,6 +2,7 @@ package com.vadelma.vault.shard;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.security.SecureRandom;

@@ -1,4 +1,4 @@
-package com.vadelma.vault.shard;
+package com.vadelma.vault.common;
 
 /**
  * The operator's settings of a shard.
