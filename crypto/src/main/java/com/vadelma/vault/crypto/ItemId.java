@@ -1,0 +1,54 @@
+package com.vadelma.vault.crypto;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The trusted name of a share or an extent, which fills one AES block.
+ *
+ * <pre>
+ * kind (1) | epoch (7) | shard (2) | sequence (6)
+ * </pre>
+ *
+ * @param epoch random, drawn by each leader, so that even a recovered cluster repeats no name
+ */
+public record ItemId(int kind, int shard, long epoch, long sequence) {
+  /** A share of a page of records, or an extent of such shares. */
+  public static final int KIND_DATA = 1;
+
+  /** A share of a page of a directory backup, or an extent of such shares. */
+  public static final int KIND_BACKUP = 2;
+
+  /** The value that groups a shard's extents at a provider. */
+  public static final int KIND_OWNER = 3;
+
+  public static final int EPOCH_BITS = 56;
+  private static final int SEQUENCE_BITS = 48;
+  private static final int SHARD_BITS = 16;
+
+  public ItemId {
+    if (kind >>> Byte.SIZE != 0
+        || shard >>> SHARD_BITS != 0
+        || epoch >>> EPOCH_BITS != 0
+        || sequence >>> SEQUENCE_BITS != 0) {
+      throw new IllegalArgumentException("kind, shard, epoch or sequence exceeds its field");
+    }
+  }
+
+  static ItemId fromBytes(byte[] block) {
+    var input = ByteBuffer.wrap(block);
+    long high = input.getLong();
+    long low = input.getLong();
+    return new ItemId(
+        (int) (high >>> EPOCH_BITS),
+        (int) (low >>> SEQUENCE_BITS),
+        high & ((1L << EPOCH_BITS) - 1),
+        low & ((1L << SEQUENCE_BITS) - 1));
+  }
+
+  byte[] toBytes() {
+    return ByteBuffer.allocate(2 * Long.BYTES)
+        .putLong((long) kind << EPOCH_BITS | epoch)
+        .putLong((long) shard << SEQUENCE_BITS | sequence)
+        .array();
+  }
+}

@@ -1,0 +1,29 @@
+package com.vadelma.vault.crypto;
+
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * An AES-CTR keystream as a generator, for choices that providers must not predict. It avoids the
+ * lock and the hashing that {@link SecureRandom} spends on each call. Not thread-safe.
+ */
+public final class KeystreamRandom implements RandomGenerator {
+  private static final byte[] ZEROS = new byte[4096];
+
+  private final PadGenerator keystream;
+  private final ByteBuffer buffer = ByteBuffer.allocate(ZEROS.length).position(ZEROS.length);
+  private long refillCount;
+
+  public KeystreamRandom(SecureRandom seedSource) {
+    keystream = PadGenerator.generate(seedSource);
+  }
+
+  @Override
+  public long nextLong() {
+    if (!buffer.hasRemaining()) {
+      keystream.applyPad(0, refillCount++, ZEROS, buffer.clear().array(), 0);
+    }
+    return buffer.getLong();
+  }
+}

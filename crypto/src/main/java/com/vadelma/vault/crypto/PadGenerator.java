@@ -1,0 +1,65 @@
+package com.vadelma.vault.crypto;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import javax.crypto.Cipher;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Expands a fresh random seed into pads with AES-256-CTR. The keys alone cannot reproduce a pad:
+ * they only wrap the seed while the directory holds it. Not thread-safe.
+ */
+public final class PadGenerator {
+  private static final int SEED_BYTES = 32;
+  private static final int BLOCK_BYTES = 16;
+  private static final String KEY_WRAP = "AES/KW/NoPadding";
+
+  private final SecretKey seed;
+  private final Cipher cipher = Ciphers.create("AES/CTR/NoPadding");
+
+  private PadGenerator(byte[] seed) {
+    this.seed = new SecretKeySpec(seed, "AES");
+  }
+
+  /** Draws a new seed. */
+  public static PadGenerator generate(SecureRandom random) {
+    byte[] seed = new byte[SEED_BYTES];
+    random.nextBytes(seed);
+    return new PadGenerator(seed);
+  }
+
+  /** Inverts {@link #wrapSeed}. */
+  public static PadGenerator unwrapSeed(Keyring keyring, int generation, byte[] wrappedSeed) {
+    Cipher wrapper = createWrapper(keyring, generation, Cipher.DECRYPT_MODE);
+    return new PadGenerator(Ciphers.transform(wrapper, wrappedSeed));
+  }
+
+  /** Returns the seed encrypted with AES key wrap (RFC 3394). */
+  public byte[] wrapSeed(Keyring keyring, int generation) {
+    Cipher wrapper = createWrapper(keyring, generation, Cipher.ENCRYPT_MODE);
+    return Ciphers.transform(wrapper, seed.getEncoded());
+  }
+
+  /**
+   * Writes {@code input} XOR the pad of ({@code provider}, {@code slot}) to {@code output}. An
+   * input of zeros yields the pad itself.
+   */
+  public void applyPad(int provider, long slot, byte[] input, byte[] output, int outputOffset) {
+    // The low 32 bits count blocks, so pads below 64 GiB do not overlap.
+    byte[] counter = ByteBuffer.allocate(BLOCK_BYTES).putLong(slot).putInt(provider).array();
+    try {
+      cipher.init(Cipher.ENCRYPT_MODE, seed, new IvParameterSpec(counter));
+      cipher.doFinal(input, 0, input.length, output, outputOffset);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("generating the pad of slot " + slot + " failed", e);
+    }
+  }
+
+  private static Cipher createWrapper(Keyring keyring, int generation, int mode) {
+    return Ciphers.createInitialized(
+        KEY_WRAP, mode, keyring.deriveGenerationKey(generation, "pad-seed"));
+  }
+}

@@ -1,0 +1,22 @@
+package com.vadelma.vault.crypto;
+
+/**
+ * One record version, or one fragment of it, inside a page.
+ *
+ * @param version the write id, which is also the record's ETag
+ * @param fragmentIndex the position among the record's fragments, or {@link #WHOLE_RECORD}
+ */
+public record PageEntry(byte[] id, long version, int fragmentIndex, byte[] data) {
+  public static final int WHOLE_RECORD = -1;
+  public static final int HEADER_BYTES = 16;
+
+  /** Returns the bytes that this entry takes in a page. */
+  public int getEncodedSize() {
+    return HEADER_BYTES + id.length + data.length;
+  }
+
+  @Override
+  public String toString() {
+    return "PageEntry[redacted]";
+  }
+}

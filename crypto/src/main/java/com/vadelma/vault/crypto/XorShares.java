@@ -1,0 +1,15 @@
+package com.vadelma.vault.crypto;
+
+/** Rebuilds a page from its shares. Any three of the four are independent of the page. */
+public final class XorShares {
+  private XorShares() {}
+
+  /** Returns the XOR of four shares of equal length. */
+  public static byte[] combineShares(byte[] first, byte[] second, byte[] third, byte[] fourth) {
+    byte[] page = new byte[first.length];
+    for (int index = 0; index < page.length; index++) {
+      page[index] = (byte) (first[index] ^ second[index] ^ third[index] ^ fourth[index]);
+    }
+    return page;
+  }
+}

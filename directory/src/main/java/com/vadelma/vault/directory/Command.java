@@ -1,0 +1,64 @@
+package com.vadelma.vault.directory;
+
+import org.jspecify.annotations.Nullable;
+
+/** One change to the directory. A log entry holds a list of them, applied in order. */
+public sealed interface Command {
+  /** A command that points an entry at a page. It shares a log entry with that page's AddSlot. */
+  sealed interface Placement extends Command {}
+
+  /**
+   * Creates an extent, before any share is written to it.
+   *
+   * @param replicas the ids of the storage nodes, per provider
+   */
+  record OpenExtent(
+      long number, int keyGeneration, int capacity, byte[] wrappedSeed, int[][] replicas)
+      implements Command {}
+
+  /** Moves an extent one way through its states; see {@link Extent.State}. */
+  record AdvanceExtent(long number, Extent.State state) implements Command {}
+
+  /** Changes the nodes that hold an extent at one provider. */
+  record SetReplicas(long number, int provider, int[] replicas) implements Command {}
+
+  /** Discards the unused pads that an extent has at one provider. */
+  record DropPads(long number, int provider) implements Command {}
+
+  /**
+   * Records that the four shares of {@code slot} are durable.
+   *
+   * @param shareSlots null for four pads. Otherwise the slot holds a page, and these are the slots
+   *     of its shares by provider. Where one is an earlier slot, that pad is spent and {@code slot}
+   *     holds a new pad.
+   */
+  record AddSlot(long slot, long @Nullable [] shareSlots) implements Command {}
+
+  /** Marks a page as read, and lifts its quarantine. */
+  record RetirePage(long slot) implements Command {}
+
+  /** Marks a retired page as unreadable. */
+  record QuarantinePage(long slot) implements Command {}
+
+  /** Adds a fragment of a version that a later {@link Store} publishes. */
+  record StageFragment(RecordTag tag, long version, int fragmentIndex, long slot)
+      implements Placement {}
+
+  /** Discards the staged fragments of a version. */
+  record AbortStore(long version) implements Command {}
+
+  /** Moves an entry to another page, if its version is still current or staged. */
+  record Relocate(RecordTag tag, long version, int fragmentIndex, long slot) implements Placement {}
+
+  /** Publishes a version, if the precondition holds. */
+  record Store(
+      RecordTag tag,
+      RecordLocation location,
+      Precondition precondition,
+      @Nullable IdempotencyKey key)
+      implements Placement {}
+
+  /** Deletes a record, if the precondition holds. */
+  record Delete(RecordTag tag, Precondition precondition, @Nullable IdempotencyKey key)
+      implements Command {}
+}

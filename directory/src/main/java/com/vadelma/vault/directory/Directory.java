@@ -1,0 +1,188 @@
+package com.vadelma.vault.directory;
+
+import com.vadelma.vault.directory.Command.AbortStore;
+import com.vadelma.vault.directory.Command.AddSlot;
+import com.vadelma.vault.directory.Command.AdvanceExtent;
+import com.vadelma.vault.directory.Command.Delete;
+import com.vadelma.vault.directory.Command.DropPads;
+import com.vadelma.vault.directory.Command.OpenExtent;
+import com.vadelma.vault.directory.Command.QuarantinePage;
+import com.vadelma.vault.directory.Command.Relocate;
+import com.vadelma.vault.directory.Command.RetirePage;
+import com.vadelma.vault.directory.Command.SetReplicas;
+import com.vadelma.vault.directory.Command.StageFragment;
+import com.vadelma.vault.directory.Command.Store;
+import com.vadelma.vault.directory.Result.Status;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one shard. Deterministic, and confined to one thread.
+ *
+ * <p>Its clock sums the leaders' monotonic time. It ignores wall clocks and stands still without a
+ * leader, so a clock jump cannot expire an idempotency key early.
+ *
+ * <pre>
+ * checkpoint: format version (1) | epoch (8) | next sequence (8) | clock (8) | page capacity (4)
+ *             | page table | record table | idempotency table
+ * </pre>
+ */
+public final class Directory {
+  private static final byte FORMAT_VERSION = 1;
+
+  private final int pageCapacity;
+  private final PageTable pages;
+  private final RecordTable records;
+  private final IdempotencyTable idempotentResults;
+  private long epoch;
+  private long nextSequence;
+  private long clockMillis;
+
+  /** Creates an empty directory for pages that hold {@code pageCapacity} bytes of entries. */
+  public Directory(int pageCapacity) {
+    this.pageCapacity = pageCapacity;
+    pages = new PageTable();
+    records = new RecordTable(pages, pageCapacity);
+    idempotentResults = new IdempotencyTable();
+  }
+
+  /** Reads what {@link #createSnapshot} wrote. */
+  public Directory(DataInputStream input) throws IOException {
+    byte formatVersion = input.readByte();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "checkpoint format version " + formatVersion + " is unsupported; upgrade this gateway");
+    }
+    epoch = input.readLong();
+    nextSequence = input.readLong();
+    clockMillis = input.readLong();
+    pageCapacity = input.readInt();
+    pages = PageTable.readFrom(input);
+    records = RecordTable.readFrom(input, pages, pageCapacity);
+    idempotentResults = IdempotencyTable.readFrom(input);
+  }
+
+  /** Freezes the state, copying only one byte per slot. */
+  public Snapshot createSnapshot() {
+    long[] header = {epoch, nextSequence, clockMillis};
+    List<Snapshot> tables =
+        List.of(
+            pages.createSnapshot(), records.createSnapshot(), idempotentResults.createSnapshot());
+    return output -> {
+      output.writeByte(FORMAT_VERSION);
+      for (long value : header) {
+        output.writeLong(value);
+      }
+      output.writeInt(pageCapacity);
+      for (Snapshot table : tables) {
+        table.writeTo(output);
+      }
+    };
+  }
+
+  public PageTable getPages() {
+    return pages;
+  }
+
+  public RecordTable getRecords() {
+    return records;
+  }
+
+  public long getClockMillis() {
+    return clockMillis;
+  }
+
+  /**
+   * Applies an entry that the log appended in {@code term}.
+   *
+   * @return one result per command, or null if the entry is ignored because it was built in another
+   *     term, belongs to an earlier epoch or follows a lost entry
+   */
+  public @Nullable List<Result> applyEntry(long term, LogEntry entry) {
+    boolean beginsEpoch = entry.sequence() == 0 && entry.epoch() != epoch;
+    boolean continuesEpoch = entry.sequence() == nextSequence && entry.epoch() == epoch;
+    if (entry.term() != term || !(beginsEpoch || continuesEpoch)) {
+      return null;
+    }
+    if (beginsEpoch) {
+      epoch = entry.epoch();
+      records.abortAllStores();
+      pages.closeOpenExtents();
+    }
+    nextSequence = entry.sequence() + 1;
+    clockMillis += entry.elapsedMillis();
+    idempotentResults.expireResults(clockMillis);
+    var results = new ArrayList<Result>(entry.commands().size());
+    for (Command command : entry.commands()) {
+      results.add(applyCommand(command));
+    }
+    return results;
+  }
+
+  private Result applyCommand(Command command) {
+    return switch (command) {
+      case OpenExtent open -> Result.of(pages.openExtent(open, epoch, clockMillis));
+      case AdvanceExtent(long number, Extent.State state) ->
+          Result.of(pages.advanceExtent(number, state));
+      case SetReplicas(long number, int provider, int[] replicas) ->
+          Result.of(pages.setReplicas(number, provider, replicas));
+      case DropPads(long number, int provider) -> Result.of(pages.dropPads(number, provider));
+      case AddSlot add -> Result.of(pages.addSlot(add));
+      case RetirePage(long slot) -> Result.of(pages.retirePage(slot));
+      case QuarantinePage(long slot) -> Result.of(pages.quarantinePage(slot));
+      case StageFragment(RecordTag tag, long version, int index, long slot) ->
+          Result.of(records.stageFragment(tag, version, index, slot));
+      case Relocate(RecordTag tag, long version, int index, long slot) ->
+          Result.of(records.relocateEntry(tag, version, index, slot));
+      case AbortStore(long version) -> {
+        records.abortStore(version);
+        yield Result.APPLIED;
+      }
+      case Store store -> applyStore(store);
+      case Delete delete -> applyWrite(delete.tag(), null, delete.precondition(), delete.key());
+    };
+  }
+
+  private Result applyStore(Store store) {
+    if (!records.isPublishable(store.tag(), store.location())) {
+      return Result.REJECTED;
+    }
+    Result result = applyWrite(store.tag(), store.location(), store.precondition(), store.key());
+    // Fragments are still staged only if the store did not take effect.
+    records.abortStore(store.location().version());
+    return result;
+  }
+
+  /** Sets the record to {@code location}, or deletes it if that is null. */
+  private Result applyWrite(
+      RecordTag tag,
+      @Nullable RecordLocation location,
+      Precondition precondition,
+      @Nullable IdempotencyKey key) {
+    Result firstResult = key == null ? null : idempotentResults.findResult(key);
+    if (firstResult != null) {
+      return firstResult;
+    }
+    RecordLocation current = records.findRecord(tag);
+    long currentVersion = current == null ? Precondition.ABSENT : current.version();
+    Result result;
+    if (!precondition.passesIfMatch(currentVersion)
+        || !precondition.passesIfNoneMatch(currentVersion)) {
+      result = new Result(Status.PRECONDITION_FAILED, 0, false);
+    } else if (location == null) {
+      records.removeRecord(tag);
+      result = new Result(Status.DELETED, 0, false);
+    } else {
+      records.putRecord(tag, location);
+      result =
+          new Result(current == null ? Status.CREATED : Status.REPLACED, location.version(), false);
+    }
+    if (key != null) {
+      idempotentResults.putResult(key, result, clockMillis);
+    }
+    return result;
+  }
+}

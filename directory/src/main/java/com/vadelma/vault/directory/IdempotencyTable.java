@@ -1,0 +1,81 @@
+package com.vadelma.vault.directory;
+
+import com.vadelma.vault.directory.CompactTable.Row;
+import com.vadelma.vault.directory.Result.Status;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first results of recent stores and deletes that carried an idempotency key. Keys expire a
+ * whole generation at a time.
+ *
+ * <pre>
+ * row: key | status | fingerprint, with its lowest bit set | version
+ * </pre>
+ */
+final class IdempotencyTable {
+  private static final long GENERATION_MILLIS = IdempotencyKey.RETENTION_MILLIS / 3;
+  private static final Status[] STATUSES = Status.values();
+
+  private final ArrayDeque<Generation> generations = new ArrayDeque<>();
+
+  private record Generation(long endMillis, CompactTable rows) {}
+
+  /** Returns the answer to a repeated key, or null if the key is new. */
+  @Nullable Result findResult(IdempotencyKey key) {
+    for (Generation generation : generations) {
+      Row row = generation.rows().get(key.high(), key.low());
+      if (row != null) {
+        return row.first() == (key.fingerprint() | 1)
+            ? new Result(STATUSES[row.small()], row.second(), true)
+            : new Result(Status.IDEMPOTENCY_CONFLICT, 0, true);
+      }
+    }
+    return null;
+  }
+
+  void putResult(IdempotencyKey key, Result result, long clockMillis) {
+    if (generations.isEmpty() || generations.getLast().endMillis() <= clockMillis) {
+      generations.add(new Generation(clockMillis + GENERATION_MILLIS, new CompactTable()));
+    }
+    var row =
+        new Row(
+            key.high(),
+            key.low(),
+            result.status().ordinal(),
+            key.fingerprint() | 1,
+            result.version());
+    generations.getLast().rows().put(row);
+  }
+
+  void expireResults(long clockMillis) {
+    while (!generations.isEmpty()
+        && generations.getFirst().endMillis() + IdempotencyKey.RETENTION_MILLIS <= clockMillis) {
+      generations.removeFirst();
+    }
+  }
+
+  Snapshot createSnapshot() {
+    long[] ends = generations.stream().mapToLong(Generation::endMillis).toArray();
+    List<Snapshot> tables =
+        generations.stream().map(generation -> generation.rows().createSnapshot()).toList();
+    return output -> {
+      output.writeInt(ends.length);
+      for (int index = 0; index < ends.length; index++) {
+        output.writeLong(ends[index]);
+        tables.get(index).writeTo(output);
+      }
+    };
+  }
+
+  static IdempotencyTable readFrom(DataInputStream input) throws IOException {
+    var table = new IdempotencyTable();
+    for (int count = input.readInt(); count > 0; count--) {
+      table.generations.add(new Generation(input.readLong(), CompactTable.readFrom(input)));
+    }
+    return table;
+  }
+}

@@ -1,0 +1,14 @@
+package com.vadelma.vault.directory;
+
+import java.util.List;
+
+/**
+ * One entry of a shard's log.
+ *
+ * @param term the term in which the leader built it
+ * @param epoch the leader's random identity
+ * @param sequence counts the entries of the epoch; 0 begins it
+ * @param elapsedMillis the leader's monotonic time since its previous entry
+ */
+public record LogEntry(
+    long term, long epoch, long sequence, int elapsedMillis, List<Command> commands) {}

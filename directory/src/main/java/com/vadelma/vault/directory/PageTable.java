@@ -1,0 +1,322 @@
+package com.vadelma.vault.directory;
+
+import com.vadelma.vault.directory.Command.AddSlot;
+import com.vadelma.vault.directory.Command.OpenExtent;
+import com.vadelma.vault.directory.Extent.State;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The extents and pages of a shard.
+ *
+ * <p>A page refers to the extents of its four shares until it is retired and has no live entry. An
+ * extent is released only when it is fenced and no page refers to it, so no share is deleted while
+ * anything refers to it, now or later.
+ */
+public final class PageTable {
+  private final Long2ObjectSortedMap<Extent> extents = new Long2ObjectAVLTreeMap<>();
+
+  /** Retired pages in the order of reading, from the oldest one that still has a live entry. */
+  private final LongLinkedOpenHashSet recentlyRetired = new LongLinkedOpenHashSet();
+
+  private final LongLinkedOpenHashSet quarantined = new LongLinkedOpenHashSet();
+  private long nextExtentNumber;
+  private long pageCount;
+
+  public @Nullable Extent findExtent(long number) {
+    return extents.get(number);
+  }
+
+  /** Returns the extent of {@code slot}, which must exist. */
+  public Extent getExtentOf(long slot) {
+    return Objects.requireNonNull(extents.get(Slots.getExtentNumber(slot)), "extent of slot");
+  }
+
+  /** Returns the oldest extent whose number is at least {@code number}. */
+  public @Nullable Extent findExtentFrom(long number) {
+    Long2ObjectSortedMap<Extent> tail = extents.tailMap(number);
+    return tail.isEmpty() ? null : extents.get(tail.firstLongKey());
+  }
+
+  /** Returns the extents in write order. Do not modify the collection. */
+  public Collection<Extent> getExtents() {
+    return extents.values();
+  }
+
+  /** Returns a number above that of every extent that was ever opened. */
+  public long getNextExtentNumber() {
+    return nextExtentNumber;
+  }
+
+  /** Returns the number of pages, live or dead, in all extents. */
+  public long getPageCount() {
+    return pageCount;
+  }
+
+  /** Returns the pages whose live entries a leader holds in memory, and those read since. */
+  public long[] getRecentlyRetiredPages() {
+    return recentlyRetired.toLongArray();
+  }
+
+  public long[] getQuarantinedPages() {
+    return quarantined.toLongArray();
+  }
+
+  public int getQuarantinedPageCount() {
+    return quarantined.size();
+  }
+
+  public boolean isUnreadPage(long slot) {
+    Extent extent = findExtent(Slots.getExtentNumber(slot));
+    return extent != null && extent.isUnreadPage(Slots.getOffset(slot));
+  }
+
+  public boolean hasLiveEntry(long slot) {
+    Extent extent = findExtent(Slots.getExtentNumber(slot));
+    return extent != null && extent.liveEntryCounts[Slots.getOffset(slot)] > 0;
+  }
+
+  public boolean hasUnusedPad(long slot, int provider) {
+    Extent extent = findExtent(Slots.getExtentNumber(slot));
+    return extent != null && extent.hasUnusedPad(Slots.getOffset(slot), provider);
+  }
+
+  /** Returns whether the extents of all four shares of {@code slot}'s page still exist. */
+  public boolean isStoredPage(long slot) {
+    if (findExtent(Slots.getExtentNumber(slot)) == null) {
+      return false;
+    }
+    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+      if (findExtent(Slots.getExtentNumber(getShareSlot(slot, provider))) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the slot that holds the share of page {@code slot} at {@code provider}. */
+  public long getShareSlot(long slot, int provider) {
+    return slot
+        - getExtentOf(slot).shareDistances[Slots.getOffset(slot) * Slots.SHARE_COUNT + provider];
+  }
+
+  /** Keeps future extents from reusing numbers below {@code number}, for recovery. */
+  public void skipExtentNumbersBelow(long number) {
+    nextExtentNumber = Math.max(nextExtentNumber, number);
+  }
+
+  boolean openExtent(OpenExtent open, long epoch, long clockMillis) {
+    if (open.number() < nextExtentNumber) {
+      return false;
+    }
+    var extent =
+        new Extent(
+            open.number(),
+            epoch,
+            open.keyGeneration(),
+            clockMillis,
+            open.capacity(),
+            open.replicas());
+    extent.wrappedSeed = open.wrappedSeed();
+    extents.put(open.number(), extent);
+    nextExtentNumber = open.number() + 1;
+    return true;
+  }
+
+  boolean advanceExtent(long number, State state) {
+    Extent extent = findExtent(number);
+    if (extent == null || state.compareTo(extent.state) <= 0) {
+      return false;
+    }
+    if (state == State.RELEASED) {
+      if (extent.state != State.FENCED || extent.isReferenced()) {
+        return false;
+      }
+      extents.remove(number);
+      pageCount -= extent.pageCount;
+    } else if (state == State.FENCED) {
+      extent.clearAllPads(Extent.PAD_FLAGS);
+    }
+    extent.state = state;
+    extent.eraseSeedIfSpent();
+    return true;
+  }
+
+  void closeOpenExtents() {
+    for (Extent extent : extents.values()) {
+      if (extent.state == State.OPEN) {
+        advanceExtent(extent.getNumber(), State.CLOSED);
+      }
+    }
+  }
+
+  boolean setReplicas(long number, int provider, int[] replicas) {
+    Extent extent = findExtent(number);
+    if (extent != null) {
+      extent.replicas[provider] = replicas;
+    }
+    return extent != null;
+  }
+
+  boolean dropPads(long number, int provider) {
+    Extent extent = findExtent(number);
+    if (extent != null) {
+      extent.clearAllPads(1 << provider);
+    }
+    return extent != null;
+  }
+
+  boolean addSlot(AddSlot add) {
+    long slot = add.slot();
+    int offset = Slots.getOffset(slot);
+    Extent extent = findExtent(Slots.getExtentNumber(slot));
+    if (extent == null
+        || extent.state != State.OPEN
+        || extent.hasFlag(offset, Extent.WRITTEN_FLAG)) {
+      return false;
+    }
+    extent.setFlags(offset, Extent.WRITTEN_FLAG);
+    extent.writtenSlotCount++;
+    long[] shareSlots = add.shareSlots();
+    boolean hasAllPads = true;
+    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+      if (shareSlots == null || shareSlots[provider] != slot) {
+        extent.setFlags(offset, 1 << provider);
+        hasAllPads &= shareSlots == null || hasUnusedPad(shareSlots[provider], provider);
+      }
+    }
+    if (shareSlots != null && hasAllPads) {
+      addPage(extent, slot, shareSlots);
+    }
+    return hasAllPads;
+  }
+
+  private void addPage(Extent extent, long slot, long[] shareSlots) {
+    int offset = Slots.getOffset(slot);
+    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+      long shareSlot = shareSlots[provider];
+      extent.shareDistances[offset * Slots.SHARE_COUNT + provider] = (int) (slot - shareSlot);
+      getExtentOf(shareSlot).clearPads(Slots.getOffset(shareSlot), 1 << provider);
+    }
+    extent.setFlags(offset, Extent.PAGE_FLAG);
+    extent.pageCount++;
+    pageCount++;
+    addReferences(slot, 1);
+  }
+
+  boolean retirePage(long slot) {
+    if (isUnreadPage(slot)) {
+      getExtentOf(slot).setFlags(Slots.getOffset(slot), Extent.RETIRED_FLAG);
+      if (!hasLiveEntry(slot)) {
+        addReferences(slot, -1);
+      }
+    } else if (!quarantined.remove(slot)) {
+      return false;
+    }
+    recentlyRetired.add(slot);
+    trimRetiredPages();
+    return true;
+  }
+
+  boolean quarantinePage(long slot) {
+    if (isUnreadPage(slot) || !hasLiveEntry(slot)) {
+      return false;
+    }
+    quarantined.add(slot);
+    recentlyRetired.remove(slot);
+    trimRetiredPages();
+    return true;
+  }
+
+  /** Counts a live entry in an unread page. */
+  void addLiveEntry(long slot) {
+    getExtentOf(slot).liveEntryCounts[Slots.getOffset(slot)]++;
+  }
+
+  void removeLiveEntry(long slot) {
+    Extent extent = getExtentOf(slot);
+    int offset = Slots.getOffset(slot);
+    if (--extent.liveEntryCounts[offset] == 0 && !extent.isUnreadPage(offset)) {
+      addReferences(slot, -1);
+      quarantined.remove(slot);
+      trimRetiredPages();
+    }
+  }
+
+  private void trimRetiredPages() {
+    while (!recentlyRetired.isEmpty() && !hasLiveEntry(recentlyRetired.firstLong())) {
+      recentlyRetired.removeFirstLong();
+    }
+  }
+
+  private void addReferences(long slot, int change) {
+    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+      Extent extent = getExtentOf(getShareSlot(slot, provider));
+      extent.referenceCount += change;
+      extent.lastReferencingExtent =
+          Math.max(extent.lastReferencingExtent, Slots.getExtentNumber(slot));
+    }
+  }
+
+  /** Recomputes the references after a checkpoint's live entries have been counted. */
+  void countReferences() {
+    for (Extent extent : extents.values()) {
+      for (int offset = 0; offset < extent.getCapacity(); offset++) {
+        if (extent.isUnreadPage(offset) || extent.liveEntryCounts[offset] > 0) {
+          addReferences(Slots.of(extent.getNumber(), offset), 1);
+        }
+      }
+    }
+  }
+
+  Snapshot createSnapshot() {
+    List<Snapshot> frozenExtents = extents.values().stream().map(Extent::createSnapshot).toList();
+    long frozenNextNumber = nextExtentNumber;
+    long[] frozenRetired = getRecentlyRetiredPages();
+    long[] frozenQuarantined = getQuarantinedPages();
+    return output -> {
+      output.writeLong(frozenNextNumber);
+      output.writeInt(frozenExtents.size());
+      for (Snapshot extent : frozenExtents) {
+        extent.writeTo(output);
+      }
+      writeSlots(output, frozenRetired);
+      writeSlots(output, frozenQuarantined);
+    };
+  }
+
+  static PageTable readFrom(DataInputStream input) throws IOException {
+    var table = new PageTable();
+    table.nextExtentNumber = input.readLong();
+    for (int count = input.readInt(); count > 0; count--) {
+      Extent extent = Extent.readFrom(input);
+      table.extents.put(extent.getNumber(), extent);
+      table.pageCount += extent.pageCount;
+    }
+    readSlots(input, table.recentlyRetired);
+    readSlots(input, table.quarantined);
+    return table;
+  }
+
+  private static void writeSlots(DataOutputStream output, long[] slots) throws IOException {
+    output.writeInt(slots.length);
+    for (long slot : slots) {
+      output.writeLong(slot);
+    }
+  }
+
+  private static void readSlots(DataInputStream input, LongLinkedOpenHashSet slots)
+      throws IOException {
+    for (int count = input.readInt(); count > 0; count--) {
+      slots.add(input.readLong());
+    }
+  }
+}

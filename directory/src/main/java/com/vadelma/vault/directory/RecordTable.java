@@ -1,0 +1,232 @@
+package com.vadelma.vault.directory;
+
+import com.vadelma.vault.directory.CompactTable.Row;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps record tags to versions and pages, and keeps the page table's live entry counts in step.
+ *
+ * <pre>
+ * record row:   tag | id words (7 bits), size (25 bits) | version | address
+ * fragment row: tag XOR (version, index) | 0 | version | slot
+ * </pre>
+ */
+public final class RecordTable {
+  private static final int SIZE_BITS = 25;
+
+  /** The header of a page entry. Only the estimate of live pages depends on it. */
+  private static final int ENTRY_HEADER_BYTES = 16;
+
+  private final PageTable pages;
+  private final int pageCapacity;
+  private final CompactTable records;
+  private final CompactTable fragments;
+
+  /** The large stores in progress, by version. The leader's queue limit bounds them. */
+  private final Map<Long, StagedStore> stagedStores = new LinkedHashMap<>();
+
+  private long liveBytes;
+  private long liveEntryBytes;
+  private long largeEntryCount;
+
+  private record StagedStore(RecordTag tag, int indexLimit) {}
+
+  RecordTable(PageTable pages, int pageCapacity) {
+    this(pages, pageCapacity, new CompactTable(), new CompactTable());
+  }
+
+  private RecordTable(
+      PageTable pages, int pageCapacity, CompactTable records, CompactTable fragments) {
+    this.pages = pages;
+    this.pageCapacity = pageCapacity;
+    this.records = records;
+    this.fragments = fragments;
+  }
+
+  public @Nullable RecordLocation findRecord(RecordTag tag) {
+    Row row = records.get(tag.high(), tag.low());
+    return row == null ? null : toLocation(row);
+  }
+
+  /** Returns the page of a current or staged entry, or {@link Slots#NONE} if the entry is dead. */
+  public long findEntrySlot(RecordTag tag, long version, int fragmentIndex) {
+    Row row = findEntryRow(tag, version, fragmentIndex);
+    return row == null ? Slots.NONE : row.second();
+  }
+
+  public List<RecordTag> listTags(int partition) {
+    var tags = new ArrayList<RecordTag>();
+    records.forEachInPartition(
+        partition, row -> tags.add(new RecordTag(row.keyHigh(), row.keyLow())));
+    return tags;
+  }
+
+  public long getRecordCount() {
+    return records.size();
+  }
+
+  /** Returns the total size of the records' bodies. */
+  public long getLiveBytes() {
+    return liveBytes;
+  }
+
+  /**
+   * Returns a lower bound on the pages that the records need: by their bytes, or by the entries of
+   * which no two fit in one page. Best-fit packing needs at most 1.7 times as many.
+   */
+  public long estimateLivePages() {
+    return Math.max(Math.ceilDiv(liveEntryBytes, pageCapacity), largeEntryCount);
+  }
+
+  private @Nullable Row findEntryRow(RecordTag tag, long version, int fragmentIndex) {
+    Row row =
+        fragmentIndex == RecordLocation.WHOLE_RECORD
+            ? records.get(tag.high(), tag.low())
+            : fragments.get(tag.high() ^ version, tag.low() ^ fragmentIndex);
+    return row != null && row.first() == version ? row : null;
+  }
+
+  boolean relocateEntry(RecordTag tag, long version, int fragmentIndex, long slot) {
+    if (!pages.isUnreadPage(slot)) {
+      return false;
+    }
+    Row row = findEntryRow(tag, version, fragmentIndex);
+    if (row != null) {
+      CompactTable table = fragmentIndex == RecordLocation.WHOLE_RECORD ? records : fragments;
+      table.put(new Row(row.keyHigh(), row.keyLow(), row.small(), row.first(), slot));
+      pages.addLiveEntry(slot);
+      pages.removeLiveEntry(row.second());
+    }
+    return true;
+  }
+
+  boolean stageFragment(RecordTag tag, long version, int fragmentIndex, long slot) {
+    if (!pages.isUnreadPage(slot) || findEntryRow(tag, version, fragmentIndex) != null) {
+      return false;
+    }
+    fragments.put(new Row(tag.high() ^ version, tag.low() ^ fragmentIndex, 0, version, slot));
+    pages.addLiveEntry(slot);
+    stagedStores.merge(
+        version,
+        new StagedStore(tag, fragmentIndex + 1),
+        (first, second) -> first.indexLimit() > second.indexLimit() ? first : second);
+    return true;
+  }
+
+  void abortStore(long version) {
+    StagedStore staged = stagedStores.remove(version);
+    if (staged != null) {
+      removeFragments(staged.tag(), version, staged.indexLimit());
+    }
+  }
+
+  void abortAllStores() {
+    List.copyOf(stagedStores.keySet()).forEach(this::abortStore);
+  }
+
+  /** Returns whether every page of {@code location} is committed. */
+  boolean isPublishable(RecordTag tag, RecordLocation location) {
+    if (!location.isFragmented()) {
+      return pages.isUnreadPage(location.address());
+    }
+    for (int index = 0; index < location.getEntryCount(); index++) {
+      if (findEntryRow(tag, location.version(), index) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void putRecord(RecordTag tag, RecordLocation location) {
+    removeRecord(tag);
+    int packedSizes = location.idWords() << SIZE_BITS | location.size();
+    records.put(
+        new Row(tag.high(), tag.low(), packedSizes, location.version(), location.address()));
+    stagedStores.remove(location.version());
+    countRecord(location);
+  }
+
+  void removeRecord(RecordTag tag) {
+    Row row = records.remove(tag.high(), tag.low());
+    if (row == null) {
+      return;
+    }
+    RecordLocation location = toLocation(row);
+    addSpace(location, -1);
+    if (location.isFragmented()) {
+      removeFragments(tag, location.version(), location.getEntryCount());
+    } else {
+      pages.removeLiveEntry(location.address());
+    }
+  }
+
+  private void removeFragments(RecordTag tag, long version, int indexLimit) {
+    for (int index = 0; index < indexLimit; index++) {
+      Row row = fragments.remove(tag.high() ^ version, tag.low() ^ index);
+      if (row != null) {
+        pages.removeLiveEntry(row.second());
+      }
+    }
+  }
+
+  private void countRecord(RecordLocation location) {
+    addSpace(location, 1);
+    if (!location.isFragmented()) {
+      pages.addLiveEntry(location.address());
+    }
+  }
+
+  private void addSpace(RecordLocation location, int sign) {
+    long overhead = ENTRY_HEADER_BYTES + (long) location.idWords() * Integer.BYTES;
+    long entryBytes = location.size() + overhead * location.getEntryCount();
+    long fullPages = location.getEntryCount() - 1L;
+    boolean hasLargeTail = entryBytes - fullPages * pageCapacity > pageCapacity / 2;
+    liveBytes += (long) sign * location.size();
+    liveEntryBytes += sign * entryBytes;
+    largeEntryCount += sign * (fullPages + (hasLargeTail ? 1 : 0));
+  }
+
+  private static RecordLocation toLocation(Row row) {
+    int size = row.small() & ((1 << SIZE_BITS) - 1);
+    return new RecordLocation(row.first(), size, row.small() >>> SIZE_BITS, row.second());
+  }
+
+  Snapshot createSnapshot() {
+    Snapshot frozenRecords = records.createSnapshot();
+    Snapshot frozenFragments = fragments.createSnapshot();
+    var frozenStores = new LinkedHashMap<>(stagedStores);
+    return output -> {
+      frozenRecords.writeTo(output);
+      frozenFragments.writeTo(output);
+      output.writeInt(frozenStores.size());
+      for (Map.Entry<Long, StagedStore> staged : frozenStores.entrySet()) {
+        output.writeLong(staged.getKey());
+        output.writeLong(staged.getValue().tag().high());
+        output.writeInt(staged.getValue().tag().low());
+        output.writeInt(staged.getValue().indexLimit());
+      }
+    };
+  }
+
+  static RecordTable readFrom(DataInputStream input, PageTable pages, int pageCapacity)
+      throws IOException {
+    var table =
+        new RecordTable(
+            pages, pageCapacity, CompactTable.readFrom(input), CompactTable.readFrom(input));
+    for (int count = input.readInt(); count > 0; count--) {
+      table.stagedStores.put(
+          input.readLong(),
+          new StagedStore(new RecordTag(input.readLong(), input.readInt()), input.readInt()));
+    }
+    table.records.forEach(row -> table.countRecord(toLocation(row)));
+    table.fragments.forEach(row -> pages.addLiveEntry(row.second()));
+    pages.countReferences();
+    return table;
+  }
+}

@@ -1,0 +1,28 @@
+package com.vadelma.vault.directory;
+
+/**
+ * What a command did.
+ *
+ * @param version the version that a store created; for a repeated request, the first one's
+ * @param repeated whether an idempotency key supplied this result and nothing changed
+ */
+public record Result(Status status, long version, boolean repeated) {
+  static final Result APPLIED = new Result(Status.APPLIED, 0, false);
+  static final Result REJECTED = new Result(Status.REJECTED, 0, false);
+
+  /** Stored in checkpoints by ordinal: append only. */
+  public enum Status {
+    APPLIED,
+    /** The command names a page or an extent that cannot take it. Nothing changed. */
+    REJECTED,
+    CREATED,
+    REPLACED,
+    DELETED,
+    PRECONDITION_FAILED,
+    IDEMPOTENCY_CONFLICT
+  }
+
+  static Result of(boolean applied) {
+    return applied ? APPLIED : REJECTED;
+  }
+}
