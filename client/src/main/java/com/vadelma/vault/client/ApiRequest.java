@@ -1,0 +1,59 @@
+package com.vadelma.vault.client;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** An HTTP request to a gateway. The client adds the Authorization header. */
+public record ApiRequest(String method, String path, Map<String, String> headers, byte[] body) {
+  private static final byte[] EMPTY_BODY = {};
+
+  /** Rejects text that would change the structure of the HTTP message. */
+  public ApiRequest {
+    requirePrintable("method", method, '!');
+    requirePrintable("path", path, '!');
+    headers.forEach(
+        (name, value) -> {
+          requirePrintable("header name", name, '!');
+          requirePrintable(name, value, ' ');
+        });
+  }
+
+  /** Creates a request without headers or body. {@code path} is already percent-encoded. */
+  public static ApiRequest of(String method, String path) {
+    return new ApiRequest(method, path, Map.of(), EMPTY_BODY);
+  }
+
+  /** Creates a request for the record {@code id}, without headers or body. */
+  public static ApiRequest forRecord(String method, String id) {
+    return of(method, RecordLimits.encodePath(id));
+  }
+
+  public ApiRequest withHeader(String name, String value) {
+    var extendedHeaders = new HashMap<>(headers);
+    extendedHeaders.put(name, value);
+    return new ApiRequest(method, path, extendedHeaders, body);
+  }
+
+  public ApiRequest withBody(byte[] newBody) {
+    return new ApiRequest(method, path, headers, newBody);
+  }
+
+  boolean isReadOnly() {
+    return method.equals("GET") || method.equals("HEAD");
+  }
+
+  static void requirePrintable(String name, String value, char lowestCharacter) {
+    for (int index = 0; index < value.length(); index++) {
+      if (value.charAt(index) < lowestCharacter || value.charAt(index) > '~') {
+        throw new IllegalArgumentException(
+            name + " must be printable ASCII, but the character at index " + index + " is not");
+      }
+    }
+  }
+
+  /** Omits the path, which may contain a record id. */
+  @Override
+  public String toString() {
+    return method + " request";
+  }
+}

@@ -1,0 +1,209 @@
+package com.vadelma.vault.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One event loop's connections to one gateway, and the requests that wait for them. Connections are
+ * opened on demand. Confined to that event loop.
+ */
+final class ConnectionPool {
+  /** Bounds the TLS handshakes that a burst of requests starts. */
+  private static final int MAX_ON_DEMAND_HANDSHAKES = 16;
+
+  final Gateway gateway;
+  private final EventLoop eventLoop;
+  private final Bootstrap bootstrap;
+  private final SslContext sslContext;
+  private final int maxConnections;
+  private final int maxQueuedRequests;
+  private final long timeoutNanos;
+  private final Map<Channel, Connection> connections = new HashMap<>();
+  private final Set<Channel> connectingChannels = new HashSet<>();
+  private final SequencedSet<Exchange> queue = new LinkedHashSet<>();
+
+  /** One element for each further request that a connection can carry. */
+  private final ArrayDeque<Connection> freeSlots = new ArrayDeque<>();
+
+  private boolean closed;
+
+  ConnectionPool(
+      Gateway gateway,
+      Bootstrap template,
+      EventLoop eventLoop,
+      SslContext sslContext,
+      ClientConfig config) {
+    this.gateway = gateway;
+    this.eventLoop = eventLoop;
+    this.sslContext = sslContext;
+    bootstrap = template.clone(eventLoop).handler(new TlsInitializer());
+    maxConnections = Math.ceilDiv(config.connectionsPerGateway, config.threadCount);
+    maxQueuedRequests = Math.ceilDiv(config.maxQueuedRequests, config.threadCount);
+    timeoutNanos = config.attemptTimeout.toNanos();
+  }
+
+  void submit(Exchange exchange) {
+    if (closed || queue.size() >= maxQueuedRequests) {
+      exchange.fail(
+          closed
+              ? "the client is closed"
+              : "maxQueuedRequests is reached; send fewer requests at once");
+      return;
+    }
+    Future<?> timer =
+        eventLoop.schedule(() -> expire(exchange), timeoutNanos, TimeUnit.NANOSECONDS);
+    exchange.result.whenComplete((response, failure) -> timer.cancel(false));
+    queue.add(exchange);
+    dispatch();
+  }
+
+  void release(Connection connection) {
+    freeSlots.add(connection);
+    dispatch();
+  }
+
+  void addConnection(Channel channel, Connection connection) {
+    connectingChannels.remove(channel);
+    connections.put(channel, connection);
+    for (int slot = 0; slot < connection.getCapacity(); slot++) {
+      freeSlots.add(connection);
+    }
+    dispatch();
+  }
+
+  /** Fails {@code exchange} with a transport error, unless it is already complete. */
+  void failExchange(Exchange exchange, String cause) {
+    if (!exchange.result.isDone()) {
+      gateway.reachable = false;
+      exchange.fail("no response from " + gateway.url + ": " + cause);
+    }
+  }
+
+  /** Retires every connection and opens the maximum number of new ones at once. */
+  void reopenConnections() {
+    List.copyOf(connections.values()).forEach(Connection::retire);
+    connections.clear();
+    freeSlots.clear();
+    for (int count = connectingChannels.size(); count < maxConnections; count++) {
+      connect();
+    }
+  }
+
+  void close() {
+    closed = true;
+    failQueue("the client is closed");
+  }
+
+  private void dispatch() {
+    while (!queue.isEmpty() && !freeSlots.isEmpty()) {
+      Connection connection = freeSlots.remove();
+      if (connection.isUsable()) {
+        connection.send(queue.removeFirst());
+      }
+    }
+    if (connectingChannels.size() < Math.min(queue.size(), MAX_ON_DEMAND_HANDSHAKES)
+        && connections.size() + connectingChannels.size() < maxConnections) {
+      connect();
+    }
+  }
+
+  private void expire(Exchange exchange) {
+    String cause = "timeout after " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms";
+    Runnable abortAction = exchange.abortAction;
+    if (abortAction == null) {
+      queue.remove(exchange);
+      cause += " without a free connection";
+    } else {
+      eventLoop.execute(abortAction);
+    }
+    failExchange(exchange, cause);
+  }
+
+  private void connect() {
+    ChannelFuture attempt = bootstrap.connect(gateway.url.getHost(), gateway.port);
+    Channel channel = attempt.channel();
+    connectingChannels.add(channel);
+    attempt.addListener(
+        future -> {
+          if (future.isSuccess()) {
+            // Deferred, so that a failed handshake reports its own cause first.
+            channel
+                .closeFuture()
+                .addListener(
+                    _ ->
+                        eventLoop.execute(
+                            () ->
+                                removeChannel(
+                                    channel, "the connection was closed during the handshake")));
+          } else {
+            removeChannel(channel, String.valueOf(future.cause().getMessage()));
+          }
+        });
+  }
+
+  private void removeChannel(Channel channel, String cause) {
+    if (connectingChannels.remove(channel)) {
+      if (connections.isEmpty()) {
+        failQueue(cause);
+      }
+    } else if (connections.remove(channel) != null) {
+      dispatch();
+    }
+  }
+
+  private void failQueue(String cause) {
+    List<Exchange> waiting = List.copyOf(queue);
+    queue.clear();
+    waiting.forEach(exchange -> failExchange(exchange, cause));
+  }
+
+  private final class TlsInitializer extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel channel) {
+      SslHandler tls = sslContext.newHandler(channel.alloc(), gateway.url.getHost(), gateway.port);
+      tls.setHandshakeTimeout(timeoutNanos, TimeUnit.NANOSECONDS);
+      channel.pipeline().addLast(tls, new ProtocolSelector());
+    }
+  }
+
+  private final class ProtocolSelector extends ApplicationProtocolNegotiationHandler {
+    ProtocolSelector() {
+      super(ApplicationProtocolNames.HTTP_1_1);
+    }
+
+    @Override
+    protected void configurePipeline(ChannelHandlerContext context, String protocol) {
+      Channel channel = context.channel();
+      if (protocol.equals(ApplicationProtocolNames.HTTP_2)) {
+        Http2Connection.install(ConnectionPool.this, channel);
+      } else {
+        addConnection(channel, Http1Connection.install(ConnectionPool.this, channel));
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      removeChannel(
+          context.channel(), "TLS handshake failed (check the CA file): " + cause.getMessage());
+      context.close();
+    }
+  }
+}

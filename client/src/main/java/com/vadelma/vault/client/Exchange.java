@@ -1,0 +1,57 @@
+package com.vadelma.vault.client;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt: a request and the response received so far. Confined to one event loop. */
+final class Exchange {
+  private static final int MAX_RESPONSE_BYTES = 4 * RecordLimits.MAX_BODY_BYTES;
+
+  final ApiRequest request;
+  final CompletableFuture<ApiResponse> result = new CompletableFuture<>();
+
+  /** Aborts the transfer. Null until the request is handed to a connection. */
+  @Nullable Runnable abortAction;
+
+  private int status;
+  private Function<String, @Nullable CharSequence> headers = name -> null;
+  private byte[] body = {};
+  private int bodyLength;
+
+  Exchange(ApiRequest request) {
+    this.request = request;
+  }
+
+  void receiveHeaders(int responseStatus, Function<String, @Nullable CharSequence> lookup) {
+    status = responseStatus;
+    headers = lookup;
+  }
+
+  void receiveContent(ByteBuf content) {
+    int newLength = bodyLength + content.readableBytes();
+    if (newLength > MAX_RESPONSE_BYTES) {
+      throw new IllegalStateException("response is larger than " + MAX_RESPONSE_BYTES + " bytes");
+    }
+    if (newLength > body.length) {
+      body = Arrays.copyOf(body, Math.max(newLength, 2 * body.length));
+    }
+    content.getBytes(content.readerIndex(), body, bodyLength, content.readableBytes());
+    bodyLength = newLength;
+  }
+
+  void complete() {
+    byte[] exactBody = bodyLength == body.length ? body : Arrays.copyOf(body, bodyLength);
+    result.complete(new ApiResponse(status, headers, exactBody));
+  }
+
+  /** Fails the attempt. Its outcome is unknown if a write may have left this process. */
+  void fail(String message) {
+    result.completeExceptionally(
+        abortAction == null || request.isReadOnly()
+            ? new RefusedException(VaultException.NO_RESPONSE, message)
+            : new OutcomeUnknownException(VaultException.NO_RESPONSE, message));
+  }
+}

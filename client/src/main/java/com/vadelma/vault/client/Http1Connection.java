@@ -1,0 +1,118 @@
+package com.vadelma.vault.client;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/1.1 keep-alive connection, which carries one request at a time. */
+final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> implements Connection {
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  private final ConnectionPool pool;
+  private final Channel channel;
+  private @Nullable Exchange exchange;
+  private boolean retired;
+  private String closeCause = "the gateway closed the connection";
+
+  private Http1Connection(ConnectionPool pool, Channel channel) {
+    this.pool = pool;
+    this.channel = channel;
+  }
+
+  static Connection install(ConnectionPool pool, Channel channel) {
+    var connection = new Http1Connection(pool, channel);
+    var decoderConfig = new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES);
+    channel.pipeline().addLast(new HttpClientCodec(decoderConfig, false, false), connection);
+    return connection;
+  }
+
+  @Override
+  public int getCapacity() {
+    return 1;
+  }
+
+  @Override
+  public boolean isUsable() {
+    return !retired && channel.isActive();
+  }
+
+  @Override
+  public void send(Exchange nextExchange) {
+    exchange = nextExchange;
+    nextExchange.abortAction = channel::close;
+    ApiRequest request = nextExchange.request;
+    var message =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            HttpMethod.valueOf(request.method()),
+            request.path(),
+            Unpooled.wrappedBuffer(request.body()));
+    HttpHeaders headers = message.headers();
+    headers.add(HttpHeaderNames.HOST, pool.gateway.authority);
+    headers.add(HttpHeaderNames.AUTHORIZATION, pool.gateway.authorization);
+    if (!request.isReadOnly()) {
+      headers.addInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+    }
+    request.headers().forEach(headers::set);
+    channel.writeAndFlush(message, channel.voidPromise());
+  }
+
+  @Override
+  public void retire() {
+    retired = true;
+    if (exchange == null) {
+      channel.close();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    Exchange current = exchange;
+    if (current == null || message.decoderResult().isFailure()) {
+      throw new IllegalStateException("malformed or unsolicited HTTP response");
+    }
+    if (message instanceof HttpResponse response) {
+      retired |= !HttpUtil.isKeepAlive(response);
+      current.receiveHeaders(response.status().code(), response.headers()::get);
+    }
+    if (message instanceof HttpContent content) {
+      current.receiveContent(content.content());
+    }
+    if (message instanceof LastHttpContent) {
+      exchange = null;
+      if (retired) {
+        channel.close();
+      }
+      pool.release(this);
+      current.complete();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (exchange != null) {
+      pool.failExchange(exchange, closeCause);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeCause = cause.toString();
+    retired = true;
+    channel.close();
+  }
+}

@@ -1,0 +1,204 @@
+package com.vadelma.vault.client;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.AsciiString;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.Locale;
+
+/** An HTTP/2 connection. Requests sent in one turn of the event loop share one flush. */
+final class Http2Connection extends Http2EventAdapter implements Connection {
+  private static final int MAX_STREAMS = 256;
+  private static final int WINDOW_BYTES = 16 << 20;
+  private static final int LAST_STREAM_ID = Integer.MAX_VALUE - 2;
+
+  private final ConnectionPool pool;
+  private final Channel channel;
+  private final Http2ConnectionHandler handler;
+  private final ChannelHandlerContext context;
+  private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
+  private int capacity;
+  private boolean retired;
+  private boolean flushScheduled;
+
+  private Http2Connection(ConnectionPool pool, Channel channel) {
+    this.pool = pool;
+    this.channel = channel;
+    handler =
+        new Http2ConnectionHandlerBuilder()
+            .server(false)
+            .initialSettings(
+                Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(WINDOW_BYTES))
+            .gracefulShutdownTimeoutMillis(0)
+            .frameListener(this)
+            .build();
+    handler.connection().addListener(this);
+    channel.pipeline().addLast(handler, new CloseOnError());
+    context = channel.pipeline().context(handler);
+  }
+
+  /** Starts HTTP/2. The connection joins {@code pool} when the gateway's settings arrive. */
+  static void install(ConnectionPool pool, Channel channel) {
+    new Http2Connection(pool, channel).scheduleFlush();
+  }
+
+  @Override
+  public void onSettingsRead(ChannelHandlerContext unused, Http2Settings settings)
+      throws Http2Exception {
+    if (capacity == 0) {
+      var connection = handler.connection();
+      connection
+          .local()
+          .flowController()
+          .incrementWindowSize(connection.connectionStream(), WINDOW_BYTES);
+      capacity = Math.clamp(connection.local().maxActiveStreams(), 1, MAX_STREAMS);
+      pool.addConnection(channel, this);
+    }
+  }
+
+  @Override
+  public int getCapacity() {
+    return capacity;
+  }
+
+  @Override
+  public boolean isUsable() {
+    return !retired && channel.isActive();
+  }
+
+  @Override
+  public void send(Exchange exchange) {
+    int streamId = handler.connection().local().incrementAndGetNextStreamId();
+    retired |= streamId >= LAST_STREAM_ID;
+    exchanges.put(streamId, exchange);
+    exchange.abortAction =
+        () -> {
+          handler.resetStream(context, streamId, Http2Error.CANCEL.code(), context.newPromise());
+          scheduleFlush();
+          // The connection itself may be dead.
+          retire();
+        };
+    ApiRequest request = exchange.request;
+    Http2Headers headers =
+        new DefaultHttp2Headers(false)
+            .method(request.method())
+            .scheme("https")
+            .authority(pool.gateway.authority)
+            .path(new AsciiString(request.path()))
+            .add(HttpHeaderNames.AUTHORIZATION, pool.gateway.authorization);
+    request.headers().forEach((name, value) -> headers.set(name.toLowerCase(Locale.ROOT), value));
+    boolean hasBody = request.body().length > 0;
+    if (hasBody) {
+      headers.addInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+    }
+    handler.encoder().writeHeaders(context, streamId, headers, 0, !hasBody, context.newPromise());
+    if (hasBody) {
+      ByteBuf body = Unpooled.wrappedBuffer(request.body());
+      handler.encoder().writeData(context, streamId, body, 0, true, context.newPromise());
+    }
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                flushScheduled = false;
+                channel.flush();
+              });
+    }
+  }
+
+  @Override
+  public void retire() {
+    retired = true;
+    if (exchanges.isEmpty()) {
+      channel.eventLoop().execute(channel::close);
+    }
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext unused, int streamId, Http2Headers headers, int padding, boolean end) {
+    Exchange exchange = exchanges.get(streamId);
+    if (exchange != null && headers.status() != null) {
+      exchange.receiveHeaders(AsciiString.of(headers.status()).parseInt(), headers::get);
+    }
+    if (exchange != null && end) {
+      exchange.complete();
+    }
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext unused,
+      int streamId,
+      Http2Headers headers,
+      int streamDependency,
+      short weight,
+      boolean exclusive,
+      int padding,
+      boolean end) {
+    onHeadersRead(unused, streamId, headers, padding, end);
+  }
+
+  @Override
+  public int onDataRead(
+      ChannelHandlerContext unused, int streamId, ByteBuf data, int padding, boolean end) {
+    Exchange exchange = exchanges.get(streamId);
+    if (exchange != null) {
+      exchange.receiveContent(data);
+      if (end) {
+        exchange.complete();
+      }
+    }
+    return data.readableBytes() + padding;
+  }
+
+  @Override
+  public void onGoAwayReceived(int lastStreamId, long errorCode, ByteBuf debugData) {
+    retire();
+  }
+
+  @Override
+  public void onStreamClosed(Http2Stream stream) {
+    Exchange exchange = exchanges.remove(stream.id());
+    if (exchange == null) {
+      return;
+    }
+    if (retired) {
+      retire();
+    }
+    // Deferred, because the codec is iterating over its streams when the connection closes.
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              pool.failExchange(exchange, "the stream was closed before the response");
+              pool.release(this);
+            });
+  }
+
+  private static final class CloseOnError extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

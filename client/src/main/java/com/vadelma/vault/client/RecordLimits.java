@@ -1,0 +1,39 @@
+package com.vadelma.vault.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+
+/** The limits of ids and bodies, which the client checks before it sends a request. */
+public final class RecordLimits {
+  public static final int MAX_ID_BYTES = 256;
+  public static final int MAX_BODY_BYTES = 16 << 20;
+
+  private RecordLimits() {}
+
+  /** Throws {@link IllegalArgumentException} unless {@code id} is 1 to 256 bytes of UTF-8. */
+  public static void checkId(String id) {
+    byte[] bytes = id.getBytes(UTF_8);
+    if (bytes.length == 0 || bytes.length > MAX_ID_BYTES) {
+      throw new IllegalArgumentException(
+          "id has " + bytes.length + " bytes; use 1 to " + MAX_ID_BYTES + " bytes of UTF-8");
+    }
+    // The encoder replaces an unpaired surrogate with '?', which would name another record.
+    if (!new String(bytes, UTF_8).equals(id)) {
+      throw new IllegalArgumentException("id has an unpaired surrogate; use valid Unicode");
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code body} is larger than 16 MiB. */
+  public static void checkBody(byte[] body) {
+    if (body.length > MAX_BODY_BYTES) {
+      throw new IllegalArgumentException(
+          "body is larger than " + MAX_BODY_BYTES + " bytes (16 MiB); split the record");
+    }
+  }
+
+  static String encodePath(String id) {
+    checkId(id);
+    return "/v1/records/" + URLEncoder.encode(id, UTF_8).replace("+", "%20");
+  }
+}

@@ -1,0 +1,112 @@
+package com.vadelma.vault.client;
+
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one operation, which run one after another.
+ *
+ * <p>Once an attempt's outcome is unknown, a later refusal says nothing about it. Only a response
+ * from the record's shard (success or 412), which the idempotency key makes the first result,
+ * resolves it.
+ */
+final class RetryingCall {
+  private static final Set<Integer> NO_EFFECT_STATUSES =
+      Set.of(400, 401, 403, 408, 413, 422, 429, 501, 503);
+  private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private final Transport transport;
+  private final Router router;
+  private final ApiRequest request;
+  private final long deadlineNanos;
+  private final CompletableFuture<ApiResponse> result = new CompletableFuture<>();
+  private long backoffNanos = FIRST_BACKOFF_NANOS;
+  private int gatewayIndex = -1;
+  private boolean outcomeUnknown;
+
+  RetryingCall(Transport transport, Router router, ApiRequest request, long retryTimeoutNanos) {
+    this.transport = transport;
+    this.router = router;
+    this.request = request;
+    deadlineNanos = System.nanoTime() + retryTimeoutNanos;
+  }
+
+  /** Returns a 2xx, 304 or, for a read, 404 response. Anything else is a {@link VaultException}. */
+  CompletableFuture<ApiResponse> start() {
+    sendAttempt();
+    return result;
+  }
+
+  private void sendAttempt() {
+    gatewayIndex = router.chooseGateway(request.path(), gatewayIndex);
+    transport
+        .send(gatewayIndex, request)
+        .whenComplete(
+            (response, failure) -> {
+              try {
+                handleAttempt(response, failure);
+              } catch (RuntimeException e) {
+                outcomeUnknown = !request.isReadOnly();
+                fail(VaultException.NO_RESPONSE, "malformed response: " + e);
+              }
+            });
+  }
+
+  private void handleAttempt(@Nullable ApiResponse response, @Nullable Throwable failure) {
+    if (response == null) {
+      outcomeUnknown |= failure instanceof OutcomeUnknownException;
+      String message = String.valueOf(Objects.requireNonNull(failure).getMessage());
+      if (!scheduleRetry(0)) {
+        fail(VaultException.NO_RESPONSE, message);
+      }
+      return;
+    }
+    router.recordShard(request.path(), response);
+    int status = response.getStatus();
+    if (status / 100 == 2 || status == 304 || (status == 404 && request.isReadOnly())) {
+      result.complete(response);
+    } else if (status == 412) {
+      result.completeExceptionally(new PreconditionFailedException(response.describeProblem()));
+    } else {
+      outcomeUnknown |= !request.isReadOnly() && !NO_EFFECT_STATUSES.contains(status);
+      boolean temporary = status == 408 || status == 429 || (status >= 500 && status != 501);
+      if (!temporary || !scheduleRetry(status == 429 ? parseRetryAfterNanos(response) : 0)) {
+        fail(status, response.describeProblem());
+      }
+    }
+  }
+
+  private static long parseRetryAfterNanos(ApiResponse response) {
+    String seconds = response.getHeader("retry-after");
+    return seconds != null && seconds.matches("[0-9]{1,6}")
+        ? TimeUnit.SECONDS.toNanos(Long.parseLong(seconds))
+        : 0;
+  }
+
+  private boolean scheduleRetry(long minDelayNanos) {
+    long delayNanos =
+        minDelayNanos + ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+    if (System.nanoTime() + delayNanos - deadlineNanos >= 0
+        || transport.isClosed()
+        || result.isDone()) {
+      return false;
+    }
+    backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    // Not the I/O threads' timer, which would drop the task when the client is closed.
+    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(this::sendAttempt);
+    return true;
+  }
+
+  private void fail(int status, String message) {
+    result.completeExceptionally(
+        outcomeUnknown
+            ? new OutcomeUnknownException(status, message)
+            : new RefusedException(status, message));
+  }
+}

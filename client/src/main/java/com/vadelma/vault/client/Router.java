@@ -1,0 +1,139 @@
+package com.vadelma.vault.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the gateway for a request: the leader of the record's shard if that is known and
+ * reachable, otherwise a random reachable gateway. A wrong choice costs only a forwarding hop.
+ *
+ * <p>Clients have no keys and cannot compute an id's shard, so the router remembers the {@code
+ * Vadelma-Shard} header of earlier responses in a direct-mapped cache. Thread-safe: a race on the
+ * cache loses a hint.
+ *
+ * <pre>
+ * cache entry: 16 bits of the id's hash | 16 bits shard + 1
+ * </pre>
+ */
+final class Router {
+  private static final long PROBE_INTERVAL_MILLIS = 500;
+  private static final int SHARD_MASK = 0xffff;
+  private static final ApiRequest ROUTING_REQUEST = ApiRequest.of("GET", "/v1/routing");
+
+  private final Transport transport;
+  private final List<Gateway> gateways;
+  private final int[] shardCache;
+
+  /** Confined to the first I/O thread. */
+  private final boolean[] probeInFlight;
+
+  private volatile int[] leaderByShard = {};
+
+  Router(Transport transport, int cacheSize) {
+    this.transport = transport;
+    gateways = transport.gateways;
+    shardCache = new int[cacheSize];
+    probeInFlight = new boolean[gateways.size()];
+  }
+
+  void startProbes() {
+    if (gateways.size() > 1) {
+      transport
+          .eventLoops
+          .getFirst()
+          .scheduleWithFixedDelay(
+              this::probeGateways,
+              PROBE_INTERVAL_MILLIS,
+              PROBE_INTERVAL_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Returns a gateway index for {@code path}, other than {@code excludedIndex} if possible. */
+  int chooseGateway(String path, int excludedIndex) {
+    int leader = findLeader(path);
+    if (leader >= 0 && leader != excludedIndex && gateways.get(leader).reachable) {
+      return leader;
+    }
+    int choice = -1;
+    int candidateCount = 0;
+    var random = ThreadLocalRandom.current();
+    for (int index = 0; index < gateways.size(); index++) {
+      if (index != excludedIndex
+          && gateways.get(index).reachable
+          && random.nextInt(++candidateCount) == 0) {
+        choice = index;
+      }
+    }
+    return choice >= 0 ? choice : random.nextInt(gateways.size());
+  }
+
+  void recordShard(String path, ApiResponse response) {
+    String shard = response.getHeader("vadelma-shard");
+    if (shard != null && shardCache.length > 0) {
+      long hash = hashPath(path);
+      shardCache[toCacheIndex(hash)] =
+          ((int) hash & ~SHARD_MASK) | ((Integer.parseInt(shard) + 1) & SHARD_MASK);
+    }
+  }
+
+  private int findLeader(String path) {
+    int[] leaders = leaderByShard;
+    if (leaders.length == 0 || shardCache.length == 0) {
+      return -1;
+    }
+    long hash = hashPath(path);
+    int entry = shardCache[toCacheIndex(hash)];
+    int shard = (entry & SHARD_MASK) - 1;
+    boolean found =
+        ((entry ^ (int) hash) & ~SHARD_MASK) == 0 && shard >= 0 && shard < leaders.length;
+    return found ? leaders[shard] : -1;
+  }
+
+  private int toCacheIndex(long hash) {
+    return (int) (((hash >>> 32) * shardCache.length) >>> 32);
+  }
+
+  /** A multiplicative hash, because {@link String#hashCode} collides often on similar ids. */
+  private static long hashPath(String path) {
+    long hash = 0;
+    for (int index = 0; index < path.length(); index++) {
+      hash = (Long.rotateLeft(hash, 23) ^ path.charAt(index)) * 0x9e3779b97f4a7c15L;
+    }
+    return hash;
+  }
+
+  private void probeGateways() {
+    int routingSource = shardCache.length > 0 ? chooseGateway("", -1) : -1;
+    for (int index = 0; index < gateways.size(); index++) {
+      if (!probeInFlight[index] && (index == routingSource || !gateways.get(index).reachable)) {
+        probeGateway(index);
+      }
+    }
+  }
+
+  private void probeGateway(int index) {
+    probeInFlight[index] = true;
+    transport
+        .send(index, ROUTING_REQUEST)
+        .whenComplete(
+            (response, failure) -> {
+              probeInFlight[index] = false;
+              if (response != null) {
+                gateways.get(index).reachable = true;
+                if (response.getStatus() == 200) {
+                  updateLeaders(response.parseJson());
+                }
+              }
+            });
+  }
+
+  /** Ignores leaders outside the configured URLs, so that the token goes nowhere else. */
+  private void updateLeaders(JsonNode routing) {
+    List<String> urls = gateways.stream().map(gateway -> gateway.url.toString()).toList();
+    leaderByShard =
+        routing.path("leaders").valueStream().mapToInt(url -> urls.indexOf(url.asText())).toArray();
+  }
+}

@@ -1,0 +1,123 @@
+package com.vadelma.vault.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.TrustManagerFactory;
+
+/** The I/O threads, each with its own connections to every gateway. Thread-safe. */
+final class Transport implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  final List<Gateway> gateways;
+  final List<EventLoop> eventLoops = new ArrayList<>();
+  private final EventLoopGroup group;
+  private final ConnectionPool[][] pools;
+
+  Transport(ClientConfig config, TrustManagerFactory trust) throws IOException {
+    SslContext sslContext = createSslContext(trust, config.http2);
+    gateways = config.getGatewayUrls().stream().map(url -> new Gateway(url, config.token)).toList();
+    group =
+        new MultiThreadIoEventLoopGroup(
+            config.threadCount,
+            new DefaultThreadFactory("vault-client", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group.forEach(executor -> eventLoops.add((EventLoop) executor));
+    Bootstrap template =
+        new Bootstrap()
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    pools = new ConnectionPool[eventLoops.size()][];
+    for (int index = 0; index < pools.length; index++) {
+      EventLoop eventLoop = eventLoops.get(index);
+      pools[index] =
+          gateways.stream()
+              .map(gateway -> new ConnectionPool(gateway, template, eventLoop, sslContext, config))
+              .toArray(ConnectionPool[]::new);
+    }
+  }
+
+  private static SslContext createSslContext(TrustManagerFactory trust, boolean http2)
+      throws IOException {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient().trustManager(trust).endpointIdentificationAlgorithm("HTTPS");
+    if (http2) {
+      builder.applicationProtocolConfig(
+          new ApplicationProtocolConfig(
+              ApplicationProtocolConfig.Protocol.ALPN,
+              ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+              ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+              ApplicationProtocolNames.HTTP_2,
+              ApplicationProtocolNames.HTTP_1_1));
+    }
+    return builder.build();
+  }
+
+  /** Makes one attempt. A call from an I/O thread stays on that thread. */
+  CompletableFuture<ApiResponse> send(int gatewayIndex, ApiRequest request) {
+    var exchange = new Exchange(request);
+    int loopIndex = findCurrentLoop();
+    if (loopIndex >= 0) {
+      pools[loopIndex][gatewayIndex].submit(exchange);
+      return exchange.result;
+    }
+    loopIndex = ThreadLocalRandom.current().nextInt(pools.length);
+    ConnectionPool pool = pools[loopIndex][gatewayIndex];
+    try {
+      eventLoops.get(loopIndex).execute(() -> pool.submit(exchange));
+    } catch (RejectedExecutionException e) {
+      exchange.fail("the client is closed");
+    }
+    return exchange.result;
+  }
+
+  /** Returns the index of the calling I/O thread, or -1 on any other thread. */
+  int findCurrentLoop() {
+    for (int index = 0; index < pools.length; index++) {
+      if (eventLoops.get(index).inEventLoop()) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  void forEachPool(Consumer<ConnectionPool> action) {
+    for (int index = 0; index < pools.length; index++) {
+      for (ConnectionPool pool : pools[index]) {
+        eventLoops.get(index).execute(() -> action.accept(pool));
+      }
+    }
+  }
+
+  boolean isClosed() {
+    return group.isShuttingDown();
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed()) {
+      forEachPool(ConnectionPool::close);
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package com.vadelma.vault.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * A client of a Vadelma Vault cluster. Thread-safe; share one instance.
+ *
+ * <p>Operations fail over between gateways and are retried until {@link
+ * ClientConfig#setRetryTimeout}; a store or delete carries an idempotency key, so it applies at
+ * most once. A failed operation throws {@link RefusedException} or {@link OutcomeUnknownException},
+ * and an invalid id or body throws {@link IllegalArgumentException} at once.
+ *
+ * <p>Futures complete on an I/O thread, so their callbacks must not block. Do not modify a body
+ * before its operation completes.
+ */
+public final class VaultClient implements AutoCloseable {
+  private static final int STREAM_TIMEOUT_MILLIS = 60_000;
+
+  private final TrustManagerFactory trust;
+  private final Transport transport;
+  private final Router router;
+  private final long retryTimeoutNanos;
+  private final String idempotencyKeyPrefix = UUID.randomUUID() + "-";
+  private final AtomicLong idempotencyKeyCount = new AtomicLong();
+
+  /** Creates a client. Connections are opened when requests need them. */
+  public VaultClient(ClientConfig config) throws IOException {
+    trust = readTrust(config.getCaFile());
+    transport = new Transport(config, trust);
+    router = new Router(transport, config.routeCacheSize);
+    retryTimeoutNanos = config.retryTimeout.toNanos();
+    router.startProbes();
+  }
+
+  /** Creates a client with default settings from a cluster.json. */
+  public static VaultClient open(Path clusterFile) throws IOException {
+    return new VaultClient(ClientConfig.readClusterFile(clusterFile));
+  }
+
+  /** Fetches a record; empty if it does not exist. */
+  public Optional<StoredRecord> get(String id) {
+    return await(() -> getAsync(id));
+  }
+
+  public CompletableFuture<Optional<StoredRecord>> getAsync(String id) {
+    return callAsync(ApiRequest.forRecord("GET", id)).thenApply(VaultClient::toRecord);
+  }
+
+  /** Fetches a record unless it still has the ETag of {@code known}, which is then returned. */
+  public Optional<StoredRecord> refresh(String id, StoredRecord known) {
+    return await(() -> refreshAsync(id, known));
+  }
+
+  public CompletableFuture<Optional<StoredRecord>> refreshAsync(String id, StoredRecord known) {
+    return callAsync(ApiRequest.forRecord("GET", id).withHeader("if-none-match", known.etag()))
+        .thenApply(
+            response -> response.getStatus() == 304 ? Optional.of(known) : toRecord(response));
+  }
+
+  /** Returns a record's ETag without fetching its body; empty if it does not exist. */
+  public Optional<String> getEtag(String id) {
+    return await(() -> getEtagAsync(id));
+  }
+
+  public CompletableFuture<Optional<String>> getEtagAsync(String id) {
+    return callAsync(ApiRequest.forRecord("HEAD", id))
+        .thenApply(response -> toRecord(response).map(StoredRecord::etag));
+  }
+
+  /** Creates or replaces a record. */
+  public StoreResult put(String id, byte[] body) {
+    return put(id, body, WriteOptions.UNCONDITIONAL);
+  }
+
+  public StoreResult put(String id, byte[] body, WriteOptions options) {
+    return await(() -> putAsync(id, body, options));
+  }
+
+  public CompletableFuture<StoreResult> putAsync(String id, byte[] body) {
+    return putAsync(id, body, WriteOptions.UNCONDITIONAL);
+  }
+
+  public CompletableFuture<StoreResult> putAsync(String id, byte[] body, WriteOptions options) {
+    RecordLimits.checkBody(body);
+    return callAsync(applyOptions(ApiRequest.forRecord("PUT", id).withBody(body), options))
+        .thenApply(response -> new StoreResult(requireEtag(response), response.getStatus() == 201));
+  }
+
+  /** Deletes a record, present or not. */
+  public void delete(String id) {
+    delete(id, WriteOptions.UNCONDITIONAL);
+  }
+
+  public void delete(String id, WriteOptions options) {
+    await(() -> deleteAsync(id, options));
+  }
+
+  public CompletableFuture<?> deleteAsync(String id) {
+    return deleteAsync(id, WriteOptions.UNCONDITIONAL);
+  }
+
+  public CompletableFuture<?> deleteAsync(String id, WriteOptions options) {
+    return callAsync(applyOptions(ApiRequest.forRecord("DELETE", id), options));
+  }
+
+  /**
+   * Makes any API call with failover and retries, so {@code request} must be safe to repeat.
+   * Returns a 2xx, 304 or, for a read, 404 response; other statuses throw.
+   */
+  public ApiResponse call(ApiRequest request) {
+    return await(() -> callAsync(request));
+  }
+
+  public CompletableFuture<ApiResponse> callAsync(ApiRequest request) {
+    return new RetryingCall(transport, router, request, retryTimeoutNanos).start();
+  }
+
+  /**
+   * Sends {@code request} once, to the gateway with {@code gatewayIndex} in {@link
+   * #getGatewayUrls}, and returns its response whatever the status. Throws only if none arrives.
+   */
+  public ApiResponse send(int gatewayIndex, ApiRequest request) {
+    return await(() -> sendAsync(gatewayIndex, request));
+  }
+
+  public CompletableFuture<ApiResponse> sendAsync(int gatewayIndex, ApiRequest request) {
+    return transport.send(gatewayIndex, request);
+  }
+
+  /** Streams the response to {@code GET path} from a reachable gateway, without retries. */
+  public InputStream openStream(String path) throws IOException {
+    Gateway gateway = transport.gateways.get(router.chooseGateway(path, -1));
+    URLConnection connection = gateway.url.resolve(path).toURL().openConnection();
+    var https = (HttpsURLConnection) connection;
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      https.setSSLSocketFactory(context.getSocketFactory());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK has no TLS implementation", e);
+    }
+    https.setInstanceFollowRedirects(false);
+    https.setConnectTimeout(STREAM_TIMEOUT_MILLIS);
+    https.setReadTimeout(STREAM_TIMEOUT_MILLIS);
+    https.setRequestProperty("Authorization", gateway.authorization.toString());
+    int status = https.getResponseCode();
+    if (status == 200) {
+      return https.getInputStream();
+    }
+    try (InputStream error =
+        Objects.requireNonNullElse(https.getErrorStream(), InputStream.nullInputStream())) {
+      var response = new ApiResponse(status, https::getHeaderField, error.readNBytes(1 << 16));
+      throw new RefusedException(status, response.describeProblem());
+    }
+  }
+
+  public List<URI> getGatewayUrls() {
+    return transport.gateways.stream().map(gateway -> gateway.url).toList();
+  }
+
+  /** Returns the I/O threads. A request made on one of them needs no hand-over between threads. */
+  public List<ScheduledExecutorService> getIoExecutors() {
+    return List.copyOf(transport.eventLoops);
+  }
+
+  /** Opens the maximum number of connections at once, and closes the old ones when idle. */
+  public void reopenConnections() {
+    transport.forEachPool(ConnectionPool::reopenConnections);
+  }
+
+  /** Closes all connections. Unfinished operations fail. */
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private ApiRequest applyOptions(ApiRequest plainRequest, WriteOptions options) {
+    ApiRequest request = plainRequest;
+    if (options.ifMatch() != null) {
+      request = request.withHeader("if-match", options.ifMatch());
+    }
+    if (options.ifAbsent()) {
+      request = request.withHeader("if-none-match", "*");
+    }
+    String key = options.idempotencyKey();
+    if (key == null && retryTimeoutNanos > 0) {
+      key = idempotencyKeyPrefix + idempotencyKeyCount.incrementAndGet();
+    }
+    return key == null ? request : request.withHeader("idempotency-key", key);
+  }
+
+  private static Optional<StoredRecord> toRecord(ApiResponse response) {
+    return response.getStatus() == 404
+        ? Optional.empty()
+        : Optional.of(new StoredRecord(response.getBody(), requireEtag(response)));
+  }
+
+  private static String requireEtag(ApiResponse response) {
+    return Objects.requireNonNull(response.getHeader("etag"), "the response has no ETag header");
+  }
+
+  private <T> T await(Supplier<CompletableFuture<T>> operation) {
+    if (transport.findCurrentLoop() >= 0) {
+      throw new IllegalStateException(
+          "a blocking call on an I/O thread would deadlock; use the Async method");
+    }
+    try {
+      return operation.get().join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof VaultException failure) {
+        failure.fillInStackTrace();
+        throw failure;
+      }
+      throw e;
+    }
+  }
+
+  private static TrustManagerFactory readTrust(Path caFile) throws IOException {
+    try (InputStream input = Files.newInputStream(caFile)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        store.setCertificateEntry("ca-" + store.size(), certificate);
+      }
+      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(store);
+      return factory;
+    } catch (GeneralSecurityException e) {
+      throw new IOException(caFile + " is not a PEM certificate file: " + e.getMessage(), e);
+    }
+  }
+}
