@@ -1,0 +1,74 @@
+package com.vadelma.vault.common;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The callers that a cluster admits. Tokens have 256 random bits, so an unsalted hash protects
+ * them.
+ *
+ * @param version increases with each change
+ */
+public record Credentials(long version, List<Credential> credentials) {
+  private static final int FORMAT_VERSION = 1;
+  private static final int TOKEN_BYTES = 32;
+
+  /** What a credential may do. */
+  public enum Right {
+    READ,
+    WRITE,
+    DELETE,
+    ADMIN
+  }
+
+  /**
+   * One hospital or application.
+   *
+   * @param tokenSha256 the result of {@link #hashToken}
+   * @param idPrefixes the record ids that it may use; empty for all
+   * @param requestsPerSecond the rate limit at each gateway; 0 for none
+   */
+  public record Credential(
+      String name,
+      String tokenSha256,
+      Set<Right> rights,
+      List<String> idPrefixes,
+      int requestsPerSecond) {}
+
+  private record Content(int formatVersion, long version, List<Credential> credentials) {}
+
+  public static Credentials read(Path file) {
+    Content content = Json.readFile(file, Content.class);
+    ConfigFiles.checkFormatVersion(file, content.formatVersion(), FORMAT_VERSION);
+    return new Credentials(content.version(), content.credentials());
+  }
+
+  public void writeDurably(Path file) throws IOException {
+    Json.writeFileDurably(file, new Content(FORMAT_VERSION, version, credentials));
+  }
+
+  /** Returns a new bearer token. */
+  public static String generateToken(SecureRandom random) {
+    byte[] secret = new byte[TOKEN_BYTES];
+    random.nextBytes(secret);
+    return "vdl_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+  }
+
+  /** Returns the SHA-256 of {@code token} in lowercase hexadecimal. */
+  public static String hashToken(String token) {
+    try {
+      byte[] bytes = token.getBytes(StandardCharsets.UTF_8);
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK lacks SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package com.vadelma.vault.common;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A node's exclusive hold on its data directory.
+ *
+ * <p>The file {@code identity.json} names the owner. Without it, a disk mounted at the wrong node
+ * would pass for that node's own, and one copy of the data would silently count as two.
+ */
+public final class DataDirectory implements AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+  private static final String IDENTITY_FILE = "identity.json";
+  private static final String LOCK_FILE = "lock";
+
+  // Closing any descriptor of a file drops the process's POSIX lock on it, so a second open in
+  // this process must be refused before it touches the lock file.
+  private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final FileChannel lockChannel;
+  private boolean wasEmpty;
+
+  private record Identity(int formatVersion, String clusterId, String nodeName) {}
+
+  private DataDirectory(Path path, FileChannel lockChannel) {
+    this.path = path;
+    this.lockChannel = lockChannel;
+  }
+
+  /**
+   * Creates or opens {@code directory} and locks it.
+   *
+   * @throws ConfigException if it is in use, or belongs to another node, cluster or program
+   */
+  public static DataDirectory open(Path directory, String clusterId, String nodeName)
+      throws IOException {
+    DurableFiles.createDirectories(directory);
+    Path path = directory.toRealPath();
+    if (!OPEN_DIRECTORIES.add(path)) {
+      throw createInUseException(path);
+    }
+    FileChannel channel;
+    try {
+      channel =
+          FileChannel.open(
+              path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      OPEN_DIRECTORIES.remove(path);
+      throw e;
+    }
+    var opened = new DataDirectory(path, channel);
+    try {
+      if (channel.tryLock() == null) {
+        throw createInUseException(path);
+      }
+      opened.claimDirectory(new Identity(FORMAT_VERSION, clusterId, nodeName));
+      return opened;
+    } catch (IOException | RuntimeException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  /** Returns whether the directory was new or wiped when it was opened. */
+  public boolean wasEmpty() {
+    return wasEmpty;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lockChannel.isOpen()) {
+      lockChannel.close();
+      OPEN_DIRECTORIES.remove(path);
+    }
+  }
+
+  private void claimDirectory(Identity expected) throws IOException {
+    Path file = path.resolve(IDENTITY_FILE);
+    if (!Files.exists(file)) {
+      checkEmpty();
+      Json.writeFileDurably(file, expected);
+      wasEmpty = true;
+      return;
+    }
+    Identity actual = Json.readFile(file, Identity.class);
+    ConfigFiles.checkFormatVersion(file, actual.formatVersion(), FORMAT_VERSION);
+    if (!actual.equals(expected)) {
+      throw new ConfigException(
+          ("data directory %s belongs to node %s of cluster %s, not to node %s of cluster %s;"
+                  + " mount the right disk, or set data_directory to an empty directory")
+              .formatted(
+                  path,
+                  actual.nodeName(),
+                  actual.clusterId(),
+                  expected.nodeName(),
+                  expected.clusterId()));
+    }
+  }
+
+  private void checkEmpty() throws IOException {
+    try (var entries = Files.list(path)) {
+      if (entries
+          .map(entry -> entry.getFileName().toString())
+          .filter(name -> !name.endsWith(DurableFiles.TEMPORARY_SUFFIX))
+          .anyMatch(name -> !name.equals(LOCK_FILE) && !name.equals("lost+found"))) {
+        throw new ConfigException(
+            "data directory %s holds files but no %s; set data_directory to an empty directory"
+                .formatted(path, IDENTITY_FILE));
+      }
+    }
+  }
+
+  private static ConfigException createInUseException(Path path) {
+    return new ConfigException("data directory " + path + " is in use; stop the node that has it");
+  }
+}

@@ -1,0 +1,55 @@
+package com.vadelma.vault.common;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The file {@code gateway.json} in a gateway's bundle. The gateway rewrites the membership, keyring
+ * and credentials files when an operator changes them.
+ *
+ * @param host the address to listen on
+ * @param tlsDirectory the argument of {@link NodeTls#load}
+ * @param initialPlacement for each shard, the gateways that held its replicas when the cluster was
+ *     created, preferred leader first; a gateway added later is in none of the lists
+ * @param cacheMib the size of the record cache of the whole gateway
+ * @param keyringFile read and written through {@code keyWrapping}
+ * @param postgresqlDirectory holds {@code NAME.json} for each POSTGRESQL member
+ */
+public record GatewayConfig(
+    int formatVersion,
+    String clusterId,
+    String name,
+    String host,
+    int httpPort,
+    int forwardPort,
+    int raftPort,
+    Path tlsDirectory,
+    Path dataDirectory,
+    Path auditDirectory,
+    int shardCount,
+    int replicaCount,
+    List<List<String>> initialPlacement,
+    int cacheMib,
+    ShardSettings shardSettings,
+    Path membershipFile,
+    Path keyringFile,
+    KeyWrapping keyWrapping,
+    Path credentialsFile,
+    Path postgresqlDirectory) {
+  public static final int FORMAT_VERSION = 1;
+  public static final String FILE_NAME = "gateway.json";
+
+  /** Reads the configuration of a bundle. All paths in the result are absolute. */
+  public static GatewayConfig load(Path bundleDirectory) {
+    Path file = bundleDirectory.resolve(FILE_NAME);
+    GatewayConfig config = Json.readFile(file, GatewayConfig.class);
+    ConfigFiles.checkFormatVersion(file, config.formatVersion(), FORMAT_VERSION);
+    return config;
+  }
+
+  /** Reads, at each call, how to connect to the POSTGRESQL member {@code memberName}. */
+  public PostgresqlConnection readPostgresqlConnection(String memberName) {
+    return Json.readFile(
+        postgresqlDirectory.resolve(memberName + ".json"), PostgresqlConnection.class);
+  }
+}

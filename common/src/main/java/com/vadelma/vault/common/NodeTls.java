@@ -1,0 +1,97 @@
+package com.vadelma.vault.common;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+import javax.net.ssl.X509TrustManager;
+
+/**
+ * A node's TLS material. Thread-safe. Every context and key manager presents a renewed certificate
+ * from the next handshake on, so create each once and keep it.
+ *
+ * <p>Gateways and provider nodes have separate authorities. Clients trust only that of the
+ * gateways, so a provider's certificate cannot act as a gateway even to a plain HTTPS client.
+ */
+public final class NodeTls {
+  public static final String CERTIFICATE_FILE = "node.pem";
+  public static final String KEY_FILE = "node.key";
+  public static final String GATEWAY_AUTHORITY_FILE = "gateway-ca.pem";
+  public static final String PROVIDER_AUTHORITY_FILE = "provider-ca.pem";
+
+  private static final String PROTOCOL = "TLSv1.3";
+
+  private final X509TrustManager gatewayAuthority;
+  private final X509TrustManager providerAuthority;
+  private final ReloadingKeyManager keyManager;
+
+  private NodeTls(Path directory) {
+    gatewayAuthority = PemFiles.readTrustManager(directory.resolve(GATEWAY_AUTHORITY_FILE));
+    providerAuthority = PemFiles.readTrustManager(directory.resolve(PROVIDER_AUTHORITY_FILE));
+    keyManager =
+        new ReloadingKeyManager(
+            directory.resolve(CERTIFICATE_FILE),
+            directory.resolve(KEY_FILE),
+            new RoleTrustManager(gatewayAuthority, providerAuthority, _ -> true));
+  }
+
+  /** Reads the four PEM files in {@code tlsDirectory}. */
+  public static NodeTls load(Path tlsDirectory) {
+    return new NodeTls(tlsDirectory);
+  }
+
+  /** Returns a server context for mutual TLS that admits the peers that pass {@code isAllowed}. */
+  public SslContext createServerContext(Predicate<NodeIdentity> isAllowed) {
+    return buildContext(
+        createHttpsServerBuilder()
+            .protocols(PROTOCOL)
+            .clientAuth(ClientAuth.REQUIRE)
+            .trustManager(createTrustManager(isAllowed)));
+  }
+
+  /** Returns a client context for mutual TLS that connects only to {@code server}. */
+  public SslContext createClientContext(NodeIdentity server) {
+    return buildContext(
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.OPENSSL)
+            .protocols(PROTOCOL)
+            .endpointIdentificationAlgorithm(null)
+            .keyManager(keyManager)
+            .trustManager(createTrustManager(server::equals)));
+  }
+
+  /** Returns a builder for a server that asks for no client certificate. The caller adds ALPN. */
+  public SslContextBuilder createHttpsServerBuilder() {
+    return SslContextBuilder.forServer(keyManager).sslProvider(SslProvider.OPENSSL);
+  }
+
+  /** Returns the key manager, for libraries that build their own contexts. */
+  public X509ExtendedKeyManager getKeyManager() {
+    return keyManager;
+  }
+
+  /** Returns a trust manager that admits the peers that pass {@code isAllowed}. */
+  public X509ExtendedTrustManager createTrustManager(Predicate<NodeIdentity> isAllowed) {
+    return new RoleTrustManager(gatewayAuthority, providerAuthority, isAllowed);
+  }
+
+  /** Returns when the certificate in use expires. */
+  public Instant getCertificateExpiry() {
+    return keyManager.getCertificate().getNotAfter().toInstant();
+  }
+
+  private static SslContext buildContext(SslContextBuilder builder) {
+    try {
+      return builder.build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package com.vadelma.vault.common;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/** PEM files that hold one certificate or one PKCS #8 elliptic-curve key. */
+public final class PemFiles {
+  private PemFiles() {}
+
+  public static X509Certificate readCertificate(Path file) {
+    try {
+      var input = new ByteArrayInputStream(readBlock(file));
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new ConfigException(file + " is not a PEM certificate; restore it from its bundle", e);
+    }
+  }
+
+  public static PrivateKey readPrivateKey(Path file) {
+    try {
+      return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(readBlock(file)));
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new ConfigException(file + " is not a PKCS #8 EC key; restore it from its bundle", e);
+    }
+  }
+
+  /** Returns a trust manager whose only anchor is the certificate in {@code authorityFile}. */
+  public static X509TrustManager readTrustManager(Path authorityFile) {
+    try {
+      var anchors = KeyStore.getInstance("PKCS12");
+      anchors.load(null, null);
+      anchors.setCertificateEntry("authority", readCertificate(authorityFile));
+      var factory = TrustManagerFactory.getInstance("PKIX");
+      factory.init(anchors);
+      return (X509TrustManager) factory.getTrustManagers()[0];
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("cannot create a trust manager for " + authorityFile, e);
+    }
+  }
+
+  /** Writes {@code der} as one block of {@code type}: "CERTIFICATE" or "PRIVATE KEY". */
+  public static void writeDurably(Path file, String type, byte[] der) throws IOException {
+    String body =
+        Base64.getMimeEncoder(64, "\n".getBytes(StandardCharsets.US_ASCII)).encodeToString(der);
+    DurableFiles.writeAtomically(
+        file, "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----\n");
+  }
+
+  private static byte[] readBlock(Path file) {
+    return Base64.getMimeDecoder()
+        .decode(ConfigFiles.readText(file).replaceAll("-----[A-Z ]+-----", ""));
+  }
+}

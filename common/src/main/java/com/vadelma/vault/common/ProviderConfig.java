@@ -1,0 +1,38 @@
+package com.vadelma.vault.common;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file {@code provider.json} in a provider node's bundle.
+ *
+ * @param provider which of the four shares the node stores, 0 to 3
+ * @param host the address to listen on
+ * @param tlsDirectory the argument of {@link NodeTls#load}
+ * @param requestLog where to log each request item, or null for no log
+ * @param capacityBytes the most disk space that the node uses; 0 for the whole file system
+ * @param reserveBytes the free space below which the node reports low space
+ */
+public record ProviderConfig(
+    int formatVersion,
+    String clusterId,
+    String name,
+    int provider,
+    String host,
+    int port,
+    Path tlsDirectory,
+    Path dataDirectory,
+    @Nullable Path requestLog,
+    long capacityBytes,
+    long reserveBytes) {
+  public static final int FORMAT_VERSION = 1;
+  public static final String FILE_NAME = "provider.json";
+
+  /** Reads the configuration of a bundle. All paths in the result are absolute. */
+  public static ProviderConfig load(Path bundleDirectory) {
+    Path file = bundleDirectory.resolve(FILE_NAME);
+    ProviderConfig config = Json.readFile(file, ProviderConfig.class);
+    ConfigFiles.checkFormatVersion(file, config.formatVersion(), FORMAT_VERSION);
+    return config;
+  }
+}
