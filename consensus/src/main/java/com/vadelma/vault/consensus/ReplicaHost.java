@@ -1,0 +1,13 @@
+package com.vadelma.vault.consensus;
+
+/** Owns the state machines of the groups that a {@link ConsensusServer} hosts. Thread-safe. */
+public interface ReplicaHost {
+  /** Returns an empty state machine for {@code shard}, of which this gateway is now a member. */
+  LogStateMachine openReplica(int shard);
+
+  /** This gateway has left the group of {@code shard}. Not called when the server closes. */
+  void closeReplica(int shard);
+
+  /** An fsync failed or an invariant broke. The host must stop the process. */
+  void onFatalError(Throwable cause);
+}
