@@ -19,6 +19,7 @@
     <module>client</module>
     <module>deployment</module>
     <module>bench</module>
+    <module>history</module>
     <module>simulation</module>
     <module>verification</module>
     <module>cli</module>
@@ -107,6 +108,11 @@
       <dependency>
         <groupId>com.vadelma.vault</groupId>
         <artifactId>vadelma-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.vadelma.vault</groupId>
+        <artifactId>vadelma-history</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -18,5 +18,9 @@
       <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-provider</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-history</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -26,5 +26,13 @@
       <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-history</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>
