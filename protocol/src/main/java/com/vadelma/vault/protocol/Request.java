@@ -29,6 +29,9 @@ public sealed interface Request {
   /** Lists the extents of one owner. Answered with {@link Response.Extents}. */
   record ListExtents(long owner) implements Request {}
 
+  /** Lists the labels of one extent, for repair. Answered with {@link Response.Labels}. */
+  record ListLabels(Label extent) implements Request {}
+
   /**
    * Makes the node copy the shares of {@code extent} that it lacks from other nodes of its
    * provider. Answered with {@link Response.Done} once the copies are durable.

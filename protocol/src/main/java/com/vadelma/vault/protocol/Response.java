@@ -32,6 +32,9 @@ public sealed interface Response {
   /** An extent and the number of distinct, durable, intact shares that the node holds of it. */
   record ExtentSummary(Label extent, int shareCount) {}
 
+  /** The labels of the durable, intact shares that the node holds of one extent. */
+  record Labels(NodeState state, List<Label> labels) implements Reply {}
+
   /** The node is alive but did not carry out the request, for example because its disk is full. */
   record Rejected(NodeState state, String reason) implements Reply {}
 

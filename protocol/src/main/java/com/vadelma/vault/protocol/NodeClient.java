@@ -1,0 +1,69 @@
+package com.vadelma.vault.protocol;
+
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a connection to one node and reopens it on demand. State belongs to the event loop. */
+final class NodeClient {
+  /** Requests fail at once for this long after a connection fails. */
+  private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final String CLOSED_REASON = "the transport is closed";
+
+  private final EventLoop eventLoop;
+  private final Supplier<SslContext> contextFactory;
+  private final String host;
+  private final int port;
+  private @Nullable SslContext context;
+  private @Nullable NodeConnection connection;
+  private boolean isClosed;
+
+  NodeClient(EventLoop eventLoop, Supplier<SslContext> contextFactory, String host, int port) {
+    this.eventLoop = eventLoop;
+    this.contextFactory = contextFactory;
+    this.host = host;
+    this.port = port;
+  }
+
+  /** Thread-safe. */
+  void send(Request request, long timeoutNanos, Consumer<Response> callback) {
+    try {
+      eventLoop.execute(
+          () -> {
+            if (isClosed) {
+              callback.accept(new Response.Unreachable(CLOSED_REASON));
+            } else {
+              getConnection().send(request, timeoutNanos, callback);
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      callback.accept(new Response.Unreachable(CLOSED_REASON));
+    }
+  }
+
+  /** Thread-safe. */
+  void close() {
+    eventLoop.execute(
+        () -> {
+          isClosed = true;
+          if (connection != null) {
+            connection.fail(CLOSED_REASON);
+          }
+        });
+  }
+
+  private NodeConnection getConnection() {
+    if (context == null) {
+      context = contextFactory.get();
+    }
+    if (connection == null || connection.hasFailedBefore(RECONNECT_DELAY_NANOS)) {
+      connection = new NodeConnection(eventLoop, context, host, port);
+    }
+    return connection;
+  }
+}

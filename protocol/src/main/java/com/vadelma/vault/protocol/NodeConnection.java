@@ -1,0 +1,205 @@
+package com.vadelma.vault.protocol;
+
+import com.vadelma.vault.common.EventLoops;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.Future;
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to a node and its outstanding requests. Only its event loop may call it.
+ *
+ * <pre>
+ * connecting --handshake--&gt; ready
+ * connecting, ready --error, close, invalid reply or silence--&gt; failed (final)
+ * </pre>
+ */
+final class NodeConnection {
+  static final int MAX_OUTSTANDING_REQUESTS = 4096;
+
+  /** Above this many bytes that the socket has not taken, requests fail at once. */
+  static final int MAX_UNSENT_BYTES = 16 << 20;
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+  // A machine that lost power or its link resets nothing, and TCP backs off for minutes.
+  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final EventLoop eventLoop;
+  private final Channel channel;
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+
+  // A random origin keeps the ids of two providers' connections apart.
+  private long nextRequestId = RANDOM.nextLong();
+  private long unsentBytes;
+  private boolean isReady;
+  private boolean isAwaitingReply;
+  private long awaitingSinceNanos;
+  private Response.@Nullable Unreachable failure;
+  private long failedAtNanos;
+
+  private record Call(Request request, Consumer<Response> callback, Future<?> timeout) {}
+
+  NodeConnection(EventLoop eventLoop, SslContext context, String host, int port) {
+    this.eventLoop = eventLoop;
+    ChannelFuture connect =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(EventLoops.getChannelClass())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    SslHandler tls = context.newHandler(channel.alloc());
+                    tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+                    channel.pipeline().addLast(tls);
+                    WireFormat.addFraming(channel);
+                    channel.pipeline().addLast(new ReplyHandler());
+                  }
+                })
+            .connect(host, port);
+    channel = connect.channel();
+    connect.addListener(this::failOnError);
+  }
+
+  boolean hasFailedBefore(long ageNanos) {
+    return failure != null && System.nanoTime() - failedAtNanos > ageNanos;
+  }
+
+  void send(Request request, long timeoutNanos, Consumer<Response> callback) {
+    int frameBytes = RequestCodec.estimateFrameBytes(request);
+    if (failure != null) {
+      callback.accept(failure);
+    } else if (frameBytes > WireFormat.MAX_FRAME_BYTES) {
+      callback.accept(new Response.Unreachable("a request of " + frameBytes + " bytes is too big"));
+    } else if (calls.size() >= MAX_OUTSTANDING_REQUESTS || unsentBytes >= MAX_UNSENT_BYTES) {
+      callback.accept(new Response.Unreachable("the send queue is full"));
+      failIfSilent();
+    } else {
+      long requestId = nextRequestId++;
+      Future<?> timeout =
+          eventLoop.schedule(() -> expireCall(requestId), timeoutNanos, TimeUnit.NANOSECONDS);
+      calls.put(requestId, new Call(request, callback, timeout));
+      unsentBytes += frameBytes;
+      if (isReady) {
+        writeRequest(requestId, request);
+      }
+    }
+  }
+
+  /** Closes the connection and answers every outstanding request as unreachable. */
+  void fail(String reason) {
+    if (failure != null) {
+      return;
+    }
+    var unreachable = new Response.Unreachable(reason);
+    failure = unreachable;
+    failedAtNanos = System.nanoTime();
+    List<Call> failedCalls = List.copyOf(calls.values());
+    calls.clear();
+    if (channel.isRegistered()) {
+      channel.close();
+    }
+    failedCalls.forEach(call -> completeCall(call, unreachable));
+  }
+
+  private void writeRequest(long requestId, Request request) {
+    if (!isAwaitingReply) {
+      isAwaitingReply = true;
+      awaitingSinceNanos = System.nanoTime();
+    }
+    int frameBytes = RequestCodec.estimateFrameBytes(request);
+    channel
+        .writeAndFlush(RequestCodec.encode(channel.alloc(), requestId, request))
+        .addListener(
+            write -> {
+              unsentBytes -= frameBytes;
+              failOnError(write);
+            });
+  }
+
+  private void expireCall(long requestId) {
+    Call call = calls.remove(requestId);
+    if (call != null) {
+      if (!isReady) {
+        unsentBytes -= RequestCodec.estimateFrameBytes(call.request());
+      }
+      call.callback().accept(new Response.Unreachable("timeout"));
+      failIfSilent();
+    }
+  }
+
+  private void failIfSilent() {
+    if (isAwaitingReply && System.nanoTime() - awaitingSinceNanos > MAX_SILENCE_NANOS) {
+      fail("the node stopped replying");
+    }
+  }
+
+  private void failOnError(Future<?> operation) {
+    if (!operation.isSuccess()) {
+      fail(String.valueOf(operation.cause()));
+    }
+  }
+
+  private static void completeCall(Call call, Response response) {
+    call.timeout().cancel(false);
+    call.callback().accept(response);
+  }
+
+  private final class ReplyHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      long requestId = WireFormat.readRequestId(frame);
+      Call call = calls.get(requestId);
+      Response reply = call == null ? null : ReplyCodec.decode(frame, call.request());
+      calls.remove(requestId);
+      isAwaitingReply = !calls.isEmpty();
+      awaitingSinceNanos = System.nanoTime();
+      if (call != null && reply != null) {
+        completeCall(call, reply);
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent handshake) {
+        if (handshake.isSuccess()) {
+          isReady = true;
+          new LinkedHashMap<>(calls).forEach((id, call) -> writeRequest(id, call.request()));
+        } else {
+          fail("TLS handshake failed: " + handshake.cause());
+        }
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      fail("the node closed the connection");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      fail(cause.toString());
+    }
+  }
+}

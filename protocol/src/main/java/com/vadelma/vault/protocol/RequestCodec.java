@@ -1,0 +1,116 @@
+package com.vadelma.vault.protocol;
+
+import static com.vadelma.vault.protocol.WireFormat.readLabel;
+import static com.vadelma.vault.protocol.WireFormat.readLabels;
+import static com.vadelma.vault.protocol.WireFormat.writeLabel;
+import static com.vadelma.vault.protocol.WireFormat.writeLabels;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.CorruptedFrameException;
+
+/**
+ * Encodes requests in the frames of {@link WireFormat}.
+ *
+ * <pre>
+ * 1 Put:         owner (8) | extent (16) | list of labels (16) | length (4) | shares
+ * 2 Get:         list of labels (16)
+ * 3 Probe:       empty
+ * 4 Delete:      list of extents (16)
+ * 5 ListExtents: owner (8)
+ * 6 ListLabels:  extent (16)
+ * 7 Repair:      owner (8) | extent (16) | list of [name | host | port (2)]
+ * </pre>
+ */
+public final class RequestCodec {
+  private static final int PUT = 1;
+  private static final int GET = 2;
+  private static final int PROBE = 3;
+  private static final int DELETE = 4;
+  private static final int LIST_EXTENTS = 5;
+  private static final int LIST_LABELS = 6;
+  private static final int REPAIR = 7;
+
+  private static final int MAX_FIXED_BYTES = WireFormat.HEADER_BYTES + 32;
+  private static final int MIN_SOURCE_BYTES = 4;
+  private static final int MAX_SOURCE_BYTES = 514;
+
+  private RequestCodec() {}
+
+  /** Returns an upper bound on the size of the frame of {@code request}. */
+  static int estimateFrameBytes(Request request) {
+    return MAX_FIXED_BYTES
+        + switch (request) {
+          case Request.Put put -> put.labels().size() * Label.BYTES + put.shares().length;
+          case Request.Get get -> get.labels().size() * Label.BYTES;
+          case Request.Delete delete -> delete.extents().size() * Label.BYTES;
+          case Request.Repair repair -> repair.sources().size() * MAX_SOURCE_BYTES;
+          case Request.Probe _, Request.ListExtents _, Request.ListLabels _ -> 0;
+        };
+  }
+
+  /** Returns a whole frame, which the caller must release. */
+  static ByteBuf encode(ByteBufAllocator allocator, long requestId, Request request) {
+    ByteBuf frame = allocator.ioBuffer(estimateFrameBytes(request));
+    WireFormat.startFrame(frame, requestId);
+    switch (request) {
+      case Request.Put put -> {
+        writeLabel(frame.writeByte(PUT).writeLong(put.owner()), put.extent());
+        writeLabels(frame, put.labels());
+        frame.writeInt(put.shares().length).writeBytes(put.shares());
+      }
+      case Request.Get get -> writeLabels(frame.writeByte(GET), get.labels());
+      case Request.Probe _ -> frame.writeByte(PROBE);
+      case Request.Delete delete -> writeLabels(frame.writeByte(DELETE), delete.extents());
+      case Request.ListExtents list -> frame.writeByte(LIST_EXTENTS).writeLong(list.owner());
+      case Request.ListLabels list -> writeLabel(frame.writeByte(LIST_LABELS), list.extent());
+      case Request.Repair repair -> {
+        writeLabel(frame.writeByte(REPAIR).writeLong(repair.owner()), repair.extent());
+        WireFormat.writeList(frame, repair.sources(), RequestCodec::writeSource);
+      }
+    }
+    return WireFormat.finishFrame(frame);
+  }
+
+  /**
+   * Reads what follows the request id.
+   *
+   * @throws CorruptedFrameException or IndexOutOfBoundsException if the frame is malformed
+   */
+  public static Request decode(ByteBuf frame) {
+    int type = frame.readUnsignedByte();
+    Request request =
+        switch (type) {
+          case PUT ->
+              new Request.Put(
+                  frame.readLong(),
+                  readLabel(frame),
+                  readLabels(frame),
+                  WireFormat.readBytes(frame));
+          case GET -> new Request.Get(readLabels(frame));
+          case PROBE -> new Request.Probe();
+          case DELETE -> new Request.Delete(readLabels(frame));
+          case LIST_EXTENTS -> new Request.ListExtents(frame.readLong());
+          case LIST_LABELS -> new Request.ListLabels(readLabel(frame));
+          case REPAIR ->
+              new Request.Repair(
+                  frame.readLong(),
+                  readLabel(frame),
+                  WireFormat.readList(frame, MIN_SOURCE_BYTES, RequestCodec::readSource));
+          default -> throw new CorruptedFrameException("unknown request type " + type);
+        };
+    WireFormat.checkFullyRead(frame);
+    return request;
+  }
+
+  private static void writeSource(ByteBuf frame, Request.Source source) {
+    WireFormat.writeString(frame, source.name());
+    WireFormat.writeString(frame, source.host());
+    frame.writeShort(source.port());
+  }
+
+  private static Request.Source readSource(ByteBuf frame) {
+    return new Request.Source(
+        WireFormat.readString(frame), WireFormat.readString(frame), frame.readUnsignedShort());
+  }
+}
