@@ -1,0 +1,12 @@
+package com.vadelma.vault.verification;
+
+import com.vadelma.vault.verification.faults.HistoryCommand;
+import picocli.CommandLine.Command;
+
+/** The parent of the verification suites. */
+@Command(
+    name = "verify",
+    mixinStandardHelpOptions = true,
+    description = "Check the promises on a running cluster.",
+    subcommands = {HistoryCommand.class})
+public final class VerifyCommand {}

@@ -1,0 +1,142 @@
+package com.vadelma.vault.verification.faults;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loopback TCP proxies between the nodes, for partitions without root. A blocked direction holds
+ * its bytes and delivers them when it is unblocked, as TCP does. Thread-safe.
+ */
+final class ProxyNetwork implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProxyNetwork.class);
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final Supplier<Map<String, Long>> pidsByName;
+  private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
+
+  /** Interrupting a virtual thread closes the socket on which it blocks. */
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  private record Direction(String sender, String receiver) {}
+
+  /** Takes a supplier of the running nodes' process ids. */
+  ProxyNetwork(Supplier<Map<String, Long>> pidsByName) {
+    this.pidsByName = pidsByName;
+  }
+
+  /** Starts a proxy for {@code targetPort} of the node {@code serverName}, and returns its port. */
+  int addProxy(String serverName, int targetPort) {
+    try {
+      var listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
+      threads.execute(() -> acceptConnections(listener, serverName, targetPort));
+      return listener.getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Holds all bytes from {@code senders} to {@code receivers}, whichever side connected. */
+  void blockTraffic(Collection<String> senders, Collection<String> receivers) {
+    for (String sender : senders) {
+      receivers.forEach(receiver -> blockedDirections.add(new Direction(sender, receiver)));
+    }
+  }
+
+  void unblockAllTraffic() {
+    blockedDirections.clear();
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    threads.close();
+  }
+
+  private void acceptConnections(ServerSocket listener, String serverName, int targetPort) {
+    try (listener) {
+      while (true) {
+        Socket socket = listener.accept();
+        threads.execute(new Connection(socket, serverName, targetPort));
+      }
+    } catch (IOException e) {
+      LOGGER.debug("The proxy for {} stopped", serverName, e);
+    }
+  }
+
+  private final class Connection implements Runnable {
+    private final Socket client;
+    private final String serverName;
+    private final int targetPort;
+    private volatile @Nullable String clientName;
+
+    Connection(Socket client, String serverName, int targetPort) {
+      this.client = client;
+      this.serverName = serverName;
+      this.targetPort = targetPort;
+    }
+
+    @Override
+    public void run() {
+      try (client;
+          var server = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+        threads.execute(() -> copyBytes(server, client, false));
+        copyBytes(client, server, true);
+      } catch (IOException e) {
+        LOGGER.debug("No connection to {}", serverName, e);
+      }
+    }
+
+    private void copyBytes(Socket source, Socket destination, boolean toServer) {
+      byte[] buffer = new byte[BUFFER_BYTES];
+      try (source;
+          destination) {
+        destination.setTcpNoDelay(true);
+        InputStream input = source.getInputStream();
+        while (true) {
+          int count = input.read(buffer);
+          while (isBlocked(toServer)) {
+            Thread.sleep(POLL_INTERVAL);
+          }
+          if (count < 0) {
+            return;
+          }
+          destination.getOutputStream().write(buffer, 0, count);
+        }
+      } catch (IOException | InterruptedException e) {
+        LOGGER.debug("A connection to {} ended", serverName, e);
+      }
+    }
+
+    private boolean isBlocked(boolean toServer) throws IOException {
+      if (blockedDirections.isEmpty()) {
+        return false;
+      }
+      String name = clientName;
+      if (name == null) {
+        // Dropping a connection of unknown origin keeps the partition complete.
+        name =
+            SocketOwners.findOwner(client.getPort(), client.getLocalPort(), pidsByName.get())
+                .orElseThrow(() -> new IOException("no running node owns the connection"));
+        clientName = name;
+      }
+      return blockedDirections.contains(
+          toServer ? new Direction(name, serverName) : new Direction(serverName, name));
+    }
+  }
+}
