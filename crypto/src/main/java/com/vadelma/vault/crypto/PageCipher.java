@@ -95,9 +95,9 @@ public final class PageCipher {
   }
 
   private static byte[] readBytes(ByteBuffer input, int length) {
-    int start = input.position();
-    input.position(start + length);
-    return Arrays.copyOfRange(input.array(), start, start + length);
+    byte[] bytes = new byte[length];
+    input.get(bytes);
+    return bytes;
   }
 
   private static GCMParameterSpec createNonce(long pageId) {

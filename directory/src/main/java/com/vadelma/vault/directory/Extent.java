@@ -45,6 +45,7 @@ public final class Extent {
   // Derived from the arrays, and recomputed when a checkpoint is read.
   int writtenSlotCount;
   int pageCount;
+  int unreadPageCount;
   int unusedPadCount;
   int referenceCount;
   long lastReferencingExtent;
@@ -109,6 +110,10 @@ public final class Extent {
 
   public int getPageCount() {
     return pageCount;
+  }
+
+  public int getUnreadPageCount() {
+    return unreadPageCount;
   }
 
   /** Returns whether an unread page, or one with a live entry, has a share here. */
@@ -218,6 +223,7 @@ public final class Extent {
     for (int offset = 0; offset < extent.flags.length; offset++) {
       extent.unusedPadCount += Integer.bitCount(extent.flags[offset] & PAD_FLAGS);
       extent.writtenSlotCount += extent.hasFlag(offset, WRITTEN_FLAG) ? 1 : 0;
+      extent.unreadPageCount += extent.isUnreadPage(offset) ? 1 : 0;
       extent.pageCount += extent.isPage(offset) ? 1 : 0;
     }
     byte[] bytes = new byte[extent.pageCount * Slots.SHARE_COUNT * Integer.BYTES];

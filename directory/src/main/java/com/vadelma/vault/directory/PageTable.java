@@ -208,13 +208,16 @@ public final class PageTable {
     }
     extent.setFlags(offset, Extent.PAGE_FLAG);
     extent.pageCount++;
+    extent.unreadPageCount++;
     pageCount++;
     addReferences(slot, 1);
   }
 
   boolean retirePage(long slot) {
     if (isUnreadPage(slot)) {
-      getExtentOf(slot).setFlags(Slots.getOffset(slot), Extent.RETIRED_FLAG);
+      Extent extent = getExtentOf(slot);
+      extent.setFlags(Slots.getOffset(slot), Extent.RETIRED_FLAG);
+      extent.unreadPageCount--;
       if (!hasLiveEntry(slot)) {
         addReferences(slot, -1);
       }

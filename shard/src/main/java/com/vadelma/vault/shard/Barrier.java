@@ -1,0 +1,64 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import java.util.ArrayDeque;
+
+/**
+ * Holds each answer until, after its request arrived, the shard has committed a log entry and some
+ * node of each provider has replied. No clock or lease is involved.
+ *
+ * <p>Each waiter takes the next ticket. Each log entry and provider request notes the last ticket
+ * when it is sent, and its completion vouches for all tickets up to that one.
+ */
+final class Barrier {
+  private final ArrayDeque<Runnable> waiters = new ArrayDeque<>();
+  private final long[] contactedTickets = new long[Membership.PROVIDER_COUNT];
+  private long lastTicket;
+  private long roundTicket;
+  private long committedTicket;
+
+  void await(Runnable action) {
+    lastTicket++;
+    waiters.add(action);
+  }
+
+  long getLastTicket() {
+    return lastTicket;
+  }
+
+  /** Returns the last ticket that a round has left for. */
+  long getRoundTicket() {
+    return roundTicket;
+  }
+
+  /** Returns whether a request has arrived since the last round left. */
+  boolean needsRound() {
+    return roundTicket < lastTicket;
+  }
+
+  void onRoundSent() {
+    roundTicket = lastTicket;
+  }
+
+  boolean hasContacted(int provider, long ticket) {
+    return contactedTickets[provider] >= ticket;
+  }
+
+  void onProviderReplied(int provider, long ticket) {
+    contactedTickets[provider] = Math.max(contactedTickets[provider], ticket);
+  }
+
+  void onEntryCommitted(long ticket) {
+    committedTicket = Math.max(committedTicket, ticket);
+  }
+
+  void releaseWaiters() {
+    long passedTicket = committedTicket;
+    for (long ticket : contactedTickets) {
+      passedTicket = Math.min(passedTicket, ticket);
+    }
+    while (lastTicket - waiters.size() < passedTicket) {
+      waiters.remove().run();
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.PadGenerator;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Slots;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps committed, open extents ready for rounds. A round never spans two extents, because the split
+ * would show a provider which of its shares came first.
+ */
+final class ExtentAllocator {
+  private static final int READY_EXTENTS = 3;
+
+  /** Space is freed an extent at a time, so an extent is this fraction of the stored pages. */
+  private static final int EXTENTS_PER_STORE = 32;
+
+  private static final int MIN_CAPACITY = 2 * RoundScheduler.BULK_FLOOR_PAGES;
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final Inventory inventory;
+  private final Proposer proposer;
+  private final ArrayDeque<OpenExtent> ready = new ArrayDeque<>();
+  private final LongSet extentsInUse = new LongOpenHashSet();
+  private long nextNumber;
+  private int uncommittedCount;
+
+  /** An open extent and its unfinished rounds. */
+  final class OpenExtent {
+    final Extent extent;
+    private int nextOffset;
+    private int roundsInFlight;
+    private boolean abandoned;
+
+    private OpenExtent(Extent extent) {
+      this.extent = extent;
+    }
+
+    int getNextOffset() {
+      return nextOffset;
+    }
+
+    int getFreeSlots() {
+      return extent.getCapacity() - nextOffset;
+    }
+
+    /** Takes {@code count} slots for a round and returns the first one's offset. */
+    int beginRound(int count) {
+      extentsInUse.add(extent.getNumber());
+      roundsInFlight++;
+      nextOffset += count;
+      return nextOffset - count;
+    }
+
+    /** Call after the round has failed or proposed its slots. */
+    void endRound() {
+      roundsInFlight--;
+      closeIfFinished();
+    }
+
+    private void closeIfFinished() {
+      if (abandoned && roundsInFlight == 0) {
+        proposer.enqueue(new Command.AdvanceExtent(extent.getNumber(), Extent.State.CLOSED), _ -> extentsInUse.remove(extent.getNumber()));
+      }
+    }
+  }
+
+  ExtentAllocator(LeaderContext context, StorageNodes nodes, Inventory inventory, Proposer proposer) {
+    this.context = context;
+    this.nodes = nodes;
+    this.inventory = inventory;
+    this.proposer = proposer;
+  }
+
+  /** Returns the open extents to which shares have been sent. */
+  LongSet getExtentsInUse() {
+    return extentsInUse;
+  }
+
+  /** Returns a usable extent with {@code minFreeSlots} free slots, or null until one commits. */
+  @Nullable OpenExtent findExtent(int minFreeSlots) {
+    while (!ready.isEmpty() && (ready.element().getFreeSlots() < minFreeSlots || !isUsable(ready.element().extent))) {
+      abandonExtent(ready.remove());
+    }
+    return ready.peek();
+  }
+
+  /** Proposes new extents until enough are ready. */
+  void openExtents(long allowedPages) {
+    while (ready.size() + uncommittedCount < READY_EXTENTS && nodes.isWritable()) {
+      int[][] replicas = new int[Membership.PROVIDER_COUNT][];
+      for (int provider = 0; provider < replicas.length; provider++) {
+        List<StorageNode> chosen = ReplicaPlacement.chooseReplicas(nodes.getNodes(provider), context.random);
+        replicas[provider] = chosen.stream().mapToInt(StorageNode::getId).toArray();
+        if (!hasWriteQuorum(replicas[provider])) {
+          return;
+        }
+      }
+      int minCapacity = Math.clamp(context.settings.minPadPoolSize() / 4, MIN_CAPACITY, Slots.MAX_EXTENT_SLOTS);
+      int capacity = Math.clamp(allowedPages / EXTENTS_PER_STORE, minCapacity, Slots.MAX_EXTENT_SLOTS);
+      openExtent(capacity - capacity % RoundScheduler.GROUP_PAGES, replicas);
+    }
+  }
+
+  private void openExtent(int capacity, int[][] replicas) {
+    long number = Math.max(nextNumber, context.pages.getNextExtentNumber());
+    nextNumber = number + 1;
+    Keyring keyring = context.environment.keyring().get();
+    int generation = keyring.getCurrentGeneration();
+    byte[] wrappedSeed = PadGenerator.generate(context.environment.random()).wrapSeed(keyring, generation);
+    uncommittedCount++;
+    proposer.enqueue(
+        new Command.OpenExtent(number, generation, capacity, wrappedSeed, replicas),
+        _ -> {
+          uncommittedCount--;
+          ready.add(new OpenExtent(Objects.requireNonNull(context.pages.findExtent(number), "opened extent")));
+        });
+  }
+
+  /** Closes the extents that the sweep needs, that repair needs, or that better nodes can replace. */
+  void abandonExtents(long lastUrgentExtent) {
+    Predicate<OpenExtent> isOutdated = open -> open.extent.getNumber() <= lastUrgentExtent || isBadlyPlaced(open.extent);
+    for (OpenExtent open : ready.stream().filter(isOutdated).toList()) {
+      ready.remove(open);
+      abandonExtent(open);
+    }
+  }
+
+  private void abandonExtent(OpenExtent open) {
+    open.abandoned = true;
+    open.closeIfFinished();
+  }
+
+  private boolean isUsable(Extent extent) {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      if (inventory.isDegraded(extent.getNumber(), provider) || !hasWriteQuorum(extent.getReplicas(provider))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasWriteQuorum(int[] replicaIds) {
+    int writableCount = 0;
+    for (int id : replicaIds) {
+      StorageNode node = nodes.findNode(id);
+      writableCount += node != null && node.acceptsWrites() ? 1 : 0;
+    }
+    return writableCount >= StorageNodes.computeQuorum(replicaIds.length);
+  }
+
+  private boolean isBadlyPlaced(Extent extent) {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      List<StorageNode> current = nodes.findNodes(extent.getReplicas(provider));
+      List<StorageNode> best = ReplicaPlacement.chooseReplicas(nodes.getNodes(provider), context.random);
+      boolean needsMoveOrRepair =
+          current.stream().anyMatch(node -> node.member.draining() || (node.acceptsWrites() && inventory.isIncomplete(extent.getNumber(), node.getId())));
+      if (needsMoveOrRepair || current.size() < extent.getReplicas(provider).length || sumPenalties(best) < sumPenalties(current)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int sumPenalties(List<StorageNode> replicas) {
+    return replicas.stream().mapToInt(StorageNode::getWritePenalty).sum();
+  }
+}

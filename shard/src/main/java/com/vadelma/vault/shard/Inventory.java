@@ -1,0 +1,220 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares what the nodes hold with what the directory says they hold.
+ *
+ * <p>A page is built on pads that were written long before. If a provider has lost them since, a
+ * store that used them would be acknowledged and unreadable. So a restarted node's acknowledgements
+ * count only after its listing has been checked, and the unused pads of an extent are dropped as soon
+ * as fewer than a quorum of its copies are complete.
+ *
+ * <p>Extents are committed before use, so one that the directory has never heard of proves that the
+ * directory is empty or old. The leader then refuses to work, which also keeps it from deleting.
+ */
+final class Inventory {
+  private static final Logger LOG = LoggerFactory.getLogger(Inventory.class);
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final ShardKeys keys;
+  private final Proposer proposer;
+  private final IntSet nodesBeingListed = new IntOpenHashSet();
+  private final Set<Copy> incompleteCopies = new HashSet<>();
+  private final Set<ExtentPart> degradedParts = new HashSet<>();
+  private final List<BiConsumer<StorageNode, Listing>> listeners = new ArrayList<>();
+  private Runnable degradationListener = () -> {};
+  private boolean recoveryRequired;
+
+  private record Copy(long extentNumber, int nodeId) {}
+
+  private record ExtentPart(long extentNumber, int provider) {}
+
+  /**
+   * The extents of this shard, of every kind, that a node holds.
+   *
+   * @param closedExtents the node's data extents that took no more writes when it was asked
+   */
+  record Listing(Map<ItemId, Integer> shareCounts, LongSet closedExtents) {}
+
+  Inventory(LeaderContext context, StorageNodes nodes, ShardKeys keys, Proposer proposer) {
+    this.context = context;
+    this.nodes = nodes;
+    this.keys = keys;
+    this.proposer = proposer;
+  }
+
+  void addListener(BiConsumer<StorageNode, Listing> listener) {
+    listeners.add(listener);
+  }
+
+  void setDegradationListener(Runnable listener) {
+    degradationListener = listener;
+  }
+
+  boolean isRecoveryRequired() {
+    return recoveryRequired;
+  }
+
+  /** Returns whether enough nodes were listed to notice an empty or old directory. */
+  boolean hasCheckedProviders() {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      List<StorageNode> members = nodes.getNodes(provider);
+      long verifiedCount = members.stream().filter(node -> node.verified).count();
+      boolean allAnswered = members.stream().allMatch(node -> node.verified || !node.reachable);
+      if (verifiedCount * 2 <= members.size() && (verifiedCount == 0 || !allAnswered)) {
+        return false;
+      }
+    }
+    return !recoveryRequired;
+  }
+
+  int countIncompleteExtents() {
+    return (int) incompleteCopies.stream().map(Copy::extentNumber).distinct().count();
+  }
+
+  boolean isIncomplete(long extentNumber, int nodeId) {
+    return incompleteCopies.contains(new Copy(extentNumber, nodeId));
+  }
+
+  /** Returns whether no new page may have its share at {@code provider} in this extent. */
+  boolean isDegraded(long extentNumber, int provider) {
+    return !degradedParts.isEmpty() && degradedParts.contains(new ExtentPart(extentNumber, provider));
+  }
+
+  void markIncomplete(Extent extent, StorageNode node) {
+    long number = extent.getNumber();
+    int provider = node.getProvider();
+    incompleteCopies.add(new Copy(number, node.getId()));
+    int[] replicas = extent.getReplicas(provider);
+    long completeCount = nodes.findNodes(replicas).stream().filter(replica -> !isIncomplete(number, replica.getId())).count();
+    if (completeCount < StorageNodes.computeQuorum(replicas.length)
+        && extent.getWrappedSeed() != null
+        && degradedParts.add(new ExtentPart(number, provider))) {
+      proposer.enqueue(new Command.DropPads(number, provider));
+      degradationListener.run();
+    }
+  }
+
+  /** Distrusts a node's open extents, whose share counts prove nothing while rounds add to them. */
+  void onNodeRestarted(StorageNode node, LongSet extentsInUse) {
+    for (Extent extent : findExtentsOf(node)) {
+      if (extentsInUse.contains(extent.getNumber())) {
+        markIncomplete(extent, node);
+      }
+    }
+    listNode(node);
+  }
+
+  /** Lists all reachable nodes, and forgets released extents. */
+  void listNodes() {
+    incompleteCopies.removeIf(copy -> context.pages.findExtent(copy.extentNumber()) == null);
+    degradedParts.removeIf(part -> context.pages.findExtent(part.extentNumber()) == null);
+    nodes.getNodes().stream().filter(node -> node.reachable).forEach(this::listNode);
+  }
+
+  /** Lists the reachable nodes whose check failed or has not begun. */
+  void listUnverifiedNodes() {
+    nodes.getNodes().stream().filter(node -> node.reachable && !node.verified).forEach(this::listNode);
+  }
+
+  private void listNode(StorageNode node) {
+    if (!nodesBeingListed.add(node.getId())) {
+      return;
+    }
+    var expectedCounts = new Long2IntOpenHashMap();
+    var closedExtents = new LongOpenHashSet();
+    for (Extent extent : findExtentsOf(node)) {
+      expectedCounts.put(extent.getNumber(), extent.getWrittenSlotCount());
+      if (extent.getState() != Extent.State.OPEN) {
+        closedExtents.add(extent.getNumber());
+      }
+    }
+    nodes.send(
+        node,
+        new Request.ListExtents(keys.getOwner(node.getProvider())),
+        response -> {
+          nodesBeingListed.remove(node.getId());
+          if (response instanceof Response.Extents extents) {
+            checkListing(node, new Listing(decodeExtents(node, extents), closedExtents), expectedCounts);
+          }
+          var deferred = List.copyOf(node.deferredAcknowledgements);
+          node.deferredAcknowledgements.clear();
+          deferred.forEach(Runnable::run);
+        });
+  }
+
+  private Map<ItemId, Integer> decodeExtents(StorageNode node, Response.Extents extents) {
+    var shareCounts = new LinkedHashMap<ItemId, Integer>();
+    for (Response.ExtentSummary summary : extents.extents()) {
+      ItemId id = keys.decodeExtentLabel(node.getProvider(), summary.extent());
+      if (id.shard() == context.environment.shard()) {
+        shareCounts.put(id, summary.shareCount());
+      }
+    }
+    return shareCounts;
+  }
+
+  private void checkListing(StorageNode node, Listing listing, Long2IntMap expectedCounts) {
+    if (!recoveryRequired && listing.shareCounts().keySet().stream().anyMatch(this::isUnknownExtent)) {
+      recoveryRequired = true;
+      LOG.error(
+          "Shard {}: node {} holds extents that are newer than the directory. If the gateways' disks were lost or restored, run `vadelma recover`.",
+          context.environment.shard(),
+          node.member.name());
+    }
+    if (recoveryRequired) {
+      return;
+    }
+    for (Extent extent : findExtentsOf(node)) {
+      long number = extent.getNumber();
+      if (getShareCount(listing, extent) < expectedCounts.get(number)) {
+        markIncomplete(extent, node);
+      } else if (listing.closedExtents().contains(number)) {
+        incompleteCopies.remove(new Copy(number, node.getId()));
+      }
+    }
+    node.verified = true;
+    listeners.forEach(listener -> listener.accept(node, listing));
+  }
+
+  int getShareCount(Listing listing, Extent extent) {
+    var id = new ItemId(ItemId.KIND_DATA, context.environment.shard(), extent.getEpoch(), extent.getNumber());
+    return listing.shareCounts().getOrDefault(id, 0);
+  }
+
+  private boolean isUnknownExtent(ItemId id) {
+    Extent extent = context.pages.findExtent(id.sequence());
+    return id.kind() == ItemId.KIND_DATA
+        && (id.sequence() >= context.pages.getNextExtentNumber() || (extent != null && extent.getEpoch() != id.epoch()));
+  }
+
+  /** Returns the extents of which the directory places a copy on {@code node}. */
+  List<Extent> findExtentsOf(StorageNode node) {
+    return context.pages.getExtents().stream()
+        .filter(extent -> Arrays.stream(extent.getReplicas(node.getProvider())).anyMatch(id -> id == node.getId()))
+        .toList();
+  }
+}

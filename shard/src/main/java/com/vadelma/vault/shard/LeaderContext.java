@@ -1,0 +1,88 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.KeystreamRandom;
+import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.directory.RecordTable;
+import java.util.random.RandomGenerator;
+
+/** What all parts of one leader share. Everything that uses it runs on the shard thread. */
+final class LeaderContext {
+  final ShardEnvironment environment;
+  final ShardSettings settings;
+  final Directory directory;
+  final PageTable pages;
+  final RecordTable records;
+  final RandomGenerator random;
+  final long epoch;
+  final int pageCapacity;
+  final Barrier barrier = new Barrier();
+
+  private Runnable afterEvent = () -> {};
+  private boolean active = true;
+
+  LeaderContext(ShardEnvironment environment, Directory directory) {
+    this.environment = environment;
+    this.directory = directory;
+    settings = environment.settings();
+    pages = directory.getPages();
+    records = directory.getRecords();
+    random = new KeystreamRandom(environment.random());
+    epoch = random.nextLong(1, 1L << ItemId.EPOCH_BITS);
+    pageCapacity = PageCipher.getCapacity(settings.pageBytes());
+  }
+
+  /** Sets the action that starts whatever work an event has made possible. */
+  void setAfterEvent(Runnable action) {
+    afterEvent = action;
+  }
+
+  boolean isActive() {
+    return active;
+  }
+
+  /** Drops all later events of this leader. */
+  void deactivate() {
+    active = false;
+  }
+
+  long nanoTime() {
+    return environment.scheduler().nanoTime();
+  }
+
+  boolean isEnabled(Mechanism mechanism) {
+    return environment.isEnabled(mechanism);
+  }
+
+  void addCount(ShardMetrics.Counter counter, long amount) {
+    environment.metrics().addCount(counter, amount);
+  }
+
+  /** Runs {@code event} on the shard thread while this leader is active. Any thread may call it. */
+  void execute(Runnable event) {
+    environment.scheduler().execute(() -> runEvent(event));
+  }
+
+  /** Runs {@code event} after {@code delayNanos} if this leader is still active. */
+  void schedule(long delayNanos, Runnable event) {
+    environment.scheduler().schedule(delayNanos, () -> runEvent(event));
+  }
+
+  /** Runs {@code event} now and every {@code periodNanos} while this leader is active. */
+  void repeat(long periodNanos, Runnable event) {
+    event.run();
+    schedule(periodNanos, () -> repeat(periodNanos, event));
+  }
+
+  void runEvent(Runnable event) {
+    if (active) {
+      event.run();
+    }
+    if (active) {
+      afterEvent.run();
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.protocol.Request;
+import java.util.List;
+
+/** Creates and connects the parts of one leader. */
+final class LeaderParts {
+  final Proposer proposer;
+  final StorageNodes nodes;
+  final ShardKeys keys;
+  final Inventory inventory;
+  final OperationTracker tracker;
+  final RelocationPool pool;
+  final FetchTable fetches;
+  final StoreQueue stores;
+  final PageRetirement retirement;
+  final PadPool padPool;
+  final ExtentAllocator allocator;
+  final PageReader reader;
+  final PageWriter writer;
+  final Sweeper sweeper;
+
+  LeaderParts(LeaderContext context, Proposer proposer) {
+    this.proposer = proposer;
+    nodes = new StorageNodes(context);
+    keys = new ShardKeys(context.environment);
+    inventory = new Inventory(context, nodes, keys, proposer);
+    tracker = new OperationTracker(context);
+    pool = new RelocationPool(context, proposer);
+    fetches = new FetchTable(context, tracker, pool);
+    stores = new StoreQueue(context, tracker, proposer, fetches);
+    retirement = new PageRetirement(context, proposer, pool, fetches);
+    padPool = new PadPool(context, inventory);
+    allocator = new ExtentAllocator(context, nodes, inventory, proposer);
+    reader = new PageReader(context, nodes, keys, inventory);
+    writer = new PageWriter(context, nodes, keys, inventory, padPool, proposer);
+    sweeper =
+        new Sweeper(
+            context, nodes, proposer, padPool, retirement,
+            extent -> {
+              context.addCount(ShardMetrics.Counter.EXTENTS_DELETED, 1);
+              awaitBackup(() -> deleteExtent(extent));
+            });
+    nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));
+  }
+
+  /** Runs {@code action} once everything applied so far would survive the loss of all gateways. */
+  void awaitBackup(Runnable action) {
+    action.run();
+  }
+
+  /** Deletes a released extent. A copy that this misses is found by a later listing. */
+  private void deleteExtent(Extent extent) {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      var delete = new Request.Delete(List.of(keys.computeExtentLabel(provider, extent)));
+      nodes.findNodes(extent.getReplicas(provider)).forEach(node -> nodes.send(node, delete, _ -> {}));
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Slots;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Orders each provider's durable, unused pads. A pad is used after a uniformly random delay of up to
+ * twice the pool size, so the shares of a page have unrelated ages. The directory records which pads
+ * are unused; the order is drawn anew by each leader.
+ */
+final class PadPool {
+  /** The pool holds this fraction of the pages that the sweep allows. */
+  private static final int STORED_PAGES_PER_PAD = 10;
+
+  /** The page table stores the distance to a pad in 31 bits, so older pads are left unused. */
+  private static final long MAX_PAD_DISTANCE = 1L << 30;
+
+  private final LeaderContext context;
+  private final Inventory inventory;
+  private final List<PriorityQueue<Pad>> pads = new ArrayList<>();
+  private final boolean enabled;
+  private long slotCount;
+  private int targetSize;
+  private boolean hasUnusablePads = true;
+
+  private record Pad(long due, long slot) {}
+
+  PadPool(LeaderContext context, Inventory inventory) {
+    this.context = context;
+    this.inventory = inventory;
+    enabled = context.isEnabled(Mechanism.PAD_POOL);
+    inventory.setDegradationListener(this::invalidatePads);
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      pads.add(new PriorityQueue<>(Comparator.comparingLong(Pad::due)));
+    }
+  }
+
+  /** Takes over the pads that earlier leaders wrote. */
+  void loadPads() {
+    for (Extent extent : context.pages.getExtents()) {
+      for (int offset = 0; extent.getWrappedSeed() != null && offset < extent.getCapacity(); offset++) {
+        addPads(extent, offset, slotCount + offset);
+      }
+      slotCount += extent.getWrappedSeed() == null ? 0 : extent.getWrittenSlotCount();
+    }
+  }
+
+  void updateTargetSize(long allowedPages) {
+    targetSize = enabled ? (int) Math.max(getMinSize(), allowedPages / STORED_PAGES_PER_PAD) : 0;
+  }
+
+  /** Returns the size below which the pool is refilled even without traffic. */
+  int getMinSize() {
+    return enabled ? Math.max(RoundScheduler.BULK_FLOOR_PAGES * 2, context.settings.minPadPoolSize()) : 0;
+  }
+
+  int getTargetSize() {
+    return targetSize;
+  }
+
+  /** Returns the pads of the provider that has fewest. */
+  int size() {
+    if (hasUnusablePads) {
+      removeUnusablePads();
+    }
+    int size = Integer.MAX_VALUE;
+    for (PriorityQueue<Pad> queue : pads) {
+      size = Math.min(size, queue.size());
+    }
+    return size;
+  }
+
+  /** Returns how many pages can be written without shrinking the pool to a linkable size. */
+  int getAvailablePages() {
+    return enabled ? size() - getMinSize() / 4 : Integer.MAX_VALUE;
+  }
+
+  /** Adds the pads that the directory has just committed in {@code slot}. */
+  void onSlotCommitted(Extent extent, int offset) {
+    addPads(extent, offset, slotCount++);
+  }
+
+  private void addPads(Extent extent, int offset, long earliestDue) {
+    for (int provider = 0; enabled && provider < pads.size(); provider++) {
+      PriorityQueue<Pad> queue = pads.get(provider);
+      if (extent.hasUnusedPad(offset, provider)
+          && !inventory.isDegraded(extent.getNumber(), provider)
+          && queue.size() < targetSize + targetSize / 2) {
+        long due = earliestDue + context.random.nextLong(2L * targetSize + 1);
+        queue.add(new Pad(due, Slots.of(extent.getNumber(), offset)));
+      }
+    }
+  }
+
+  /**
+   * Returns the slot of the pad to use at {@code provider} for the page at {@code pageSlot}; that is
+   * {@code pageSlot} itself, a fresh pad, if the pool is switched off.
+   */
+  long takePad(int provider, long pageSlot) {
+    return enabled ? pads.get(provider).remove().slot() : pageSlot;
+  }
+
+  /** Notes that a fence or a degraded extent has made some pads unusable. */
+  void invalidatePads() {
+    hasUnusablePads = true;
+  }
+
+  private void removeUnusablePads() {
+    hasUnusablePads = false;
+    long oldestSlot = Slots.of(context.pages.getNextExtentNumber(), 0) - MAX_PAD_DISTANCE;
+    for (int index = 0; index < pads.size(); index++) {
+      int provider = index;
+      pads.get(provider).removeIf(
+          pad -> pad.slot() < oldestSlot
+              || !context.pages.hasUnusedPad(pad.slot(), provider)
+              || inventory.isDegraded(Slots.getExtentNumber(pad.slot()), provider));
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package com.vadelma.vault.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.crypto.XorShares;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.HedgedRead.ShareRead;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds pages from the shares of all four providers and authenticates them. */
+final class PageReader {
+  private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(6);
+  private static final long MAX_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
+  private static final int HEDGE_LATENCY_MULTIPLE = 3;
+  private static final int LATENCY_SMOOTHING = 32;
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final ShardKeys keys;
+  private final Inventory inventory;
+  private final long[] meanLatencyNanos = new long[Membership.PROVIDER_COUNT];
+  private int pagesInFlight;
+
+  /** Receives exactly one call for each page. */
+  interface Listener {
+    void onPageOpened(long slot, List<PageEntry> entries);
+
+    /** {@code damaged} tells a missing or forged share from nodes that did not reply. */
+    void onPageFailed(long slot, boolean damaged);
+  }
+
+  PageReader(LeaderContext context, StorageNodes nodes, ShardKeys keys, Inventory inventory) {
+    this.context = context;
+    this.nodes = nodes;
+    this.keys = keys;
+    this.inventory = inventory;
+  }
+
+  int getPagesInFlight() {
+    return pagesInFlight;
+  }
+
+  void readPages(LongCollection slots, Listener listener) {
+    if (slots.isEmpty()) {
+      return;
+    }
+    pagesInFlight += slots.size();
+    context.addCount(ShardMetrics.Counter.PAGES_READ, slots.size());
+    List<PageRead> reads = slots.longStream().mapToObj(slot -> new PageRead(slot, listener)).toList();
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      readShares(provider, reads);
+    }
+  }
+
+  private void readShares(int provider, List<PageRead> reads) {
+    var shares = new ArrayList<ShareRead>(reads.size());
+    for (PageRead read : reads) {
+      shares.add(read.sources.get(provider));
+    }
+    long startNanos = context.nanoTime();
+    Runnable recordLatency =
+        () -> {
+          long latencyNanos = context.nanoTime() - startNanos;
+          meanLatencyNanos[provider] += (latencyNanos - meanLatencyNanos[provider]) / LATENCY_SMOOTHING;
+          context.environment.metrics().recordProviderLatency(provider, false, latencyNanos);
+        };
+    long hedgeDelayNanos = Math.clamp(meanLatencyNanos[provider] * HEDGE_LATENCY_MULTIPLE, MIN_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
+    new HedgedRead(context, nodes, shares, recordLatency).start(hedgeDelayNanos);
+  }
+
+  /** The read of one page. It takes what it needs at the start: a dead page's extents may go. */
+  private final class PageRead {
+    private final long slot;
+    private final Listener listener;
+    private final PageCipher cipher;
+    private final List<ShareRead> sources = new ArrayList<>(Slots.SHARE_COUNT);
+    private final List<byte[]> shares = new ArrayList<>(Slots.SHARE_COUNT);
+    private int answerCount;
+    private boolean damaged;
+
+    PageRead(long slot, Listener listener) {
+      this.slot = slot;
+      this.listener = listener;
+      cipher = keys.getPageCipher(context.pages.getExtentOf(slot));
+      for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+        long shareSlot = context.pages.getShareSlot(slot, provider);
+        Extent extent = context.pages.getExtentOf(shareSlot);
+        sources.add(
+            new ShareRead(keys.computeShareLabel(provider, extent, shareSlot), nodes.findNodes(extent.getReplicas(provider))) {
+              @Override
+              void onAnswer(byte @Nullable [] share, @Nullable StorageNode nodeLackingShare) {
+                addShare(extent, share, nodeLackingShare);
+              }
+            });
+      }
+    }
+
+    private void addShare(Extent extent, byte @Nullable [] share, @Nullable StorageNode nodeLackingShare) {
+      if (nodeLackingShare != null
+          && extent.getState() != Extent.State.RELEASED
+          && !inventory.isIncomplete(extent.getNumber(), nodeLackingShare.getId())) {
+        context.environment.metrics().recordBadShare(nodeLackingShare.member.name());
+      }
+      if (share == null) {
+        damaged |= nodeLackingShare != null;
+      } else {
+        shares.add(share);
+      }
+      if (++answerCount < Slots.SHARE_COUNT) {
+        return;
+      }
+      if (shares.size() < Slots.SHARE_COUNT) {
+        finishRead(null);
+        return;
+      }
+      List<PageEntry> entries = openPage(shares);
+      if (entries != null) {
+        finishRead(entries);
+      } else {
+        damaged = true;
+        new ForgedShareSearch(context, nodes, this::openPage, this::finishRead).start(sources);
+      }
+    }
+
+    private @Nullable List<PageEntry> openPage(List<byte[]> candidate) {
+      return cipher.openPage(slot, XorShares.combineShares(candidate.get(0), candidate.get(1), candidate.get(2), candidate.get(3)));
+    }
+
+    private void finishRead(@Nullable List<PageEntry> entries) {
+      pagesInFlight--;
+      if (entries == null) {
+        listener.onPageFailed(slot, damaged);
+      } else {
+        listener.onPageOpened(slot, entries);
+      }
+    }
+  }
+}

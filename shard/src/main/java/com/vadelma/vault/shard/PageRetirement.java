@@ -1,0 +1,154 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.RecordTag;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes labels read-once. Reading a page retires it and moves its live entries to the relocation
+ * pool.
+ *
+ * <p>Each live entry of a retired page is therefore in the pool, or its page is being read or queued
+ * here to be read again. Pages are read again only after a change of leader or a fault, and then
+ * without regard to whether a client wanted them.
+ */
+final class PageRetirement implements PageReader.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(PageRetirement.class);
+  private static final int QUARANTINE_RETRY_PAGES = 256;
+
+  private final LeaderContext context;
+  private final Proposer proposer;
+  private final RelocationPool pool;
+  private final FetchTable fetches;
+  private final RecordLocator locator;
+
+  /** Pages whose retirement is proposed and not yet applied. */
+  private final LongSet retiring = new LongOpenHashSet();
+
+  private final LongLinkedOpenHashSet rereadQueue = new LongLinkedOpenHashSet();
+  private final LongLinkedOpenHashSet unansweredPages = new LongLinkedOpenHashSet();
+  private final LongLinkedOpenHashSet quarantinedPages = new LongLinkedOpenHashSet();
+  private final LongSet rereadsInProgress = new LongOpenHashSet();
+  private final LongSet refillPages = new LongOpenHashSet();
+
+  PageRetirement(LeaderContext context, Proposer proposer, RelocationPool pool, FetchTable fetches) {
+    this.context = context;
+    this.proposer = proposer;
+    this.pool = pool;
+    this.fetches = fetches;
+    locator = new RecordLocator(context.environment.keyring().get());
+  }
+
+  /** Queues the pages whose entries the previous leader held in its pool. */
+  void beginRefill() {
+    for (long slot : context.pages.getRecentlyRetiredPages()) {
+      rereadQueue.add(slot);
+      refillPages.add(slot);
+    }
+    for (long slot : context.pages.getQuarantinedPages()) {
+      quarantinedPages.add(slot);
+    }
+  }
+
+  /** Returns whether reads for clients must wait, because they would stand out from the refill. */
+  boolean isRefilling() {
+    return !refillPages.isEmpty();
+  }
+
+  boolean hasRereads() {
+    return !rereadQueue.isEmpty();
+  }
+
+  boolean isUnread(long slot) {
+    return context.pages.isUnreadPage(slot) && !retiring.contains(slot);
+  }
+
+  boolean isQuarantined(long slot) {
+    return quarantinedPages.contains(slot);
+  }
+
+  void retirePage(long slot) {
+    retiring.add(slot);
+    proposer.enqueue(new Command.RetirePage(slot), _ -> retiring.remove(slot));
+  }
+
+  /** Moves up to {@code maxPages} pages that must be read again into {@code batch}. */
+  void takeRereads(LongCollection batch, int maxPages) {
+    while (batch.size() < maxPages && !rereadQueue.isEmpty()) {
+      long slot = rereadQueue.removeFirstLong();
+      if (context.pages.isStoredPage(slot)) {
+        rereadsInProgress.add(slot);
+        batch.add(slot);
+      } else {
+        refillPages.remove(slot);
+      }
+    }
+  }
+
+  /** Queues the pages whose nodes did not answer, and the next part of the quarantine. */
+  void scheduleRetries() {
+    rereadQueue.addAll(unansweredPages);
+    unansweredPages.clear();
+    quarantinedPages.removeIf(slot -> !context.pages.hasLiveEntry(slot));
+    for (int count = Math.min(QUARANTINE_RETRY_PAGES, quarantinedPages.size()); count > 0; count--) {
+      long slot = quarantinedPages.firstLong();
+      quarantinedPages.addAndMoveToLast(slot);
+      if (!rereadsInProgress.contains(slot)) {
+        rereadQueue.add(slot);
+      }
+    }
+  }
+
+  /** Refuses the fetches that wait for a quarantined page. */
+  void refuseBlockedFetches() {
+    if (!quarantinedPages.isEmpty()) {
+      fetches.refuseFetchesOf(this::isQuarantined);
+    }
+  }
+
+  @Override
+  public void onPageOpened(long slot, List<PageEntry> entries) {
+    endRead(slot);
+    if (quarantinedPages.remove(slot)) {
+      proposer.enqueue(new Command.RetirePage(slot));
+    }
+    if (!context.pages.hasLiveEntry(slot)) {
+      return;
+    }
+    boolean retired = !isUnread(slot);
+    for (PageEntry entry : entries) {
+      RecordTag tag = locator.computeTag(entry.id());
+      if (context.records.findEntrySlot(tag, entry.version(), entry.fragmentIndex()) == slot) {
+        if (retired) {
+          pool.addEntry(tag, entry, slot);
+        }
+        fetches.onEntryRead(tag, entry);
+      }
+    }
+  }
+
+  @Override
+  public void onPageFailed(long slot, boolean damaged) {
+    endRead(slot);
+    if (!damaged) {
+      unansweredPages.add(slot);
+    } else if (context.pages.hasLiveEntry(slot) && quarantinedPages.add(slot)) {
+      if (Integer.bitCount(quarantinedPages.size()) == 1) {
+        LOG.error("Shard {}: {} pages are unreadable and quarantined. Restore the provider's disks; see `vadelma status`.", context.environment.shard(), quarantinedPages.size());
+      }
+      proposer.enqueue(new Command.QuarantinePage(slot));
+    }
+  }
+
+  private void endRead(long slot) {
+    rereadsInProgress.remove(slot);
+    refillPages.remove(slot);
+  }
+}

@@ -1,0 +1,149 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.ShardMetrics.Counter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses the pages that one round reads: those that clients need, then the sweep's, then random
+ * unread pages as cover.
+ *
+ * <p>On a quiet shard, where cover would be sent anyway, it reads aligned groups of 8 pages. Their
+ * closing shares have one age, so ranking labels by age pairs nothing across providers.
+ */
+final class ReadSelector {
+  private static final int RANDOM_ATTEMPTS = 32;
+
+  private final LeaderContext context;
+  private final PageRetirement retirement;
+  private final Sweeper sweeper;
+  private final boolean grouped;
+  private final LongLinkedOpenHashSet batch = new LongLinkedOpenHashSet();
+  private final LongSet sweptPages = new LongOpenHashSet();
+  private final Long2ObjectMap<List<RecordTag>> requestedTags = new Long2ObjectOpenHashMap<>();
+
+  ReadSelector(LeaderContext context, PageRetirement retirement, Sweeper sweeper, boolean quiet) {
+    this.context = context;
+    this.retirement = retirement;
+    this.sweeper = sweeper;
+    grouped = quiet && context.isEnabled(Mechanism.PAGE_GROUPS) && context.isEnabled(Mechanism.ROUND_FLOOR);
+  }
+
+  LongSet getBatch() {
+    return batch;
+  }
+
+  void addRequestedPage(long slot, RecordTag tag) {
+    requestedTags.computeIfAbsent(slot, _ -> new ArrayList<>(1)).add(tag);
+    addPage(slot, false);
+  }
+
+  /** Adds the sweep's pages while its backlog exceeds {@code minBacklog}. */
+  void addSweepPages(int batchSize, long minBacklog) {
+    while (batch.size() < batchSize) {
+      long slot = sweeper.findNextPage(minBacklog);
+      if (slot == Slots.NONE) {
+        return;
+      }
+      addPage(slot, true);
+    }
+  }
+
+  void addCoverPages(int batchSize) {
+    while (batch.size() < batchSize) {
+      long slot = findRandomUnreadPage();
+      if (slot == Slots.NONE) {
+        return;
+      }
+      addPage(slot, false);
+    }
+  }
+
+  /** Counts the batch and shows it to the observer. */
+  void reportBatch() {
+    int coverCount = 0;
+    for (long slot : batch) {
+      List<RecordTag> tags = requestedTags.getOrDefault(slot, List.of());
+      coverCount += tags.isEmpty() && !sweptPages.contains(slot) ? 1 : 0;
+      context.environment.observer().onPageRead(context.environment.shard(), slot, tags, sweptPages.contains(slot));
+    }
+    context.addCount(Counter.SWEEP_READS, sweptPages.size());
+    context.addCount(Counter.COVER_READS, coverCount);
+  }
+
+  private void addPage(long slot, boolean swept) {
+    if (!retirement.isUnread(slot)) {
+      return;
+    }
+    int groupSize = grouped ? RoundScheduler.GROUP_PAGES : 1;
+    long first = slot - slot % groupSize;
+    for (long member = first; member < first + groupSize; member++) {
+      if (retirement.isUnread(member)) {
+        batch.add(member);
+        if (swept) {
+          sweptPages.add(member);
+        }
+        if (swept || context.isEnabled(Mechanism.READ_ONCE)) {
+          retirement.retirePage(member);
+        }
+      }
+    }
+  }
+
+  private long findRandomUnreadPage() {
+    Extent oldest = context.pages.findExtentFrom(0);
+    if (oldest == null) {
+      return Slots.NONE;
+    }
+    for (int attempt = 0; attempt < RANDOM_ATTEMPTS; attempt++) {
+      Extent extent = context.pages.findExtent(context.random.nextLong(oldest.getNumber(), context.pages.getNextExtentNumber()));
+      long slot = extent == null ? Slots.NONE : Slots.of(extent.getNumber(), context.random.nextInt(extent.getCapacity()));
+      if (isCandidate(slot)) {
+        return slot;
+      }
+    }
+    return sampleSparsePages();
+  }
+
+  /** Draws from the unread pages when they are too few to hit by chance. */
+  private long sampleSparsePages() {
+    int totalCount = 0;
+    Extent chosen = null;
+    for (Extent extent : context.pages.getExtents()) {
+      totalCount += extent.getUnreadPageCount();
+      if (extent.getUnreadPageCount() > 0 && context.random.nextInt(totalCount) < extent.getUnreadPageCount()) {
+        chosen = extent;
+      }
+    }
+    long slot = chosen == null ? Slots.NONE : sampleExtent(chosen);
+    // The chosen extent's unread pages may all be retiring.
+    for (Extent extent : context.pages.getExtents()) {
+      slot = slot == Slots.NONE && extent.getUnreadPageCount() > 0 ? sampleExtent(extent) : slot;
+    }
+    return slot;
+  }
+
+  private long sampleExtent(Extent extent) {
+    long chosen = Slots.NONE;
+    int count = 0;
+    for (int offset = 0; offset < extent.getCapacity(); offset++) {
+      long slot = Slots.of(extent.getNumber(), offset);
+      if (extent.isUnreadPage(offset) && isCandidate(slot) && context.random.nextInt(++count) == 0) {
+        chosen = slot;
+      }
+    }
+    return chosen;
+  }
+
+  private boolean isCandidate(long slot) {
+    return retirement.isUnread(slot) && !batch.contains(slot);
+  }
+}

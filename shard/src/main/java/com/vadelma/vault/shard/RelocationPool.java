@@ -1,0 +1,223 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.RecordLocation;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.directory.Slots;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the live entries of retired pages, and serves them until they are in a new page.
+ *
+ * <p>An entry waits for a uniformly random number of later arrivals, so that the round in which it
+ * is written says little about the round in which it was read. It is then ready, and pages take ready
+ * entries by best fit. A bounded delay, unlike a random draw, also bounds how many pages a new leader
+ * must read again to refill the pool.
+ */
+final class RelocationPool {
+  /** Ready entries are kept up to this many pages' worth, which gives best fit a choice. */
+  private static final int PACKING_SLACK_PAGES = 16;
+
+  /** The pages' worth of entries that may be in the pool or on their way, beyond the floor. */
+  private static final int HEADROOM_PAGES = 1024;
+
+  /** No entry waits longer than this many written pages per entry of the floor. */
+  private static final int DEADLINE_PAGES_PER_ENTRY = 4;
+
+  private final LeaderContext context;
+  private final Proposer proposer;
+  private final int floor;
+  private final Map<EntryKey, PooledEntry> entries = new HashMap<>();
+  private final PriorityQueue<PooledEntry> waiting = new PriorityQueue<>(Comparator.comparingLong(entry -> entry.dueArrival));
+  private final ArrayDeque<PooledEntry> arrivalOrder = new ArrayDeque<>();
+  private final List<PooledEntry> ready = new ArrayList<>();
+  private long arrivalCount;
+  private long writtenPageCount;
+  private long totalBytes;
+  private long readyBytes;
+  private boolean flushing;
+
+  private record EntryKey(RecordTag tag, long version, int fragmentIndex) {}
+
+  RelocationPool(LeaderContext context, Proposer proposer) {
+    this.context = context;
+    this.proposer = proposer;
+    floor = context.isEnabled(Mechanism.RELOCATION_FLOOR) ? context.settings.relocationFloor() : 0;
+  }
+
+  int size() {
+    return entries.size();
+  }
+
+  /** Returns how many more pages may be read before the pool would exceed its bound. */
+  int getFreePages() {
+    return floor + HEADROOM_PAGES - (int) (totalBytes / context.pageCapacity);
+  }
+
+  /** Returns the pages' worth of ready entries that should be written now. */
+  int getExcessPages() {
+    int readyPages = (int) Math.ceilDiv(readyBytes, context.pageCapacity);
+    return flushing || floor == 0 ? readyPages : Math.max(0, readyPages - PACKING_SLACK_PAGES);
+  }
+
+  /** Returns whether entries that block the release of an extent need a round. */
+  boolean isFlushing() {
+    return flushing;
+  }
+
+  @Nullable PageEntry findEntry(RecordTag tag, long version, int fragmentIndex) {
+    PooledEntry pooled = entries.get(new EntryKey(tag, version, fragmentIndex));
+    return pooled == null ? null : pooled.entry;
+  }
+
+  void addEntry(RecordTag tag, PageEntry entry, long sourceSlot) {
+    var pooled = new PooledEntry(new EntryKey(tag, entry.version(), entry.fragmentIndex()), entry, sourceSlot);
+    if (entries.putIfAbsent(pooled.key, pooled) != null) {
+      return;
+    }
+    totalBytes += entry.getEncodedSize();
+    waiting.add(pooled);
+    arrivalOrder.add(pooled);
+    while (waiting.size() > floor) {
+      makeReady(waiting.remove());
+    }
+  }
+
+  /** Ends the wait of entries that have seen too many pages written. */
+  void onPagesWritten(int pageCount) {
+    writtenPageCount += pageCount;
+    while (!arrivalOrder.isEmpty()
+        && (!arrivalOrder.element().isWaiting || arrivalOrder.element().deadlinePage < writtenPageCount)) {
+      endWait(arrivalOrder.remove());
+    }
+  }
+
+  /** Makes the entries from extents up to {@code lastExtentNumber} leave at once. */
+  void flushEntriesThrough(long lastExtentNumber) {
+    for (PooledEntry pooled : arrivalOrder) {
+      if (Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber) {
+        endWait(pooled);
+      }
+    }
+    flushing = ready.stream().anyMatch(pooled -> Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber);
+  }
+
+  /** Fills {@code page} with ready entries: the oldest if the page is empty, then by best fit. */
+  void fillPage(PageDraft page) {
+    while (!ready.isEmpty()) {
+      int index = page.entries.isEmpty() ? 0 : findBestFit(page.getFreeBytes());
+      if (index < 0) {
+        return;
+      }
+      PooledEntry pooled = ready.remove(index);
+      readyBytes -= pooled.size;
+      if (pooled.isLive()) {
+        page.addEntry(pooled);
+      } else {
+        removeEntry(pooled);
+      }
+    }
+    flushing = false;
+  }
+
+  private int findBestFit(int freeBytes) {
+    int bestIndex = -1;
+    int bestSize = 0;
+    for (int index = 0; index < ready.size() && freeBytes > PageEntry.HEADER_BYTES && bestSize < freeBytes; index++) {
+      int size = ready.get(index).size;
+      if (size <= freeBytes && size > bestSize) {
+        bestIndex = index;
+        bestSize = size;
+      }
+    }
+    return bestIndex;
+  }
+
+  private void endWait(PooledEntry pooled) {
+    if (pooled.isWaiting) {
+      waiting.remove(pooled);
+      makeReady(pooled);
+    }
+  }
+
+  private void makeReady(PooledEntry pooled) {
+    pooled.isWaiting = false;
+    ready.add(pooled);
+    readyBytes += pooled.size;
+  }
+
+  private void removeEntry(PooledEntry pooled) {
+    entries.remove(pooled.key);
+    totalBytes -= pooled.size;
+  }
+
+  private final class PooledEntry implements OutgoingEntry {
+    private final EntryKey key;
+    private final PageEntry entry;
+    private final int size;
+    private final long sourceSlot;
+    private final long dueArrival = arrivalCount++ + context.random.nextInt(2 * floor + 1);
+    private final long deadlinePage = writtenPageCount + (long) DEADLINE_PAGES_PER_ENTRY * floor;
+    private boolean isWaiting = true;
+
+    PooledEntry(EntryKey key, PageEntry entry, long sourceSlot) {
+      this.key = key;
+      this.entry = entry;
+      this.sourceSlot = sourceSlot;
+      size = entry.getEncodedSize();
+    }
+
+    boolean isLive() {
+      return context.records.findEntrySlot(key.tag(), key.version(), key.fragmentIndex()) == sourceSlot;
+    }
+
+    @Override
+    public RecordTag getTag() {
+      return key.tag();
+    }
+
+    @Override
+    public PageEntry getEntry() {
+      return entry;
+    }
+
+    @Override
+    public int getFragmentCount() {
+      RecordLocation location = context.records.findRecord(key.tag());
+      boolean published = location != null && location.version() == key.version();
+      return location != null && published ? location.getEntryCount() : key.fragmentIndex() + 2;
+    }
+
+    @Override
+    public boolean isRelocation() {
+      return true;
+    }
+
+    @Override
+    public void onPageDurable(long slot) {
+      proposer.enqueue(
+          new Command.Relocate(key.tag(), key.version(), key.fragmentIndex(), slot),
+          result -> {
+            if (result.status() == Result.Status.REJECTED) {
+              onPageFailed();
+            } else {
+              removeEntry(this);
+            }
+          });
+    }
+
+    @Override
+    public void onPageFailed() {
+      makeReady(this);
+    }
+  }
+}

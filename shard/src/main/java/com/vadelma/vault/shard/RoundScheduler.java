@@ -1,0 +1,247 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.ExtentAllocator.OpenExtent;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a round leaves and what shape it has.
+ *
+ * <p>A round that moves data reads and writes at least 8 pages, with real traffic in place of cover.
+ * Rounds that are not full leave at most once per round delay on average, which bounds the cost of
+ * that floor, but the first after a pause leaves at once. Rounds overlap up to a window of slots.
+ */
+final class RoundScheduler {
+  /** The floor of a round, and the size of a page group. One record supplies one page in so many. */
+  static final int GROUP_PAGES = 8;
+
+  private static final int MAX_FRAGMENTS_PER_ROUND = 4;
+
+  /** The floor while a large record moves. Its cover per fragment is the same, in fewer rounds. */
+  static final int BULK_FLOOR_PAGES = GROUP_PAGES * MAX_FRAGMENTS_PER_ROUND;
+
+  private static final int QUIET_BULK_FRAGMENTS = 32;
+  private static final int BUSY_BULK_FRAGMENTS = 256;
+  private static final int FULL_ROUND_PAGES = 64;
+  private static final int MAX_ROUND_PAGES = 128;
+  private static final int MAX_SLOTS_IN_FLIGHT = 512;
+
+  /** The sweep only replaces cover until its backlog exceeds this fraction of the pad pool. */
+  private static final int SWEEP_SLACK_DIVISOR = 4;
+
+  /** A shard is quiet while its rounds serve fewer records than this on average. */
+  private static final double QUIET_RECORDS_PER_ROUND = 1.5;
+
+  private static final int LOAD_SMOOTHING = 8;
+  private static final int PROBES_PER_ROUND_DELAY = 2;
+
+  private final LeaderContext context;
+  private final LeaderParts parts;
+  private final long delayNanos;
+  private final int floorPages;
+  private final int sweepSlackPages;
+  private long nextDataRoundNanos;
+  private long nextProbeNanos;
+  private long timerNanos;
+  private long roundCount;
+  private int lastWrittenPages;
+  private double meanRecordsPerRound;
+
+  RoundScheduler(LeaderContext context, LeaderParts parts) {
+    this.context = context;
+    this.parts = parts;
+    delayNanos = TimeUnit.MICROSECONDS.toNanos(context.settings.roundDelayMicros());
+    floorPages = context.isEnabled(Mechanism.ROUND_FLOOR) ? GROUP_PAGES : 0;
+    sweepSlackPages = context.settings.minPadPoolSize() / SWEEP_SLACK_DIVISOR;
+    nextDataRoundNanos = context.nanoTime();
+    nextProbeNanos = nextDataRoundNanos;
+    timerNanos = nextDataRoundNanos;
+  }
+
+  /** Sends every round that is due, and sets a timer for the next. */
+  void sendDueRounds() {
+    long now = context.nanoTime();
+    boolean writable = parts.nodes.isWritable();
+    long allowedPages = parts.sweeper.getAllowedPages();
+    parts.padPool.updateTargetSize(allowedPages);
+    parts.allocator.openExtents(allowedPages);
+    while (parts.nodes.getUnreachableProviders().isEmpty() && hasDataWork(writable)) {
+      boolean full = isFull();
+      if (!full && nextDataRoundNanos - now > 0) {
+        setTimer(now, nextDataRoundNanos);
+        return;
+      }
+      if (!sendDataRound(writable)) {
+        break;
+      }
+      context.barrier.onRoundSent();
+      nextDataRoundNanos = full ? now + delayNanos : advanceDeadline(nextDataRoundNanos, now, delayNanos);
+      nextProbeNanos = now + delayNanos / PROBES_PER_ROUND_DELAY;
+    }
+    if (context.barrier.needsRound()) {
+      sendProbeRound(now);
+    }
+  }
+
+  private void sendProbeRound(long now) {
+    if (nextProbeNanos - now > 0) {
+      setTimer(now, nextProbeNanos);
+      return;
+    }
+    parts.nodes.probeProviders();
+    context.barrier.onRoundSent();
+    nextProbeNanos = advanceDeadline(nextProbeNanos, now, delayNanos / PROBES_PER_ROUND_DELAY);
+  }
+
+  /** Spaces events {@code interval} apart on average, and lets two follow a pause at once. */
+  private static long advanceDeadline(long deadline, long now, long interval) {
+    return now + Math.max(0, deadline + interval - now);
+  }
+
+  private void setTimer(long now, long deadline) {
+    if (timerNanos - now <= 0 || deadline - timerNanos < 0) {
+      timerNanos = deadline;
+      context.schedule(deadline - now, () -> {});
+    }
+  }
+
+  private boolean hasDataWork(boolean writable) {
+    if (hasReadWork()) {
+      return true;
+    }
+    return writable
+        && (parts.stores.size() > 0
+            || needsPads()
+            || parts.pool.isFlushing()
+            || parts.pool.getExcessPages() >= FULL_ROUND_PAGES
+            || (getReadRoom() > 0 && !parts.retirement.isRefilling() && parts.sweeper.findNextPage((long) SWEEP_SLACK_DIVISOR * sweepSlackPages) != Slots.NONE));
+  }
+
+  private boolean hasReadWork() {
+    return (parts.retirement.hasRereads() || (parts.fetches.size() > 0 && !parts.retirement.isRefilling())) && getReadRoom() > 0;
+  }
+
+  /** Returns how many more pages may be read: their entries must fit in the relocation pool. */
+  private int getReadRoom() {
+    return Math.min(MAX_ROUND_PAGES, parts.pool.getFreePages() - parts.reader.getPagesInFlight());
+  }
+
+  private boolean needsPads() {
+    return parts.padPool.size() + parts.writer.getSlotsInFlight() < parts.padPool.getMinSize() * 3 / 4;
+  }
+
+  private boolean isFull() {
+    return parts.stores.estimatePages() + parts.pool.getExcessPages() >= FULL_ROUND_PAGES
+        || (hasReadWork() && (parts.fetches.size() >= FULL_ROUND_PAGES || parts.retirement.hasRereads()))
+        || (isQuiet() && isBulkTransfer() && parts.writer.getSlotsInFlight() < MAX_ROUND_PAGES);
+  }
+
+  private boolean isQuiet() {
+    return meanRecordsPerRound < QUIET_RECORDS_PER_ROUND;
+  }
+
+  private boolean isBulkTransfer() {
+    int remainingFragments = Math.max(parts.stores.getMaxRemainingFragments(), parts.fetches.getMaxRemainingFragments());
+    return remainingFragments > (isQuiet() ? QUIET_BULK_FRAGMENTS : BUSY_BULK_FRAGMENTS);
+  }
+
+  /** Returns false if the round must wait for the window, an extent or pads. */
+  private boolean sendDataRound(boolean writable) {
+    int floor = floorPages > 0 && isBulkTransfer() ? BULK_FLOOR_PAGES : floorPages;
+    OpenExtent target = null;
+    if (writable) {
+      target = parts.allocator.findExtent(Math.max(1, floor) + GROUP_PAGES);
+      if (target == null || parts.writer.getSlotsInFlight() + FULL_ROUND_PAGES > MAX_SLOTS_IN_FLIGHT) {
+        return false;
+      }
+      if (parts.padPool.getAvailablePages() < floor + GROUP_PAGES) {
+        return sendPadRound(target);
+      }
+    }
+    beginRound();
+    boolean quiet = isQuiet();
+    int recordCount = sendReads(floor, quiet, target) + (target == null ? 0 : sendWrites(floor, quiet, target));
+    meanRecordsPerRound += (recordCount - meanRecordsPerRound) / LOAD_SMOOTHING;
+    return true;
+  }
+
+  private void beginRound() {
+    context.addCount(ShardMetrics.Counter.DATA_ROUNDS, 1);
+    context.environment.observer().onRoundStarted(context.environment.shard(), roundCount++);
+  }
+
+  private boolean sendPadRound(OpenExtent target) {
+    int slotCount = countMissingPads(Math.min(MAX_ROUND_PAGES, target.getFreeSlots()));
+    if (slotCount > 0) {
+      beginRound();
+      parts.writer.writeRound(target, List.of(), slotCount);
+    }
+    return slotCount > 0;
+  }
+
+  /** Returns how many slots of pads to add, in whole groups. */
+  private int countMissingPads(int maxSlots) {
+    int targetSize = parts.nodes.isSpaceLow() ? parts.padPool.getMinSize() : parts.padPool.getTargetSize();
+    int slotCount = Math.clamp(targetSize - (long) parts.padPool.size() - parts.writer.getSlotsInFlight(), 0, maxSlots);
+    return slotCount - slotCount % GROUP_PAGES;
+  }
+
+  private int computeFragmentQuota(int roundPages) {
+    return context.isEnabled(Mechanism.FRAGMENT_SPREADING) ? Math.clamp(roundPages / GROUP_PAGES, 1, MAX_FRAGMENTS_PER_ROUND) : MAX_ROUND_PAGES;
+  }
+
+  private int sendReads(int floor, boolean quiet, @Nullable OpenExtent target) {
+    var selector = new ReadSelector(context, parts.retirement, parts.sweeper, quiet);
+    int room = Math.max(0, getReadRoom());
+    int recordCount = 0;
+    parts.retirement.takeRereads(selector.getBatch(), room);
+    if (!parts.retirement.isRefilling()) {
+      if (target != null && room > 0 && !quiet) {
+        // The sweep keeps pace with the writes, ahead of clients, or disk use would be unbounded.
+        int sweepPages = Math.min(room, lastWrittenPages + GROUP_PAGES);
+        selector.addSweepPages(parts.sweeper.getBacklog() > sweepSlackPages ? sweepPages : GROUP_PAGES, sweepSlackPages);
+      }
+      int maxRecords = quiet ? Math.min(room, GROUP_PAGES) : room;
+      int expectedPages = selector.getBatch().size() + Math.min(maxRecords, parts.fetches.size());
+      recordCount = parts.fetches.requestPages(maxRecords, computeFragmentQuota(Math.max(floor, expectedPages)), selector::addRequestedPage);
+      if (target != null) {
+        boolean behind = quiet && room > 0 && (parts.sweeper.getBacklog() > sweepSlackPages || parts.sweeper.isUrgent());
+        selector.addSweepPages(behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0);
+      }
+      selector.addCoverPages(floor);
+    }
+    selector.reportBatch();
+    parts.reader.readPages(selector.getBatch(), parts.retirement);
+    return recordCount;
+  }
+
+  private int sendWrites(int floor, boolean quiet, OpenExtent target) {
+    int windowSlots = MAX_SLOTS_IN_FLIGHT - parts.writer.getSlotsInFlight();
+    int maxSlots = Math.min(target.getFreeSlots(), Math.min(MAX_ROUND_PAGES, windowSlots));
+    int maxPages = Math.min(maxSlots, parts.padPool.getAvailablePages());
+    // Relocation gets up to three quarters of a round, so that stores cannot starve reads.
+    int relocationPages = Math.min(parts.pool.getExcessPages(), maxPages * 3 / 4);
+    int fragmentQuota = computeFragmentQuota(Math.max(floor, parts.stores.estimatePages() + relocationPages));
+    var pages = new ArrayList<PageDraft>();
+    int recordCount = parts.stores.fillPages(pages, maxPages - relocationPages, fragmentQuota);
+    pages.forEach(parts.pool::fillPage);
+    while (pages.size() < maxPages
+        && (pages.size() < floor || parts.pool.getExcessPages() > 0 || (quiet && floor > 0 && (target.getNextOffset() + pages.size()) % GROUP_PAGES != 0))) {
+      var page = new PageDraft(context.pageCapacity);
+      parts.pool.fillPage(page);
+      pages.add(page);
+    }
+    Collections.shuffle(pages, context.random);
+    int padSlotCount = countMissingPads(Math.min(maxSlots - pages.size(), needsPads() ? MAX_ROUND_PAGES : Math.max(GROUP_PAGES, pages.size())));
+    lastWrittenPages = pages.size();
+    parts.pool.onPagesWritten(pages.size());
+    if (pages.size() + padSlotCount > 0) {
+      parts.writer.writeRound(target, pages, padSlotCount);
+    }
+    return recordCount;
+  }
+}

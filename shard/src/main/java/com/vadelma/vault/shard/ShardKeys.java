@@ -1,0 +1,96 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.LabelCipher;
+import com.vadelma.vault.crypto.PadGenerator;
+import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.protocol.Label;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Derives and caches the ciphers of one shard, and names its shares and extents. */
+final class ShardKeys {
+  private final ShardEnvironment environment;
+  private final List<LabelCipher> extentCiphers;
+  private final long[] owners = new long[Membership.PROVIDER_COUNT];
+  private final Map<Integer, List<LabelCipher>> shareCiphers = new HashMap<>();
+  private final Map<PageKeyId, PageCipher> pageCiphers = new HashMap<>();
+  private final Map<Long, PadGenerator> padGenerators = new HashMap<>();
+
+  private record PageKeyId(int generation, long epoch) {}
+
+  ShardKeys(ShardEnvironment environment) {
+    this.environment = environment;
+    Keyring keyring = environment.keyring().get();
+    extentCiphers = IntStream.range(0, owners.length).mapToObj(provider -> LabelCipher.forExtents(keyring, provider)).toList();
+    for (int provider = 0; provider < owners.length; provider++) {
+      owners[provider] = computeExtentLabel(provider, new ItemId(ItemId.KIND_OWNER, environment.shard(), 0, 0)).high();
+    }
+  }
+
+  long getOwner(int provider) {
+    return owners[provider];
+  }
+
+  Label computeExtentLabel(int provider, ItemId id) {
+    return toLabel(extentCiphers.get(provider).computeLabel(id));
+  }
+
+  Label computeExtentLabel(int provider, Extent extent) {
+    return computeExtentLabel(provider, new ItemId(ItemId.KIND_DATA, environment.shard(), extent.getEpoch(), extent.getNumber()));
+  }
+
+  ItemId decodeExtentLabel(int provider, Label label) {
+    byte[] bytes = ByteBuffer.allocate(Label.BYTES).putLong(label.high()).putLong(label.low()).array();
+    return extentCiphers.get(provider).decodeLabel(bytes);
+  }
+
+  Label computeShareLabel(int provider, int generation, ItemId id) {
+    List<LabelCipher> ciphers = shareCiphers.computeIfAbsent(generation, this::createShareCiphers);
+    return toLabel(ciphers.get(provider).computeLabel(id));
+  }
+
+  Label computeShareLabel(int provider, Extent extent, long slot) {
+    return computeShareLabel(provider, extent.getKeyGeneration(), new ItemId(ItemId.KIND_DATA, environment.shard(), extent.getEpoch(), slot));
+  }
+
+  PageCipher getPageCipher(Extent extent) {
+    return pageCiphers.computeIfAbsent(
+        new PageKeyId(extent.getKeyGeneration(), extent.getEpoch()),
+        id -> new PageCipher(environment.keyring().get(), id.generation(), ItemId.KIND_DATA, environment.shard(), id.epoch()));
+  }
+
+  /** Returns the generator of an extent that is open or has unused pads. */
+  PadGenerator getPadGenerator(Extent extent) {
+    return padGenerators.computeIfAbsent(
+        extent.getNumber(),
+        _ -> PadGenerator.unwrapSeed(environment.keyring().get(), extent.getKeyGeneration(), Objects.requireNonNull(extent.getWrappedSeed(), "pad seed")));
+  }
+
+  /** Forgets the seeds that the directory has erased. */
+  void forgetSpentSeeds(PageTable pages) {
+    padGenerators.keySet().removeIf(
+        number -> {
+          Extent extent = pages.findExtent(number);
+          return extent == null || extent.getWrappedSeed() == null;
+        });
+  }
+
+  private List<LabelCipher> createShareCiphers(int generation) {
+    Keyring keyring = environment.keyring().get();
+    return IntStream.range(0, owners.length).mapToObj(provider -> LabelCipher.forShares(keyring, generation, provider)).toList();
+  }
+
+  private static Label toLabel(byte[] bytes) {
+    var buffer = ByteBuffer.wrap(bytes);
+    return new Label(buffer.getLong(), buffer.getLong());
+  }
+}

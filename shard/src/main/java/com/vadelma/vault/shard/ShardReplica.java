@@ -1,0 +1,178 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.LogEntryCodec;
+import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.directory.Snapshot;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a shard's log to its directory, and runs a {@link Leader} while this gateway leads. */
+public final class ShardReplica implements Shard {
+  private static final long RESTART_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_DRAINED_SUBMISSIONS = 1024;
+
+  private final ShardEnvironment environment;
+  private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private Directory directory;
+  private @Nullable Leader leader;
+
+  /** Counts changes of leadership, so that a delayed restart can tell that it is outdated. */
+  private long leadershipChanges;
+
+  private record Submission(Operation operation, Consumer<Outcome> callback) {}
+
+  public ShardReplica(ShardEnvironment environment) {
+    this.environment = environment;
+    directory = new Directory(PageCipher.getCapacity(environment.settings().pageBytes()));
+  }
+
+  /** Returns the applied state, for checkers. Use it only on the shard thread. */
+  public Directory getDirectory() {
+    return directory;
+  }
+
+  @Override
+  public void submit(Operation operation, Consumer<Outcome> callback) {
+    inbox.add(new Submission(operation, callback));
+    scheduleDrain();
+  }
+
+  private void scheduleDrain() {
+    if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
+      environment.scheduler().execute(this::drainInbox);
+    }
+  }
+
+  private void drainInbox() {
+    drainScheduled.set(false);
+    Leader current = leader;
+    if (current == null) {
+      takeSubmissions(submission -> submission.callback().accept(new Outcome.Refused(Outcome.RefusalCause.NOT_LEADER)));
+    } else {
+      current.runEvent(() -> takeSubmissions(submission -> current.submit(submission.operation(), submission.callback())));
+    }
+  }
+
+  private void takeSubmissions(Consumer<Submission> handler) {
+    for (int count = 0; count < MAX_DRAINED_SUBMISSIONS; count++) {
+      Submission submission = inbox.poll();
+      if (submission == null) {
+        return;
+      }
+      handler.accept(submission);
+    }
+    scheduleDrain();
+  }
+
+  @Override
+  public CompletableFuture<List<RecordTag>> listTags(int partition) {
+    var tags = new CompletableFuture<List<RecordTag>>();
+    // The fetch only passes the barrier, after which applied state is known to be current.
+    submit(
+        new Operation.Fetch(new RecordTag(0, 0), Precondition.NONE, true),
+        outcome -> {
+          if (outcome instanceof Outcome.Refused refused) {
+            tags.completeExceptionally(new IllegalStateException("the shard refused: " + refused.cause()));
+          } else {
+            tags.complete(directory.getRecords().listTags(partition));
+          }
+        });
+    return tags;
+  }
+
+  @Override
+  public CompletableFuture<ShardStatus> getStatus() {
+    return CompletableFuture.supplyAsync(this::buildStatus, environment.scheduler());
+  }
+
+  private ShardStatus buildStatus() {
+    PageTable pages = directory.getPages();
+    return new ShardStatus(
+        environment.shard(),
+        directory.getRecords().getRecordCount(),
+        directory.getRecords().getLiveBytes(),
+        pages.getExtents().stream().mapToLong(Extent::getWrittenSlotCount).sum(),
+        pages.getQuarantinedPageCount(),
+        pages.getExtents().stream().mapToInt(Extent::getKeyGeneration).min().orElse(environment.keyring().get().getCurrentGeneration()),
+        leader == null ? null : leader.getStatus());
+  }
+
+  @Override
+  public Executor getExecutor() {
+    return environment.scheduler();
+  }
+
+  @Override
+  public void applyEntry(long term, byte[] bytes) {
+    LogEntry entry = LogEntryCodec.decodeEntry(bytes);
+    List<Result> results = directory.applyEntry(term, entry);
+    if (leader != null) {
+      leader.onEntryApplied(entry, results);
+    }
+  }
+
+  @Override
+  public void startLeading(ReplicatedLog log, long term) {
+    stopLeading();
+    leader = new Leader(environment, directory, log, term, () -> restartLeader(log, term));
+    leader.start();
+  }
+
+  /** Begins a new epoch, whose first entry makes the directory ignore what is left of this one. */
+  private void restartLeader(ReplicatedLog log, long term) {
+    stopLeading();
+    long expectedChanges = leadershipChanges;
+    environment.scheduler().schedule(
+        RESTART_DELAY_NANOS,
+        () -> {
+          if (leadershipChanges == expectedChanges) {
+            startLeading(log, term);
+          }
+        });
+  }
+
+  @Override
+  public void stopLeading() {
+    leadershipChanges++;
+    Leader stopped = leader;
+    leader = null;
+    if (stopped != null) {
+      stopped.stop();
+    }
+  }
+
+  @Override
+  public Checkpoint captureCheckpoint() {
+    Snapshot snapshot = directory.createSnapshot();
+    return output -> snapshot.writeTo(new DataOutputStream(output));
+  }
+
+  @Override
+  public Runnable readCheckpoint(InputStream input) throws IOException {
+    var restored = new Directory(new DataInputStream(input));
+    return () -> {
+      stopLeading();
+      directory = restored;
+    };
+  }
+}

@@ -1,0 +1,62 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one leader has observed of one storage node. {@link StorageNodes} keeps it up to date. */
+final class StorageNode {
+  StorageMember member;
+  boolean reachable = true;
+  boolean lowSpace;
+  boolean probing;
+  int outstandingRequests;
+  long lastReplyNanos;
+  long lastProbeNanos;
+
+  /** Whether the node rejected a recent write. It is tried again after a delay. */
+  boolean rejectingWrites;
+
+  /** Whether the node returned a forged share. Reads then prefer its peers. */
+  boolean suspect;
+
+  @Nullable Long incarnation;
+
+  /** Whether {@link Inventory} has compared this incarnation's extents with the directory. */
+  boolean verified;
+
+  /** The write acknowledgements that count only once the node is verified. */
+  final List<Runnable> deferredAcknowledgements = new ArrayList<>();
+
+  StorageNode(StorageMember member, long nowNanos) {
+    this.member = member;
+    lastReplyNanos = nowNanos;
+    lastProbeNanos = nowNanos;
+  }
+
+  int getId() {
+    return member.id();
+  }
+
+  int getProvider() {
+    return member.provider();
+  }
+
+  boolean acceptsWrites() {
+    return reachable && !rejectingWrites;
+  }
+
+  /** Ranks the node as a target for new shares; lower is better. */
+  int getWritePenalty() {
+    if (!acceptsWrites()) {
+      return 2;
+    }
+    return lowSpace ? 1 : 0;
+  }
+
+  /** Ranks the node as a source of shares; lower is better. A paused node's requests pile up. */
+  int getReadPenalty() {
+    return outstandingRequests + (suspect ? 1 << 16 : 0) + (reachable ? 0 : 1 << 24);
+  }
+}

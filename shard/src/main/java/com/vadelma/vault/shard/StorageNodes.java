@@ -1,0 +1,204 @@
+package com.vadelma.vault.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a leader's requests to storage nodes, and derives their health from the answers. */
+final class StorageNodes {
+  static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(1200);
+  private static final long IDLE_PROBE_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long UNREACHABLE_PROBE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long REJECTION_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  private static final int BARRIER_PROBE_NODES = 2;
+
+  private final LeaderContext context;
+  private final Int2ObjectMap<StorageNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
+  private List<List<StorageNode>> nodesByProvider = List.of();
+  private @Nullable Membership membership;
+  private Consumer<StorageNode> restartListener = _ -> {};
+  private long overdueTicket;
+
+  // Summaries of the nodes' health, recomputed when it changes.
+  private List<Integer> unreachableProviders = List.of();
+  private boolean writable;
+  private boolean spaceLow;
+
+  StorageNodes(LeaderContext context) {
+    this.context = context;
+    refreshMembership();
+  }
+
+  /** Returns how many of {@code replicaCount} copies make a share durable. */
+  static int computeQuorum(int replicaCount) {
+    return replicaCount / 2 + 1;
+  }
+
+  /** Sets who is told when a node replies with an incarnation that is new to this leader. */
+  void setRestartListener(Consumer<StorageNode> listener) {
+    restartListener = listener;
+  }
+
+  /** Returns the node, or null if it has left the cluster. */
+  @Nullable StorageNode findNode(int id) {
+    return nodes.get(id);
+  }
+
+  /** Returns those of {@code ids} that are still members. */
+  List<StorageNode> findNodes(int[] ids) {
+    var found = new ArrayList<StorageNode>(ids.length);
+    for (int id : ids) {
+      StorageNode node = nodes.get(id);
+      if (node != null) {
+        found.add(node);
+      }
+    }
+    return found;
+  }
+
+  Collection<StorageNode> getNodes() {
+    return nodes.values();
+  }
+
+  List<StorageNode> getNodes(int provider) {
+    return nodesByProvider.get(provider);
+  }
+
+  List<Integer> getUnreachableProviders() {
+    return unreachableProviders;
+  }
+
+  /** Returns whether each provider has enough nodes to make a share durable. */
+  boolean isWritable() {
+    return writable;
+  }
+
+  /** Returns whether some provider has only its reserve for relocation left. */
+  boolean isSpaceLow() {
+    return spaceLow;
+  }
+
+  void send(StorageNode node, Request request, Consumer<Response> callback) {
+    send(node, request, REQUEST_TIMEOUT_NANOS, callback);
+  }
+
+  void send(StorageNode node, Request request, long timeoutNanos, Consumer<Response> callback) {
+    long ticket = context.barrier.getLastTicket();
+    long sentNanos = context.nanoTime();
+    node.outstandingRequests++;
+    Consumer<Response> handler =
+        response -> {
+          node.outstandingRequests--;
+          if (response instanceof Response.Reply reply) {
+            context.barrier.onProviderReplied(node.getProvider(), ticket);
+            recordReply(node, request, reply);
+          } else if (node.reachable && node.lastReplyNanos - sentNanos <= 0) {
+            node.reachable = false;
+            summarizeHealth();
+          }
+          callback.accept(response);
+        };
+    context.environment.transport().send(node.member, request, timeoutNanos, response -> context.execute(() -> handler.accept(response)));
+  }
+
+  private void recordReply(StorageNode node, Request request, Response.Reply reply) {
+    node.lastReplyNanos = context.nanoTime();
+    boolean rejected = reply instanceof Response.Rejected && request instanceof Request.Put && !node.rejectingWrites;
+    if (rejected) {
+      node.rejectingWrites = true;
+      context.schedule(
+          REJECTION_BACKOFF_NANOS,
+          () -> {
+            node.rejectingWrites = false;
+            summarizeHealth();
+          });
+    }
+    if (rejected || !node.reachable || node.lowSpace != reply.state().lowSpace()) {
+      node.reachable = true;
+      node.lowSpace = reply.state().lowSpace();
+      summarizeHealth();
+    }
+    if (node.incarnation == null || node.incarnation != reply.state().incarnation()) {
+      node.incarnation = reply.state().incarnation();
+      node.verified = false;
+      restartListener.accept(node);
+    }
+  }
+
+  /** Sends each provider the probes of a round that moves no data. */
+  void probeProviders() {
+    for (List<StorageNode> providerNodes : nodesByProvider) {
+      providerNodes.stream()
+          .sorted(Comparator.comparingInt(StorageNode::getReadPenalty))
+          .limit(BARRIER_PROBE_NODES)
+          .forEach(node -> send(node, new Request.Probe(), _ -> {}));
+    }
+  }
+
+  /** Probes idle and unreachable nodes, and all nodes of a provider that holds up the barrier. */
+  void probeSilentNodes() {
+    long now = context.nanoTime();
+    for (StorageNode node : nodes.values()) {
+      boolean due =
+          node.reachable
+              ? now - node.lastReplyNanos > IDLE_PROBE_NANOS || !context.barrier.hasContacted(node.getProvider(), overdueTicket)
+              : now - node.lastProbeNanos > UNREACHABLE_PROBE_NANOS;
+      if (due && !node.probing) {
+        node.probing = true;
+        node.lastProbeNanos = now;
+        send(node, new Request.Probe(), _ -> node.probing = false);
+      }
+    }
+    overdueTicket = context.barrier.getRoundTicket();
+  }
+
+  void refreshMembership() {
+    Membership current = context.environment.membership().get();
+    if (current.equals(membership)) {
+      return;
+    }
+    membership = current;
+    for (StorageMember member : current.nodes()) {
+      nodes.computeIfAbsent(member.id(), _ -> new StorageNode(member, context.nanoTime())).member = member;
+    }
+    nodes.values().removeIf(node -> !current.nodes().contains(node.member));
+    nodesByProvider =
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .mapToObj(provider -> nodes.values().stream().filter(node -> node.getProvider() == provider).toList())
+            .toList();
+    summarizeHealth();
+  }
+
+  private void summarizeHealth() {
+    unreachableProviders =
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .filter(provider -> getNodes(provider).stream().noneMatch(node -> node.reachable))
+            .boxed()
+            .toList();
+    writable = hasQuorumsOf(StorageNode::acceptsWrites);
+    spaceLow = !hasQuorumsOf(node -> !node.lowSpace && (node.reachable || !writable));
+  }
+
+  private boolean hasQuorumsOf(Predicate<StorageNode> condition) {
+    for (List<StorageNode> providerNodes : nodesByProvider) {
+      List<StorageNode> eligible = providerNodes.stream().filter(node -> !node.member.draining()).filter(condition).toList();
+      if (eligible.isEmpty() || eligible.size() < computeQuorum(eligible.getFirst().member.kind().getReplicaCount())) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

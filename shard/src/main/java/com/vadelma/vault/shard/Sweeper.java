@@ -1,0 +1,186 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Extent.State;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.directory.Slots;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Passes over pages in write order, live or dead, so that the time at which a share is read or deleted
+ * does not show when its record changed.
+ *
+ * <p>The cursor enters an extent only after its fence has committed, so no page can appear behind the
+ * cursor. It advances while stored pages exceed the space factor, and through every <em>urgent</em>
+ * extent: one that is half the erasure deadline old, sealed under an old key, or stored with an
+ * operator that is being replaced.
+ */
+final class Sweeper {
+  /** A store smaller than this many pad pools would fence its pads before they are used. */
+  private static final int MIN_PAD_POOLS_PER_STORE = 4;
+
+  /** The space factor while a provider is low on space. */
+  private static final double EMERGENCY_SPACE_FACTOR = 1.75;
+
+  private static final long NO_EXTENT = -1;
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final Proposer proposer;
+  private final PadPool padPool;
+  private final PageRetirement retirement;
+  private final Consumer<Extent> onReleased;
+  private long cursorExtent;
+  private int cursorOffset;
+  private long pagesBehindCursor;
+  private long lastUrgentExtent = NO_EXTENT;
+  private boolean fenceUncommitted;
+  private boolean releaseUncommitted;
+
+  Sweeper(LeaderContext context, StorageNodes nodes, Proposer proposer, PadPool padPool, PageRetirement retirement, Consumer<Extent> onReleased) {
+    this.context = context;
+    this.nodes = nodes;
+    this.proposer = proposer;
+    this.padPool = padPool;
+    this.retirement = retirement;
+    this.onReleased = onReleased;
+  }
+
+  /** Returns the number of pages that may lie ahead of the cursor. */
+  long getAllowedPages() {
+    double spaceFactor = context.settings.spaceFactor();
+    double factor = nodes.isSpaceLow() ? Math.min(spaceFactor, EMERGENCY_SPACE_FACTOR) : spaceFactor;
+    return Math.max((long) (factor * context.records.estimateLivePages()), (long) MIN_PAD_POOLS_PER_STORE * context.settings.minPadPoolSize());
+  }
+
+  /** Returns the pages ahead of the cursor beyond those allowed; negative if there are fewer. */
+  long getBacklog() {
+    return context.pages.getPageCount() - pagesBehindCursor - getAllowedPages();
+  }
+
+  long getLastUrgentExtent() {
+    return lastUrgentExtent;
+  }
+
+  boolean isUrgent() {
+    return cursorExtent <= lastUrgentExtent;
+  }
+
+  /**
+   * Returns the next page to read, until it is retired, or {@link Slots#NONE} if the backlog is at most
+   * {@code minBacklog} and nothing is urgent, or the next extent is not fenced yet.
+   */
+  long findNextPage(long minBacklog) {
+    while (isUrgent() || getBacklog() > minBacklog) {
+      Extent extent = context.pages.findExtent(cursorExtent);
+      extent = extent != null ? extent : context.pages.findExtentFrom(cursorExtent);
+      if (extent == null) {
+        break;
+      }
+      if (extent.getNumber() != cursorExtent) {
+        cursorExtent = extent.getNumber();
+      } else if (extent.getState() != State.FENCED) {
+        fenceExtent(extent);
+        break;
+      } else if (cursorOffset == extent.getCapacity()) {
+        cursorExtent++;
+        cursorOffset = 0;
+      } else if (needsRead(Slots.of(cursorExtent, cursorOffset))) {
+        return Slots.of(cursorExtent, cursorOffset);
+      } else {
+        pagesBehindCursor += extent.isPage(cursorOffset++) ? 1 : 0;
+      }
+    }
+    return Slots.NONE;
+  }
+
+  private boolean needsRead(long slot) {
+    if (!retirement.isUnread(slot)) {
+      return false;
+    }
+    if (!context.isEnabled(Mechanism.DEAD_PAGE_READS) && !context.pages.hasLiveEntry(slot)) {
+      retirement.retirePage(slot);
+      return false;
+    }
+    return true;
+  }
+
+  private void fenceExtent(Extent extent) {
+    if (fenceUncommitted || extent.getState() != State.CLOSED) {
+      return;
+    }
+    fenceUncommitted = true;
+    boolean hasUnusedPads = extent.getWrappedSeed() != null;
+    proposer.enqueue(
+        new Command.AdvanceExtent(extent.getNumber(), State.FENCED),
+        _ -> {
+          fenceUncommitted = false;
+          if (hasUnusedPads) {
+            padPool.invalidatePads();
+          }
+        });
+  }
+
+  /** Releases the oldest extent behind the cursor, passing over any that a quarantine pins. */
+  void releaseExtents() {
+    if (releaseUncommitted) {
+      return;
+    }
+    for (Extent extent : context.pages.getExtents()) {
+      if (extent.getNumber() >= cursorExtent || (extent.isReferenced() && context.pages.getQuarantinedPageCount() == 0)) {
+        return;
+      }
+      if (!extent.isReferenced()) {
+        releaseUncommitted = true;
+        proposer.enqueue(new Command.AdvanceExtent(extent.getNumber(), State.RELEASED), result -> finishRelease(extent, result));
+        return;
+      }
+    }
+  }
+
+  private void finishRelease(Extent extent, Result result) {
+    releaseUncommitted = false;
+    if (result.status() == Result.Status.APPLIED) {
+      pagesBehindCursor -= extent.getPageCount();
+      onReleased.accept(extent);
+      releaseExtents();
+    }
+  }
+
+  /** Finds how far the cursor must go before every urgent extent can be released. */
+  void findUrgentExtents() {
+    long openedBefore = context.directory.getClockMillis() - TimeUnit.SECONDS.toMillis(context.settings.erasureDeadlineSeconds()) / 2;
+    int keyGeneration = context.environment.keyring().get().getCurrentGeneration();
+    boolean hasDrainingNode = nodes.getNodes().stream().anyMatch(node -> node.member.draining());
+    long lastReferencing = NO_EXTENT;
+    lastUrgentExtent = NO_EXTENT;
+    for (Extent extent : context.pages.getExtents()) {
+      // Extents are released in order, so an urgent one also waits for all before it.
+      lastReferencing = Math.max(lastReferencing, extent.getLastReferencingExtent());
+      if (extent.getOpenedAtMillis() < openedBefore || extent.getKeyGeneration() < keyGeneration || (hasDrainingNode && isWithLeavingOperator(extent))) {
+        lastUrgentExtent = lastReferencing;
+      }
+    }
+  }
+
+  private boolean isWithLeavingOperator(Extent extent) {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      for (StorageNode replica : nodes.findNodes(extent.getReplicas(provider))) {
+        if (replica.member.draining() && !canCopyFrom(replica)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether repair can move the node's extents, which it does within one operator. */
+  private boolean canCopyFrom(StorageNode source) {
+    return source.member.kind() == Membership.StorageKind.NATIVE
+        && nodes.getNodes(source.getProvider()).stream()
+            .anyMatch(node -> !node.member.draining() && node.member.operator().equals(source.member.operator()));
+  }
+}
