@@ -15,8 +15,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps committed, open extents ready for rounds. A round never spans two extents, because the split
- * would show a provider which of its shares came first.
+ * Keeps committed, open extents ready for rounds. A round never spans two extents, because the
+ * split would show a provider which of its shares came first.
  */
 final class ExtentAllocator {
   private static final int READY_EXTENTS = 3;
@@ -70,12 +70,15 @@ final class ExtentAllocator {
 
     private void closeIfFinished() {
       if (abandoned && roundsInFlight == 0) {
-        proposer.enqueue(new Command.AdvanceExtent(extent.getNumber(), Extent.State.CLOSED), _ -> extentsInUse.remove(extent.getNumber()));
+        proposer.enqueue(
+            new Command.AdvanceExtent(extent.getNumber(), Extent.State.CLOSED),
+            _ -> extentsInUse.remove(extent.getNumber()));
       }
     }
   }
 
-  ExtentAllocator(LeaderContext context, StorageNodes nodes, Inventory inventory, Proposer proposer) {
+  ExtentAllocator(
+      LeaderContext context, StorageNodes nodes, Inventory inventory, Proposer proposer) {
     this.context = context;
     this.nodes = nodes;
     this.inventory = inventory;
@@ -89,7 +92,8 @@ final class ExtentAllocator {
 
   /** Returns a usable extent with {@code minFreeSlots} free slots, or null until one commits. */
   @Nullable OpenExtent findExtent(int minFreeSlots) {
-    while (!ready.isEmpty() && (ready.element().getFreeSlots() < minFreeSlots || !isUsable(ready.element().extent))) {
+    while (!ready.isEmpty()
+        && (ready.element().getFreeSlots() < minFreeSlots || !isUsable(ready.element().extent))) {
       abandonExtent(ready.remove());
     }
     return ready.peek();
@@ -100,14 +104,17 @@ final class ExtentAllocator {
     while (ready.size() + uncommittedCount < READY_EXTENTS && nodes.isWritable()) {
       int[][] replicas = new int[Membership.PROVIDER_COUNT][];
       for (int provider = 0; provider < replicas.length; provider++) {
-        List<StorageNode> chosen = ReplicaPlacement.chooseReplicas(nodes.getNodes(provider), context.random);
+        List<StorageNode> chosen =
+            ReplicaPlacement.chooseReplicas(nodes.getNodes(provider), context.random);
         replicas[provider] = chosen.stream().mapToInt(StorageNode::getId).toArray();
         if (!hasWriteQuorum(replicas[provider])) {
           return;
         }
       }
-      int minCapacity = Math.clamp(context.settings.minPadPoolSize() / 4, MIN_CAPACITY, Slots.MAX_EXTENT_SLOTS);
-      int capacity = Math.clamp(allowedPages / EXTENTS_PER_STORE, minCapacity, Slots.MAX_EXTENT_SLOTS);
+      int minCapacity =
+          Math.clamp(context.settings.minPadPoolSize() / 4, MIN_CAPACITY, Slots.MAX_EXTENT_SLOTS);
+      int capacity =
+          Math.clamp(allowedPages / EXTENTS_PER_STORE, minCapacity, Slots.MAX_EXTENT_SLOTS);
       openExtent(capacity - capacity % RoundScheduler.GROUP_PAGES, replicas);
     }
   }
@@ -117,19 +124,25 @@ final class ExtentAllocator {
     nextNumber = number + 1;
     Keyring keyring = context.environment.keyring().get();
     int generation = keyring.getCurrentGeneration();
-    byte[] wrappedSeed = PadGenerator.generate(context.environment.random()).wrapSeed(keyring, generation);
+    byte[] wrappedSeed =
+        PadGenerator.generate(context.environment.random()).wrapSeed(keyring, generation);
     uncommittedCount++;
     proposer.enqueue(
         new Command.OpenExtent(number, generation, capacity, wrappedSeed, replicas),
         _ -> {
           uncommittedCount--;
-          ready.add(new OpenExtent(Objects.requireNonNull(context.pages.findExtent(number), "opened extent")));
+          ready.add(
+              new OpenExtent(
+                  Objects.requireNonNull(context.pages.findExtent(number), "opened extent")));
         });
   }
 
-  /** Closes the extents that the sweep needs, that repair needs, or that better nodes can replace. */
+  /**
+   * Closes the extents that the sweep needs, that repair needs, or that better nodes can replace.
+   */
   void abandonExtents(long lastUrgentExtent) {
-    Predicate<OpenExtent> isOutdated = open -> open.extent.getNumber() <= lastUrgentExtent || isBadlyPlaced(open.extent);
+    Predicate<OpenExtent> isOutdated =
+        open -> open.extent.getNumber() <= lastUrgentExtent || isBadlyPlaced(open.extent);
     for (OpenExtent open : ready.stream().filter(isOutdated).toList()) {
       ready.remove(open);
       abandonExtent(open);
@@ -143,7 +156,8 @@ final class ExtentAllocator {
 
   private boolean isUsable(Extent extent) {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      if (inventory.isDegraded(extent.getNumber(), provider) || !hasWriteQuorum(extent.getReplicas(provider))) {
+      if (inventory.isDegraded(extent.getNumber(), provider)
+          || !hasWriteQuorum(extent.getReplicas(provider))) {
         return false;
       }
     }
@@ -162,10 +176,18 @@ final class ExtentAllocator {
   private boolean isBadlyPlaced(Extent extent) {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       List<StorageNode> current = nodes.findNodes(extent.getReplicas(provider));
-      List<StorageNode> best = ReplicaPlacement.chooseReplicas(nodes.getNodes(provider), context.random);
+      List<StorageNode> best =
+          ReplicaPlacement.chooseReplicas(nodes.getNodes(provider), context.random);
       boolean needsMoveOrRepair =
-          current.stream().anyMatch(node -> node.member.draining() || (node.acceptsWrites() && inventory.isIncomplete(extent.getNumber(), node.getId())));
-      if (needsMoveOrRepair || current.size() < extent.getReplicas(provider).length || sumPenalties(best) < sumPenalties(current)) {
+          current.stream()
+              .anyMatch(
+                  node ->
+                      node.member.draining()
+                          || (node.acceptsWrites()
+                              && inventory.isIncomplete(extent.getNumber(), node.getId())));
+      if (needsMoveOrRepair
+          || current.size() < extent.getReplicas(provider).length
+          || sumPenalties(best) < sumPenalties(current)) {
         return true;
       }
     }

@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers fetches from the directory, the cache, the relocation pool or pages, in that order.
  *
- * <p>A fetch returns a version that was current in applied state at some time between its arrival and
- * its answer, and the barrier shows that this state was not stale. Fetches of one record share one
- * read. A write that is applied meanwhile answers them at once, so a busy record cannot starve them.
+ * <p>A fetch returns a version that was current in applied state at some time between its arrival
+ * and its answer, and the barrier shows that this state was not stale. Fetches of one record share
+ * one read. A write that is applied meanwhile answers them at once, so a busy record cannot starve
+ * them.
  */
 final class FetchTable {
   private static final int MAX_QUEUED_READS = 2048;
@@ -37,7 +38,9 @@ final class FetchTable {
 
   /** Receives the pages that fetches need. */
   interface PageRequester {
-    void requestPage(long slot, RecordTag tag);
+    boolean hasRoom();
+
+    void requestPage(long slot, RecordTag tag, int fragmentCount);
   }
 
   FetchTable(LeaderContext context, OperationTracker tracker, RelocationPool pool) {
@@ -56,7 +59,12 @@ final class FetchTable {
 
   /** Returns the most fragments that any waiting read has left to request. */
   int getMaxRemainingFragments() {
-    return largeBytes == 0 ? 0 : queue.stream().mapToInt(read -> read.location.getEntryCount() - read.nextIndex).max().orElse(0);
+    return largeBytes == 0
+        ? 0
+        : queue.stream()
+            .mapToInt(read -> read.location.getEntryCount() - read.nextIndex)
+            .max()
+            .orElse(0);
   }
 
   void addFetch(PendingOperation pending, Operation.Fetch fetch) {
@@ -74,7 +82,8 @@ final class FetchTable {
     if (pending.outcome != null) {
       return;
     }
-    Found cached = context.isEnabled(Mechanism.CACHE) ? context.environment.cache().get(fetch.tag()) : null;
+    Found cached =
+        context.isEnabled(Mechanism.CACHE) ? context.environment.cache().get(fetch.tag()) : null;
     if (cached != null && cached.version() == location.version()) {
       context.addCount(Counter.CACHE_HITS, 1);
       pending.outcome = cached;
@@ -83,7 +92,8 @@ final class FetchTable {
     }
   }
 
-  private static @Nullable Outcome answerFromMetadata(Operation.Fetch fetch, long version, int size) {
+  private static @Nullable Outcome answerFromMetadata(
+      Operation.Fetch fetch, long version, int size) {
     if (!fetch.precondition().passesIfMatch(version)) {
       return new Outcome.PreconditionFailed();
     }
@@ -101,7 +111,8 @@ final class FetchTable {
       return;
     }
     read = new RecordRead(tag, location);
-    if (queue.size() >= MAX_QUEUED_READS || (read.budgetBytes > 0 && largeBytes + read.budgetBytes > MAX_LARGE_BYTES)) {
+    if (queue.size() >= MAX_QUEUED_READS
+        || (read.budgetBytes > 0 && largeBytes + read.budgetBytes > MAX_LARGE_BYTES)) {
       tracker.abandon(pending, RefusalCause.OVERLOADED);
       return;
     }
@@ -116,19 +127,20 @@ final class FetchTable {
   }
 
   /**
-   * Requests the next pages of up to {@code maxRecords} waiting records, in turns.
+   * Requests the next pages of waiting records, in turns.
    *
    * @param fragmentQuota the most pages that one record may request
    * @return the number of records served
    */
-  int requestPages(int maxRecords, int fragmentQuota, PageRequester requester) {
+  int requestPages(int fragmentQuota, PageRequester requester) {
     var served = new ArrayList<RecordRead>();
-    while (served.size() < maxRecords && size() > 0) {
+    while (requester.hasRoom() && size() > 0) {
       RecordRead read = queue.remove();
       served.add(read);
       read.skipAvailableEntries();
       for (int count = 0; count < fragmentQuota && read.hasUnrequestedEntries(); count++) {
-        requester.requestPage(read.findSlot(read.nextIndex++), read.tag);
+        requester.requestPage(
+            read.findSlot(read.nextIndex++), read.tag, read.location.getEntryCount());
         read.skipAvailableEntries();
       }
     }
@@ -157,7 +169,8 @@ final class FetchTable {
   void refuseFetchesOf(LongPredicate isUnreadable) {
     for (RecordRead read : List.copyOf(reads.values())) {
       if (isUnreadable.test(read.findSlot(read.received.nextClearBit(0)))) {
-        List.copyOf(read.waiters).forEach(waiter -> tracker.abandon(waiter, RefusalCause.PAGE_UNREADABLE));
+        List.copyOf(read.waiters)
+            .forEach(waiter -> tracker.abandon(waiter, RefusalCause.PAGE_UNREADABLE));
       }
     }
   }
@@ -231,8 +244,10 @@ final class FetchTable {
     void addEntry(PageEntry entry) {
       if (location.isFragmented()) {
         body = body == null ? new byte[location.size()] : body;
-        int capacity = PageCipher.getFragmentCapacity(context.settings.pageBytes(), entry.id().length);
-        System.arraycopy(entry.data(), 0, body, entry.fragmentIndex() * capacity, entry.data().length);
+        int capacity =
+            PageCipher.getFragmentCapacity(context.settings.pageBytes(), entry.id().length);
+        System.arraycopy(
+            entry.data(), 0, body, entry.fragmentIndex() * capacity, entry.data().length);
         long now = context.nanoTime();
         waiters.forEach(waiter -> waiter.lastProgressNanos = now);
       } else {
@@ -252,7 +267,8 @@ final class FetchTable {
         Outcome outcome =
             record == null
                 ? new Outcome.NotFound()
-                : answerFromMetadata((Operation.Fetch) waiter.operation, record.version(), record.body().length);
+                : answerFromMetadata(
+                    (Operation.Fetch) waiter.operation, record.version(), record.body().length);
         waiter.outcome = outcome == null ? record : outcome;
         answerIfReady(waiter);
       }

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rescues a page that failed authentication: reads every copy of its four shares, tries the at most
- * 81 combinations as copies arrive, and reports each node whose copy differs from the one that works.
+ * 81 combinations as copies arrive, and reports each node whose copy differs from the one that
+ * works.
  */
 final class ForgedShareSearch {
   private static final Logger LOG = LoggerFactory.getLogger(ForgedShareSearch.class);
@@ -47,7 +48,10 @@ final class ForgedShareSearch {
     for (ShareRead source : sources) {
       for (StorageNode node : source.replicas) {
         outstandingRequests++;
-        nodes.send(node, new Request.Get(List.of(source.label)), response -> handleResponse(node, response));
+        nodes.send(
+            node,
+            new Request.Get(List.of(source.label)),
+            response -> handleResponse(node, response));
       }
     }
   }
@@ -99,7 +103,10 @@ final class ForgedShareSearch {
     context.environment.metrics().recordBadShare(node.member.name());
     if (!node.suspect) {
       node.suspect = true;
-      LOG.warn("Shard {}: node {} returned a share that fails authentication; replace the node.", context.environment.shard(), node.member.name());
+      LOG.warn(
+          "Shard {}: node {} returned a share that fails authentication; replace the node.",
+          context.environment.shard(),
+          node.member.name());
     }
   }
 }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one round's shares from one provider: each from one replica, then from all the others if
- * that one fails, lacks it or is slow. It does not know which reads are cover, so it cannot show it.
+ * that one fails, lacks it or is slow. It does not know which reads are cover, so it cannot show
+ * it.
  */
 final class HedgedRead {
   private final LeaderContext context;
@@ -45,7 +46,8 @@ final class HedgedRead {
     abstract void onAnswer(byte @Nullable [] share, @Nullable StorageNode nodeLackingShare);
   }
 
-  HedgedRead(LeaderContext context, StorageNodes nodes, List<ShareRead> shares, Runnable onAllAnswered) {
+  HedgedRead(
+      LeaderContext context, StorageNodes nodes, List<ShareRead> shares, Runnable onAllAnswered) {
     this.context = context;
     this.nodes = nodes;
     this.shares = shares;
@@ -60,7 +62,8 @@ final class HedgedRead {
     // One order of preference for the whole round keeps its reads in as few requests as possible.
     int salt = context.random.nextInt();
     Comparator<StorageNode> preference =
-        Comparator.comparingInt(StorageNode::getReadPenalty).thenComparingInt(node -> (node.getId() + salt) * (salt | 1));
+        Comparator.comparingInt(StorageNode::getReadPenalty)
+            .thenComparingInt(node -> (node.getId() + salt) * (salt | 1));
     var batches = new LinkedHashMap<StorageNode, List<ShareRead>>();
     for (ShareRead share : shares) {
       for (StorageNode node : share.replicas) {
@@ -85,7 +88,9 @@ final class HedgedRead {
     for (ShareRead share : candidates) {
       if (!share.answered && !share.hedged) {
         share.hedged = true;
-        share.replicas.stream().filter(node -> !node.equals(share.firstNode)).forEach(node -> addToBatch(batches, node, share));
+        share.replicas.stream()
+            .filter(node -> !node.equals(share.firstNode))
+            .forEach(node -> addToBatch(batches, node, share));
       }
     }
     if (!batches.isEmpty()) {
@@ -94,7 +99,8 @@ final class HedgedRead {
     }
   }
 
-  private static void addToBatch(Map<StorageNode, List<ShareRead>> batches, StorageNode node, ShareRead share) {
+  private static void addToBatch(
+      Map<StorageNode, List<ShareRead>> batches, StorageNode node, ShareRead share) {
     share.outstandingRequests++;
     batches.computeIfAbsent(node, _ -> new ArrayList<>()).add(share);
   }

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A page is built on pads that were written long before. If a provider has lost them since, a
  * store that used them would be acknowledged and unreadable. So a restarted node's acknowledgements
- * count only after its listing has been checked, and the unused pads of an extent are dropped as soon
- * as fewer than a quorum of its copies are complete.
+ * count only after its listing has been checked, and the unused pads of an extent are dropped as
+ * soon as fewer than a quorum of its copies are complete.
  *
  * <p>Extents are committed before use, so one that the directory has never heard of proves that the
  * directory is empty or old. The leader then refuses to work, which also keeps it from deleting.
@@ -91,17 +91,14 @@ final class Inventory {
     return !recoveryRequired;
   }
 
-  int countIncompleteExtents() {
-    return (int) incompleteCopies.stream().map(Copy::extentNumber).distinct().count();
-  }
-
   boolean isIncomplete(long extentNumber, int nodeId) {
     return incompleteCopies.contains(new Copy(extentNumber, nodeId));
   }
 
   /** Returns whether no new page may have its share at {@code provider} in this extent. */
   boolean isDegraded(long extentNumber, int provider) {
-    return !degradedParts.isEmpty() && degradedParts.contains(new ExtentPart(extentNumber, provider));
+    return !degradedParts.isEmpty()
+        && degradedParts.contains(new ExtentPart(extentNumber, provider));
   }
 
   void markIncomplete(Extent extent, StorageNode node) {
@@ -109,7 +106,10 @@ final class Inventory {
     int provider = node.getProvider();
     incompleteCopies.add(new Copy(number, node.getId()));
     int[] replicas = extent.getReplicas(provider);
-    long completeCount = nodes.findNodes(replicas).stream().filter(replica -> !isIncomplete(number, replica.getId())).count();
+    long completeCount =
+        nodes.findNodes(replicas).stream()
+            .filter(replica -> !isIncomplete(number, replica.getId()))
+            .count();
     if (completeCount < StorageNodes.computeQuorum(replicas.length)
         && extent.getWrappedSeed() != null
         && degradedParts.add(new ExtentPart(number, provider))) {
@@ -137,7 +137,9 @@ final class Inventory {
 
   /** Lists the reachable nodes whose check failed or has not begun. */
   void listUnverifiedNodes() {
-    nodes.getNodes().stream().filter(node -> node.reachable && !node.verified).forEach(this::listNode);
+    nodes.getNodes().stream()
+        .filter(node -> node.reachable && !node.verified)
+        .forEach(this::listNode);
   }
 
   private void listNode(StorageNode node) {
@@ -158,7 +160,8 @@ final class Inventory {
         response -> {
           nodesBeingListed.remove(node.getId());
           if (response instanceof Response.Extents extents) {
-            checkListing(node, new Listing(decodeExtents(node, extents), closedExtents), expectedCounts);
+            checkListing(
+                node, new Listing(decodeExtents(node, extents), closedExtents), expectedCounts);
           }
           var deferred = List.copyOf(node.deferredAcknowledgements);
           node.deferredAcknowledgements.clear();
@@ -178,10 +181,12 @@ final class Inventory {
   }
 
   private void checkListing(StorageNode node, Listing listing, Long2IntMap expectedCounts) {
-    if (!recoveryRequired && listing.shareCounts().keySet().stream().anyMatch(this::isUnknownExtent)) {
+    if (!recoveryRequired
+        && listing.shareCounts().keySet().stream().anyMatch(this::isUnknownExtent)) {
       recoveryRequired = true;
       LOG.error(
-          "Shard {}: node {} holds extents that are newer than the directory. If the gateways' disks were lost or restored, run `vadelma recover`.",
+          "Shard {}: node {} holds extents that are newer than the directory. If the gateways'"
+              + " disks were lost or restored, run `vadelma recover`.",
           context.environment.shard(),
           node.member.name());
     }
@@ -190,6 +195,9 @@ final class Inventory {
     }
     for (Extent extent : findExtentsOf(node)) {
       long number = extent.getNumber();
+      if (!expectedCounts.containsKey(number)) {
+        continue;
+      }
       if (getShareCount(listing, extent) < expectedCounts.get(number)) {
         markIncomplete(extent, node);
       } else if (listing.closedExtents().contains(number)) {
@@ -201,20 +209,26 @@ final class Inventory {
   }
 
   int getShareCount(Listing listing, Extent extent) {
-    var id = new ItemId(ItemId.KIND_DATA, context.environment.shard(), extent.getEpoch(), extent.getNumber());
+    var id =
+        new ItemId(
+            ItemId.KIND_DATA, context.environment.shard(), extent.getEpoch(), extent.getNumber());
     return listing.shareCounts().getOrDefault(id, 0);
   }
 
   private boolean isUnknownExtent(ItemId id) {
     Extent extent = context.pages.findExtent(id.sequence());
     return id.kind() == ItemId.KIND_DATA
-        && (id.sequence() >= context.pages.getNextExtentNumber() || (extent != null && extent.getEpoch() != id.epoch()));
+        && (id.sequence() >= context.pages.getNextExtentNumber()
+            || (extent != null && extent.getEpoch() != id.epoch()));
   }
 
   /** Returns the extents of which the directory places a copy on {@code node}. */
   List<Extent> findExtentsOf(StorageNode node) {
     return context.pages.getExtents().stream()
-        .filter(extent -> Arrays.stream(extent.getReplicas(node.getProvider())).anyMatch(id -> id == node.getId()))
+        .filter(
+            extent ->
+                Arrays.stream(extent.getReplicas(node.getProvider()))
+                    .anyMatch(id -> id == node.getId()))
         .toList();
   }
 }

@@ -46,7 +46,12 @@ final class Leader {
   private Phase phase = Phase.BEGINNING;
 
   /** {@code onFailure} must stop this leader; another may start in the same term. */
-  Leader(ShardEnvironment environment, Directory directory, ReplicatedLog log, long term, Runnable onFailure) {
+  Leader(
+      ShardEnvironment environment,
+      Directory directory,
+      ReplicatedLog log,
+      long term,
+      Runnable onFailure) {
     this.onFailure = onFailure;
     context = new LeaderContext(environment, directory);
     parts = new LeaderParts(context, new Proposer(context, log, term, onFailure));
@@ -85,7 +90,12 @@ final class Leader {
     if (cause != null) {
       callback.accept(new Outcome.Refused(cause));
     } else if (phase == Phase.SERVING) {
-      dispatchOperation(parts.tracker.track(operation, callback));
+      dispatchOperation(
+          parts.tracker.track(
+              operation,
+              context.isEnabled(Mechanism.WRITE_ORDER_SWEEP)
+                  ? callback
+                  : EagerDeletion.watchPage(context, parts, operation.tag()).andThen(callback)));
     } else {
       earlyOperations.add(parts.tracker.track(operation, callback));
     }
@@ -135,7 +145,8 @@ final class Leader {
 
   private boolean hasAllKeys() {
     int generation = context.environment.keyring().get().getCurrentGeneration();
-    return context.pages.getExtents().stream().allMatch(extent -> extent.getKeyGeneration() <= generation);
+    return context.pages.getExtents().stream()
+        .allMatch(extent -> extent.getKeyGeneration() <= generation);
   }
 
   private void beginServing() {
@@ -173,6 +184,7 @@ final class Leader {
     }
     parts.keys.forgetSpentSeeds(context.pages);
     parts.retirement.scheduleRetries();
+    parts.repairer.startRepairs();
     parts.sweeper.findUrgentExtents();
     parts.allocator.abandonExtents(parts.sweeper.getLastUrgentExtent());
     if (!parts.sweeper.isUrgent()) {
@@ -188,7 +200,9 @@ final class Leader {
     if (!parts.nodes.getUnreachableProviders().isEmpty()) {
       return RefusalCause.PROVIDER_UNAVAILABLE;
     }
-    return parts.proposer.isStalledFor(OperationTracker.TIMEOUT_NANOS) ? RefusalCause.NO_QUORUM : null;
+    return parts.proposer.isStalledFor(OperationTracker.TIMEOUT_NANOS)
+        ? RefusalCause.NO_QUORUM
+        : null;
   }
 
   private @Nullable RefusalCause findRefusalCause(Operation operation) {
@@ -209,7 +223,9 @@ final class Leader {
     if (parts.proposer.isStalledFor(OperationTracker.TIMEOUT_NANOS / 2)) {
       return RefusalCause.NO_QUORUM;
     }
-    return phase == Phase.SERVING && parts.nodes.isWritable() ? RefusalCause.OVERLOADED : RefusalCause.PROVIDER_UNAVAILABLE;
+    return phase == Phase.SERVING && parts.nodes.isWritable()
+        ? RefusalCause.OVERLOADED
+        : RefusalCause.PROVIDER_UNAVAILABLE;
   }
 
   LeaderStatus getStatus() {
@@ -219,7 +235,13 @@ final class Leader {
     }
     List<NodeStatus> nodes =
         parts.nodes.getNodes().stream()
-            .map(node -> new NodeStatus(node.member.name(), node.reachable, node.lowSpace, parts.inventory.findExtentsOf(node).size()))
+            .map(
+                node ->
+                    new NodeStatus(
+                        node.member.name(),
+                        node.reachable,
+                        node.lowSpace,
+                        parts.inventory.findExtentsOf(node).size()))
             .toList();
     return new LeaderStatus(
         cause,
@@ -227,7 +249,7 @@ final class Leader {
         parts.padPool.size(),
         parts.pool.size(),
         Math.max(0, parts.sweeper.getBacklog()),
-        parts.inventory.countIncompleteExtents(),
+        parts.repairer.countBacklog(),
         nodes);
   }
 }

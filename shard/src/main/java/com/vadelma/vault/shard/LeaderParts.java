@@ -21,6 +21,7 @@ final class LeaderParts {
   final PageReader reader;
   final PageWriter writer;
   final Sweeper sweeper;
+  final Repairer repairer;
 
   LeaderParts(LeaderContext context, Proposer proposer) {
     this.proposer = proposer;
@@ -38,11 +39,18 @@ final class LeaderParts {
     writer = new PageWriter(context, nodes, keys, inventory, padPool, proposer);
     sweeper =
         new Sweeper(
-            context, nodes, proposer, padPool, retirement,
+            context,
+            nodes,
+            proposer,
+            padPool,
+            retirement,
             extent -> {
               context.addCount(ShardMetrics.Counter.EXTENTS_DELETED, 1);
               awaitBackup(() -> deleteExtent(extent));
             });
+    repairer = new Repairer(context, nodes, keys, inventory, proposer);
+    inventory.addListener(repairer::onNodeListed);
+    inventory.addListener(new OrphanCollector(context, this)::deleteOrphans);
     nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));
   }
 
@@ -55,7 +63,9 @@ final class LeaderParts {
   private void deleteExtent(Extent extent) {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       var delete = new Request.Delete(List.of(keys.computeExtentLabel(provider, extent)));
-      nodes.findNodes(extent.getReplicas(provider)).forEach(node -> nodes.send(node, delete, _ -> {}));
+      nodes
+          .findNodes(extent.getReplicas(provider))
+          .forEach(node -> nodes.send(node, delete, _ -> {}));
     }
   }
 }

@@ -12,7 +12,8 @@ final class OperationTracker {
   static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private final LeaderContext context;
-  private final ReferenceLinkedOpenHashSet<PendingOperation> pending = new ReferenceLinkedOpenHashSet<>();
+  private final ReferenceLinkedOpenHashSet<PendingOperation> pending =
+      new ReferenceLinkedOpenHashSet<>();
 
   OperationTracker(LeaderContext context) {
     this.context = context;
@@ -46,7 +47,8 @@ final class OperationTracker {
           case DELETED -> new Outcome.Deleted();
           case PRECONDITION_FAILED -> new Outcome.PreconditionFailed();
           case IDEMPOTENCY_CONFLICT -> new Outcome.IdempotencyConflict();
-          case APPLIED, REJECTED -> throw new IllegalStateException("status " + result.status() + " answers no request");
+          case APPLIED, REJECTED ->
+              throw new IllegalStateException("status " + result.status() + " answers no request");
         });
   }
 
@@ -67,7 +69,10 @@ final class OperationTracker {
 
   /** Refuses the operations that have not reached the log. The others may still get a result. */
   void abandonUnproposed(RefusalCause cause) {
-    pending.stream().filter(operation -> !operation.proposed).toList().forEach(operation -> abandon(operation, cause));
+    pending.stream()
+        .filter(operation -> !operation.proposed)
+        .toList()
+        .forEach(operation -> abandon(operation, cause));
   }
 
   /** Abandons the operations that have made no progress within the timeout. */

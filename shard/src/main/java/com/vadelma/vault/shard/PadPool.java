@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.PriorityQueue;
 
 /**
- * Orders each provider's durable, unused pads. A pad is used after a uniformly random delay of up to
- * twice the pool size, so the shares of a page have unrelated ages. The directory records which pads
- * are unused; the order is drawn anew by each leader.
+ * Orders each provider's durable, unused pads. A pad is used after a uniformly random delay of up
+ * to twice the pool size, so the shares of a page have unrelated ages. The directory records which
+ * pads are unused; the order is drawn anew by each leader.
  */
 final class PadPool {
   /** The pool holds this fraction of the pages that the sweep allows. */
@@ -43,7 +43,9 @@ final class PadPool {
   /** Takes over the pads that earlier leaders wrote. */
   void loadPads() {
     for (Extent extent : context.pages.getExtents()) {
-      for (int offset = 0; extent.getWrappedSeed() != null && offset < extent.getCapacity(); offset++) {
+      for (int offset = 0;
+          extent.getWrappedSeed() != null && offset < extent.getCapacity();
+          offset++) {
         addPads(extent, offset, slotCount + offset);
       }
       slotCount += extent.getWrappedSeed() == null ? 0 : extent.getWrittenSlotCount();
@@ -56,7 +58,9 @@ final class PadPool {
 
   /** Returns the size below which the pool is refilled even without traffic. */
   int getMinSize() {
-    return enabled ? Math.max(RoundScheduler.BULK_FLOOR_PAGES * 2, context.settings.minPadPoolSize()) : 0;
+    return enabled
+        ? Math.max(RoundScheduler.BULK_FLOOR_PAGES * 2, context.settings.minPadPoolSize())
+        : 0;
   }
 
   int getTargetSize() {
@@ -98,8 +102,8 @@ final class PadPool {
   }
 
   /**
-   * Returns the slot of the pad to use at {@code provider} for the page at {@code pageSlot}; that is
-   * {@code pageSlot} itself, a fresh pad, if the pool is switched off.
+   * Returns the slot of the pad to use at {@code provider} for the page at {@code pageSlot}; that
+   * is {@code pageSlot} itself, a fresh pad, if the pool is switched off.
    */
   long takePad(int provider, long pageSlot) {
     return enabled ? pads.get(provider).remove().slot() : pageSlot;
@@ -115,10 +119,12 @@ final class PadPool {
     long oldestSlot = Slots.of(context.pages.getNextExtentNumber(), 0) - MAX_PAD_DISTANCE;
     for (int index = 0; index < pads.size(); index++) {
       int provider = index;
-      pads.get(provider).removeIf(
-          pad -> pad.slot() < oldestSlot
-              || !context.pages.hasUnusedPad(pad.slot(), provider)
-              || inventory.isDegraded(Slots.getExtentNumber(pad.slot()), provider));
+      pads.get(provider)
+          .removeIf(
+              pad ->
+                  pad.slot() < oldestSlot
+                      || !context.pages.hasUnusedPad(pad.slot(), provider)
+                      || inventory.isDegraded(Slots.getExtentNumber(pad.slot()), provider));
     }
   }
 }

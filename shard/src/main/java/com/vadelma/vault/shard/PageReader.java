@@ -53,7 +53,8 @@ final class PageReader {
     }
     pagesInFlight += slots.size();
     context.addCount(ShardMetrics.Counter.PAGES_READ, slots.size());
-    List<PageRead> reads = slots.longStream().mapToObj(slot -> new PageRead(slot, listener)).toList();
+    List<PageRead> reads =
+        slots.longStream().mapToObj(slot -> new PageRead(slot, listener)).toList();
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       readShares(provider, reads);
     }
@@ -68,10 +69,15 @@ final class PageReader {
     Runnable recordLatency =
         () -> {
           long latencyNanos = context.nanoTime() - startNanos;
-          meanLatencyNanos[provider] += (latencyNanos - meanLatencyNanos[provider]) / LATENCY_SMOOTHING;
+          meanLatencyNanos[provider] +=
+              (latencyNanos - meanLatencyNanos[provider]) / LATENCY_SMOOTHING;
           context.environment.metrics().recordProviderLatency(provider, false, latencyNanos);
         };
-    long hedgeDelayNanos = Math.clamp(meanLatencyNanos[provider] * HEDGE_LATENCY_MULTIPLE, MIN_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
+    long hedgeDelayNanos =
+        Math.clamp(
+            meanLatencyNanos[provider] * HEDGE_LATENCY_MULTIPLE,
+            MIN_HEDGE_DELAY_NANOS,
+            MAX_HEDGE_DELAY_NANOS);
     new HedgedRead(context, nodes, shares, recordLatency).start(hedgeDelayNanos);
   }
 
@@ -93,7 +99,9 @@ final class PageReader {
         long shareSlot = context.pages.getShareSlot(slot, provider);
         Extent extent = context.pages.getExtentOf(shareSlot);
         sources.add(
-            new ShareRead(keys.computeShareLabel(provider, extent, shareSlot), nodes.findNodes(extent.getReplicas(provider))) {
+            new ShareRead(
+                keys.computeShareLabel(provider, extent, shareSlot),
+                nodes.findNodes(extent.getReplicas(provider))) {
               @Override
               void onAnswer(byte @Nullable [] share, @Nullable StorageNode nodeLackingShare) {
                 addShare(extent, share, nodeLackingShare);
@@ -102,7 +110,8 @@ final class PageReader {
       }
     }
 
-    private void addShare(Extent extent, byte @Nullable [] share, @Nullable StorageNode nodeLackingShare) {
+    private void addShare(
+        Extent extent, byte @Nullable [] share, @Nullable StorageNode nodeLackingShare) {
       if (nodeLackingShare != null
           && extent.getState() != Extent.State.RELEASED
           && !inventory.isIncomplete(extent.getNumber(), nodeLackingShare.getId())) {
@@ -130,7 +139,10 @@ final class PageReader {
     }
 
     private @Nullable List<PageEntry> openPage(List<byte[]> candidate) {
-      return cipher.openPage(slot, XorShares.combineShares(candidate.get(0), candidate.get(1), candidate.get(2), candidate.get(3)));
+      return cipher.openPage(
+          slot,
+          XorShares.combineShares(
+              candidate.get(0), candidate.get(1), candidate.get(2), candidate.get(3)));
     }
 
     private void finishRead(@Nullable List<PageEntry> entries) {

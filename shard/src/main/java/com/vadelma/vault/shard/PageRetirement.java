@@ -15,9 +15,9 @@ import org.slf4j.LoggerFactory;
  * Makes labels read-once. Reading a page retires it and moves its live entries to the relocation
  * pool.
  *
- * <p>Each live entry of a retired page is therefore in the pool, or its page is being read or queued
- * here to be read again. Pages are read again only after a change of leader or a fault, and then
- * without regard to whether a client wanted them.
+ * <p>Each live entry of a retired page is therefore in the pool, or its page is being read or
+ * queued here to be read again. Pages are read again only after a change of leader or a fault, and
+ * then without regard to whether a client wanted them.
  */
 final class PageRetirement implements PageReader.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(PageRetirement.class);
@@ -38,7 +38,8 @@ final class PageRetirement implements PageReader.Listener {
   private final LongSet rereadsInProgress = new LongOpenHashSet();
   private final LongSet refillPages = new LongOpenHashSet();
 
-  PageRetirement(LeaderContext context, Proposer proposer, RelocationPool pool, FetchTable fetches) {
+  PageRetirement(
+      LeaderContext context, Proposer proposer, RelocationPool pool, FetchTable fetches) {
     this.context = context;
     this.proposer = proposer;
     this.pool = pool;
@@ -97,7 +98,9 @@ final class PageRetirement implements PageReader.Listener {
     rereadQueue.addAll(unansweredPages);
     unansweredPages.clear();
     quarantinedPages.removeIf(slot -> !context.pages.hasLiveEntry(slot));
-    for (int count = Math.min(QUARANTINE_RETRY_PAGES, quarantinedPages.size()); count > 0; count--) {
+    for (int count = Math.min(QUARANTINE_RETRY_PAGES, quarantinedPages.size());
+        count > 0;
+        count--) {
       long slot = quarantinedPages.firstLong();
       quarantinedPages.addAndMoveToLast(slot);
       if (!rereadsInProgress.contains(slot)) {
@@ -141,7 +144,11 @@ final class PageRetirement implements PageReader.Listener {
       unansweredPages.add(slot);
     } else if (context.pages.hasLiveEntry(slot) && quarantinedPages.add(slot)) {
       if (Integer.bitCount(quarantinedPages.size()) == 1) {
-        LOG.error("Shard {}: {} pages are unreadable and quarantined. Restore the provider's disks; see `vadelma status`.", context.environment.shard(), quarantinedPages.size());
+        LOG.error(
+            "Shard {}: {} pages are unreadable and quarantined. Restore the provider's disks; see"
+                + " `vadelma status`.",
+            context.environment.shard(),
+            quarantinedPages.size());
       }
       proposer.enqueue(new Command.QuarantinePage(slot));
     }

@@ -35,7 +35,13 @@ final class PageWriter {
   private final byte[][] scratch;
   private int slotsInFlight;
 
-  PageWriter(LeaderContext context, StorageNodes nodes, ShardKeys keys, Inventory inventory, PadPool padPool, Proposer proposer) {
+  PageWriter(
+      LeaderContext context,
+      StorageNodes nodes,
+      ShardKeys keys,
+      Inventory inventory,
+      PadPool padPool,
+      Proposer proposer) {
     this.context = context;
     this.nodes = nodes;
     this.keys = keys;
@@ -77,7 +83,10 @@ final class PageWriter {
       extent = target.extent;
       firstOffset = target.beginRound(slotCount);
       shareSlots = new long[pages.size()][PROVIDERS];
-      batches = IntStream.range(0, PROVIDERS).mapToObj(provider -> createBatch(extent, firstOffset, slotCount, provider)).toList();
+      batches =
+          IntStream.range(0, PROVIDERS)
+              .mapToObj(provider -> createBatch(extent, firstOffset, slotCount, provider))
+              .toList();
     }
 
     private long getSlot(int index) {
@@ -90,7 +99,8 @@ final class PageWriter {
         for (int provider = 0; provider < PROVIDERS; provider++) {
           if (provider != closingProvider) {
             Batch batch = batches.get(provider);
-            keys.getPadGenerator(extent).applyPad(provider, getSlot(index), zeros, batch.shares(), batch.offsets()[index]);
+            keys.getPadGenerator(extent)
+                .applyPad(provider, getSlot(index), zeros, batch.shares(), batch.offsets()[index]);
           }
         }
       }
@@ -98,13 +108,21 @@ final class PageWriter {
       for (int index = 0; index < PROVIDERS; index++) {
         int provider = index;
         Batch batch = batches.get(provider);
-        var put = new Request.Put(keys.getOwner(provider), keys.computeExtentLabel(provider, extent), batch.labels(), batch.shares());
+        var put =
+            new Request.Put(
+                keys.getOwner(provider),
+                keys.computeExtentLabel(provider, extent),
+                batch.labels(),
+                batch.shares());
         QuorumWrite.send(
             nodes,
             extent.getReplicas(provider),
             put,
             durable -> {
-              context.environment.metrics().recordProviderLatency(provider, true, context.nanoTime() - startNanos);
+              context
+                  .environment
+                  .metrics()
+                  .recordProviderLatency(provider, true, context.nanoTime() - startNanos);
               onProviderAnswered(durable);
             },
             node -> inventory.markIncomplete(extent, node));
@@ -117,7 +135,8 @@ final class PageWriter {
       List<OutgoingEntry> entries = pages.get(index).entries;
       var pageEntries = new ArrayList<PageEntry>(entries.size());
       entries.forEach(entry -> pageEntries.add(entry.getEntry()));
-      context.addCount(Counter.ENTRY_BYTES_WRITTEN, context.pageCapacity - pages.get(index).getFreeBytes());
+      context.addCount(
+          Counter.ENTRY_BYTES_WRITTEN, context.pageCapacity - pages.get(index).getFreeBytes());
       int closingProvider = chooseClosingProvider(pageEntries);
       byte[] share = keys.getPageCipher(extent).sealPage(slot, pageEntries, zeros.length);
       shareSlots[index][closingProvider] = slot;
@@ -126,7 +145,8 @@ final class PageWriter {
         long padSlot = padPool.takePad(provider, slot);
         shareSlots[index][provider] = padSlot;
         byte[] output = scratch[step % scratch.length];
-        keys.getPadGenerator(context.pages.getExtentOf(padSlot)).applyPad(provider, padSlot, share, output, 0);
+        keys.getPadGenerator(context.pages.getExtentOf(padSlot))
+            .applyPad(provider, padSlot, share, output, 0);
         share = output;
       }
       Batch batch = batches.get(closingProvider);
@@ -176,13 +196,19 @@ final class PageWriter {
 
   private Batch createBatch(Extent extent, int firstOffset, int slotCount, int provider) {
     Label[] labels = new Label[slotCount];
-    Arrays.setAll(labels, index -> keys.computeShareLabel(provider, extent, Slots.of(extent.getNumber(), firstOffset + index)));
+    Arrays.setAll(
+        labels,
+        index ->
+            keys.computeShareLabel(
+                provider, extent, Slots.of(extent.getNumber(), firstOffset + index)));
     Integer[] order = new Integer[slotCount];
     Arrays.setAll(order, index -> index);
     if (context.isEnabled(Mechanism.LABEL_ORDER)) {
       Arrays.sort(order, Comparator.comparing(index -> labels[index]));
     }
-    var batch = new Batch(new ArrayList<>(slotCount), new int[slotCount], new byte[slotCount * zeros.length]);
+    var batch =
+        new Batch(
+            new ArrayList<>(slotCount), new int[slotCount], new byte[slotCount * zeros.length]);
     for (int index : order) {
       batch.offsets()[index] = batch.labels().size() * zeros.length;
       batch.labels().add(labels[index]);
@@ -193,7 +219,8 @@ final class PageWriter {
   /** Consecutive fragments close at different providers, so that none sees a run of equal age. */
   private int chooseClosingProvider(List<PageEntry> entries) {
     for (PageEntry entry : entries) {
-      if (entry.fragmentIndex() != PageEntry.WHOLE_RECORD && context.isEnabled(Mechanism.FRAGMENT_SPREADING)) {
+      if (entry.fragmentIndex() != PageEntry.WHOLE_RECORD
+          && context.isEnabled(Mechanism.FRAGMENT_SPREADING)) {
         return Math.floorMod(entry.version() + entry.fragmentIndex(), PROVIDERS);
       }
     }
@@ -209,15 +236,31 @@ final class PageWriter {
     return false;
   }
 
-  private void reportPage(long slot, int closingProvider, long[] shareSlots, List<OutgoingEntry> entries) {
+  private void reportPage(
+      long slot, int closingProvider, long[] shareSlots, List<OutgoingEntry> entries) {
     List<Label> labels =
         IntStream.range(0, PROVIDERS)
-            .mapToObj(provider -> keys.computeShareLabel(provider, context.pages.getExtentOf(shareSlots[provider]), shareSlots[provider]))
+            .mapToObj(
+                provider ->
+                    keys.computeShareLabel(
+                        provider,
+                        context.pages.getExtentOf(shareSlots[provider]),
+                        shareSlots[provider]))
             .toList();
     List<ShardObserver.EntryTruth> truths =
         entries.stream()
-            .map(entry -> new ShardObserver.EntryTruth(entry.getTag(), entry.getEntry().version(), Math.max(0, entry.getEntry().fragmentIndex()), entry.getFragmentCount(), entry.isRelocation()))
+            .map(
+                entry ->
+                    new ShardObserver.EntryTruth(
+                        entry.getTag(),
+                        entry.getEntry().version(),
+                        Math.max(0, entry.getEntry().fragmentIndex()),
+                        entry.getFragmentCount(),
+                        entry.isRelocation()))
             .toList();
-    context.environment.observer().onPageWritten(context.environment.shard(), slot, closingProvider, labels, truths);
+    context
+        .environment
+        .observer()
+        .onPageWritten(context.environment.shard(), slot, closingProvider, labels, truths);
   }
 }

@@ -59,13 +59,15 @@ final class Proposer {
       var callbacks = new ArrayList<Consumer<Result>>();
       // A page becomes readable when its entry is applied, so its placements must not come later.
       while (!queue.isEmpty()
-          && (commands.size() < MAX_ENTRY_COMMANDS || queue.element().command() instanceof Command.Placement)) {
+          && (commands.size() < MAX_ENTRY_COMMANDS
+              || queue.element().command() instanceof Command.Placement)) {
         QueuedCommand queued = queue.remove();
         commands.add(queued.command());
         callbacks.add(queued.callback());
       }
       long now = context.nanoTime();
-      int elapsedMillis = (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(now - clockNanos));
+      int elapsedMillis =
+          (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(now - clockNanos));
       clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
       proposedTicket = context.barrier.getLastTicket();
       uncommitted.add(new Proposal(callbacks, proposedTicket, now));

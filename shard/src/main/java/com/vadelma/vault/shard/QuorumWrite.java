@@ -14,7 +14,8 @@ final class QuorumWrite {
   private int acknowledgementCount;
   private int toleratedFailures;
 
-  private QuorumWrite(int quorum, int nodeCount, BooleanConsumer onComplete, Consumer<StorageNode> onNodeFailed) {
+  private QuorumWrite(
+      int quorum, int nodeCount, BooleanConsumer onComplete, Consumer<StorageNode> onNodeFailed) {
     this.quorum = quorum;
     this.onComplete = onComplete;
     this.onNodeFailed = onNodeFailed;
@@ -27,7 +28,12 @@ final class QuorumWrite {
    * @param onComplete called once, with whether the shares are durable
    * @param onNodeFailed called for each node that may lack the shares, even after completion
    */
-  static void send(StorageNodes nodes, int[] replicaIds, Request.Put put, BooleanConsumer onComplete, Consumer<StorageNode> onNodeFailed) {
+  static void send(
+      StorageNodes nodes,
+      int[] replicaIds,
+      Request.Put put,
+      BooleanConsumer onComplete,
+      Consumer<StorageNode> onNodeFailed) {
     List<StorageNode> replicas = nodes.findNodes(replicaIds);
     int quorum = StorageNodes.computeQuorum(replicaIds.length);
     if (replicas.size() < quorum) {

@@ -17,15 +17,21 @@ import java.util.List;
  * unread pages as cover.
  *
  * <p>On a quiet shard, where cover would be sent anyway, it reads aligned groups of 8 pages. Their
- * closing shares have one age, so ranking labels by age pairs nothing across providers.
+ * closing shares have one age, so ranking labels by age pairs nothing across providers. It also
+ * reads the fragments of a large record with their groups, because they would otherwise stand out
+ * as a run of labels of similar age.
  */
-final class ReadSelector {
+final class ReadSelector implements FetchTable.PageRequester {
+  /** Smaller records close at most one fragment at each provider, which hides them enough. */
+  private static final int MIN_GROUPED_FRAGMENTS = 5;
+
   private static final int RANDOM_ATTEMPTS = 32;
 
   private final LeaderContext context;
   private final PageRetirement retirement;
   private final Sweeper sweeper;
-  private final boolean grouped;
+  private final boolean quiet;
+  private int requestLimit;
   private final LongLinkedOpenHashSet batch = new LongLinkedOpenHashSet();
   private final LongSet sweptPages = new LongOpenHashSet();
   private final Long2ObjectMap<List<RecordTag>> requestedTags = new Long2ObjectOpenHashMap<>();
@@ -34,16 +40,28 @@ final class ReadSelector {
     this.context = context;
     this.retirement = retirement;
     this.sweeper = sweeper;
-    grouped = quiet && context.isEnabled(Mechanism.PAGE_GROUPS) && context.isEnabled(Mechanism.ROUND_FLOOR);
+    this.quiet = quiet;
   }
 
   LongSet getBatch() {
     return batch;
   }
 
-  void addRequestedPage(long slot, RecordTag tag) {
+  /** Adds the pages of waiting fetches, about {@code maxPages}, and returns the records served. */
+  int addRequestedPages(FetchTable fetches, int maxPages, int fragmentQuota) {
+    requestLimit = batch.size() + maxPages;
+    return fetches.requestPages(fragmentQuota, this);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return batch.size() < requestLimit;
+  }
+
+  @Override
+  public void requestPage(long slot, RecordTag tag, int fragmentCount) {
     requestedTags.computeIfAbsent(slot, _ -> new ArrayList<>(1)).add(tag);
-    addPage(slot, false);
+    addPage(slot, false, quiet || fragmentCount >= MIN_GROUPED_FRAGMENTS);
   }
 
   /** Adds the sweep's pages while its backlog exceeds {@code minBacklog}. */
@@ -53,7 +71,7 @@ final class ReadSelector {
       if (slot == Slots.NONE) {
         return;
       }
-      addPage(slot, true);
+      addPage(slot, true, quiet);
     }
   }
 
@@ -63,7 +81,7 @@ final class ReadSelector {
       if (slot == Slots.NONE) {
         return;
       }
-      addPage(slot, false);
+      addPage(slot, false, quiet);
     }
   }
 
@@ -73,16 +91,23 @@ final class ReadSelector {
     for (long slot : batch) {
       List<RecordTag> tags = requestedTags.getOrDefault(slot, List.of());
       coverCount += tags.isEmpty() && !sweptPages.contains(slot) ? 1 : 0;
-      context.environment.observer().onPageRead(context.environment.shard(), slot, tags, sweptPages.contains(slot));
+      context
+          .environment
+          .observer()
+          .onPageRead(context.environment.shard(), slot, tags, sweptPages.contains(slot));
     }
     context.addCount(Counter.SWEEP_READS, sweptPages.size());
     context.addCount(Counter.COVER_READS, coverCount);
   }
 
-  private void addPage(long slot, boolean swept) {
+  private void addPage(long slot, boolean swept, boolean withGroup) {
     if (!retirement.isUnread(slot)) {
       return;
     }
+    boolean grouped =
+        withGroup
+            && context.isEnabled(Mechanism.PAGE_GROUPS)
+            && context.isEnabled(Mechanism.ROUND_FLOOR);
     int groupSize = grouped ? RoundScheduler.GROUP_PAGES : 1;
     long first = slot - slot % groupSize;
     for (long member = first; member < first + groupSize; member++) {
@@ -104,8 +129,13 @@ final class ReadSelector {
       return Slots.NONE;
     }
     for (int attempt = 0; attempt < RANDOM_ATTEMPTS; attempt++) {
-      Extent extent = context.pages.findExtent(context.random.nextLong(oldest.getNumber(), context.pages.getNextExtentNumber()));
-      long slot = extent == null ? Slots.NONE : Slots.of(extent.getNumber(), context.random.nextInt(extent.getCapacity()));
+      Extent extent =
+          context.pages.findExtent(
+              context.random.nextLong(oldest.getNumber(), context.pages.getNextExtentNumber()));
+      long slot =
+          extent == null
+              ? Slots.NONE
+              : Slots.of(extent.getNumber(), context.random.nextInt(extent.getCapacity()));
       if (isCandidate(slot)) {
         return slot;
       }
@@ -119,7 +149,8 @@ final class ReadSelector {
     Extent chosen = null;
     for (Extent extent : context.pages.getExtents()) {
       totalCount += extent.getUnreadPageCount();
-      if (extent.getUnreadPageCount() > 0 && context.random.nextInt(totalCount) < extent.getUnreadPageCount()) {
+      if (extent.getUnreadPageCount() > 0
+          && context.random.nextInt(totalCount) < extent.getUnreadPageCount()) {
         chosen = extent;
       }
     }
@@ -136,7 +167,9 @@ final class ReadSelector {
     int count = 0;
     for (int offset = 0; offset < extent.getCapacity(); offset++) {
       long slot = Slots.of(extent.getNumber(), offset);
-      if (extent.isUnreadPage(offset) && isCandidate(slot) && context.random.nextInt(++count) == 0) {
+      if (extent.isUnreadPage(offset)
+          && isCandidate(slot)
+          && context.random.nextInt(++count) == 0) {
         chosen = slot;
       }
     }

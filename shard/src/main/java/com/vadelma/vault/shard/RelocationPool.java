@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Holds the live entries of retired pages, and serves them until they are in a new page.
  *
  * <p>An entry waits for a uniformly random number of later arrivals, so that the round in which it
- * is written says little about the round in which it was read. It is then ready, and pages take ready
- * entries by best fit. A bounded delay, unlike a random draw, also bounds how many pages a new leader
- * must read again to refill the pool.
+ * is written says little about the round in which it was read. It is then ready, and pages take
+ * ready entries by best fit. A bounded delay, unlike a random draw, also bounds how many pages a
+ * new leader must read again to refill the pool.
  */
 final class RelocationPool {
   /** Ready entries are kept up to this many pages' worth, which gives best fit a choice. */
@@ -37,7 +37,8 @@ final class RelocationPool {
   private final Proposer proposer;
   private final int floor;
   private final Map<EntryKey, PooledEntry> entries = new HashMap<>();
-  private final PriorityQueue<PooledEntry> waiting = new PriorityQueue<>(Comparator.comparingLong(entry -> entry.dueArrival));
+  private final PriorityQueue<PooledEntry> waiting =
+      new PriorityQueue<>(Comparator.comparingLong(entry -> entry.dueArrival));
   private final ArrayDeque<PooledEntry> arrivalOrder = new ArrayDeque<>();
   private final List<PooledEntry> ready = new ArrayList<>();
   private long arrivalCount;
@@ -80,7 +81,9 @@ final class RelocationPool {
   }
 
   void addEntry(RecordTag tag, PageEntry entry, long sourceSlot) {
-    var pooled = new PooledEntry(new EntryKey(tag, entry.version(), entry.fragmentIndex()), entry, sourceSlot);
+    var pooled =
+        new PooledEntry(
+            new EntryKey(tag, entry.version(), entry.fragmentIndex()), entry, sourceSlot);
     if (entries.putIfAbsent(pooled.key, pooled) != null) {
       return;
     }
@@ -96,7 +99,8 @@ final class RelocationPool {
   void onPagesWritten(int pageCount) {
     writtenPageCount += pageCount;
     while (!arrivalOrder.isEmpty()
-        && (!arrivalOrder.element().isWaiting || arrivalOrder.element().deadlinePage < writtenPageCount)) {
+        && (!arrivalOrder.element().isWaiting
+            || arrivalOrder.element().deadlinePage < writtenPageCount)) {
       endWait(arrivalOrder.remove());
     }
   }
@@ -108,7 +112,9 @@ final class RelocationPool {
         endWait(pooled);
       }
     }
-    flushing = ready.stream().anyMatch(pooled -> Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber);
+    flushing =
+        ready.stream()
+            .anyMatch(pooled -> Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber);
   }
 
   /** Fills {@code page} with ready entries: the oldest if the page is empty, then by best fit. */
@@ -132,7 +138,9 @@ final class RelocationPool {
   private int findBestFit(int freeBytes) {
     int bestIndex = -1;
     int bestSize = 0;
-    for (int index = 0; index < ready.size() && freeBytes > PageEntry.HEADER_BYTES && bestSize < freeBytes; index++) {
+    for (int index = 0;
+        index < ready.size() && freeBytes > PageEntry.HEADER_BYTES && bestSize < freeBytes;
+        index++) {
       int size = ready.get(index).size;
       if (size <= freeBytes && size > bestSize) {
         bestIndex = index;
@@ -177,7 +185,8 @@ final class RelocationPool {
     }
 
     boolean isLive() {
-      return context.records.findEntrySlot(key.tag(), key.version(), key.fragmentIndex()) == sourceSlot;
+      return context.records.findEntrySlot(key.tag(), key.version(), key.fragmentIndex())
+          == sourceSlot;
     }
 
     @Override

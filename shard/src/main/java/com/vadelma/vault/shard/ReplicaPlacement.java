@@ -14,7 +14,8 @@ final class ReplicaPlacement {
   /** Returns a replica set from one operator's nodes, or an empty list if all nodes drain. */
   static List<StorageNode> chooseReplicas(List<StorageNode> providerNodes, RandomGenerator random) {
     var replicas = new ArrayList<StorageNode>();
-    while (replicas.isEmpty() || replicas.size() < replicas.getFirst().member.kind().getReplicaCount()) {
+    while (replicas.isEmpty()
+        || replicas.size() < replicas.getFirst().member.kind().getReplicaCount()) {
       Optional<StorageNode> next = chooseNextReplica(providerNodes, replicas, random);
       if (next.isEmpty()) {
         break;
@@ -25,16 +26,23 @@ final class ReplicaPlacement {
   }
 
   /** Returns the best of {@code candidates} to join {@code replicas}. */
-  static Optional<StorageNode> chooseNextReplica(List<StorageNode> candidates, List<StorageNode> replicas, RandomGenerator random) {
+  static Optional<StorageNode> chooseNextReplica(
+      List<StorageNode> candidates, List<StorageNode> replicas, RandomGenerator random) {
     var shuffled = new ArrayList<>(candidates);
     Collections.shuffle(shuffled, random);
     return shuffled.stream()
         .filter(node -> !node.member.draining() && !replicas.contains(node))
-        .filter(node -> replicas.isEmpty() || replicas.getFirst().member.operator().equals(node.member.operator()))
-        .min(Comparator.comparing((StorageNode node) -> sharesMachine(node, replicas)).thenComparingInt(StorageNode::getWritePenalty));
+        .filter(
+            node ->
+                replicas.isEmpty()
+                    || replicas.getFirst().member.operator().equals(node.member.operator()))
+        .min(
+            Comparator.comparing((StorageNode node) -> sharesMachine(node, replicas))
+                .thenComparingInt(StorageNode::getWritePenalty));
   }
 
   static boolean sharesMachine(StorageNode node, List<StorageNode> replicas) {
-    return replicas.stream().anyMatch(replica -> replica.member.machine().equals(node.member.machine()));
+    return replicas.stream()
+        .anyMatch(replica -> replica.member.machine().equals(node.member.machine()));
   }
 }

@@ -11,12 +11,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a round leaves and what shape it has.
  *
- * <p>A round that moves data reads and writes at least 8 pages, with real traffic in place of cover.
- * Rounds that are not full leave at most once per round delay on average, which bounds the cost of
- * that floor, but the first after a pause leaves at once. Rounds overlap up to a window of slots.
+ * <p>A round that moves data reads and writes at least 8 pages, with real traffic in place of
+ * cover. Rounds that are not full leave at most once per round delay on average, which bounds the
+ * cost of that floor, but the first after a pause leaves at once. Rounds overlap up to a window of
+ * slots.
  */
 final class RoundScheduler {
-  /** The floor of a round, and the size of a page group. One record supplies one page in so many. */
+  /**
+   * The floor of a round, and the size of a page group. One record supplies one page in so many.
+   */
   static final int GROUP_PAGES = 8;
 
   private static final int MAX_FRAGMENTS_PER_ROUND = 4;
@@ -79,7 +82,8 @@ final class RoundScheduler {
         break;
       }
       context.barrier.onRoundSent();
-      nextDataRoundNanos = full ? now + delayNanos : advanceDeadline(nextDataRoundNanos, now, delayNanos);
+      nextDataRoundNanos =
+          full ? now + delayNanos : advanceDeadline(nextDataRoundNanos, now, delayNanos);
       nextProbeNanos = now + delayNanos / PROBES_PER_ROUND_DELAY;
     }
     if (context.barrier.needsRound()) {
@@ -118,11 +122,16 @@ final class RoundScheduler {
             || needsPads()
             || parts.pool.isFlushing()
             || parts.pool.getExcessPages() >= FULL_ROUND_PAGES
-            || (getReadRoom() > 0 && !parts.retirement.isRefilling() && parts.sweeper.findNextPage((long) SWEEP_SLACK_DIVISOR * sweepSlackPages) != Slots.NONE));
+            || (getReadRoom() > 0
+                && !parts.retirement.isRefilling()
+                && parts.sweeper.findNextPage((long) SWEEP_SLACK_DIVISOR * sweepSlackPages)
+                    != Slots.NONE));
   }
 
   private boolean hasReadWork() {
-    return (parts.retirement.hasRereads() || (parts.fetches.size() > 0 && !parts.retirement.isRefilling())) && getReadRoom() > 0;
+    return (parts.retirement.hasRereads()
+            || (parts.fetches.size() > 0 && !parts.retirement.isRefilling()))
+        && getReadRoom() > 0;
   }
 
   /** Returns how many more pages may be read: their entries must fit in the relocation pool. */
@@ -131,12 +140,14 @@ final class RoundScheduler {
   }
 
   private boolean needsPads() {
-    return parts.padPool.size() + parts.writer.getSlotsInFlight() < parts.padPool.getMinSize() * 3 / 4;
+    return parts.padPool.size() + parts.writer.getSlotsInFlight()
+        < parts.padPool.getMinSize() * 3 / 4;
   }
 
   private boolean isFull() {
     return parts.stores.estimatePages() + parts.pool.getExcessPages() >= FULL_ROUND_PAGES
-        || (hasReadWork() && (parts.fetches.size() >= FULL_ROUND_PAGES || parts.retirement.hasRereads()))
+        || (hasReadWork()
+            && (parts.fetches.size() >= FULL_ROUND_PAGES || parts.retirement.hasRereads()))
         || (isQuiet() && isBulkTransfer() && parts.writer.getSlotsInFlight() < MAX_ROUND_PAGES);
   }
 
@@ -145,7 +156,8 @@ final class RoundScheduler {
   }
 
   private boolean isBulkTransfer() {
-    int remainingFragments = Math.max(parts.stores.getMaxRemainingFragments(), parts.fetches.getMaxRemainingFragments());
+    int remainingFragments =
+        Math.max(parts.stores.getMaxRemainingFragments(), parts.fetches.getMaxRemainingFragments());
     return remainingFragments > (isQuiet() ? QUIET_BULK_FRAGMENTS : BUSY_BULK_FRAGMENTS);
   }
 
@@ -155,7 +167,8 @@ final class RoundScheduler {
     OpenExtent target = null;
     if (writable) {
       target = parts.allocator.findExtent(Math.max(1, floor) + GROUP_PAGES);
-      if (target == null || parts.writer.getSlotsInFlight() + FULL_ROUND_PAGES > MAX_SLOTS_IN_FLIGHT) {
+      if (target == null
+          || parts.writer.getSlotsInFlight() + FULL_ROUND_PAGES > MAX_SLOTS_IN_FLIGHT) {
         return false;
       }
       if (parts.padPool.getAvailablePages() < floor + GROUP_PAGES) {
@@ -164,7 +177,8 @@ final class RoundScheduler {
     }
     beginRound();
     boolean quiet = isQuiet();
-    int recordCount = sendReads(floor, quiet, target) + (target == null ? 0 : sendWrites(floor, quiet, target));
+    int recordCount =
+        sendReads(floor, quiet, target) + (target == null ? 0 : sendWrites(floor, quiet, target));
     meanRecordsPerRound += (recordCount - meanRecordsPerRound) / LOAD_SMOOTHING;
     return true;
   }
@@ -185,13 +199,20 @@ final class RoundScheduler {
 
   /** Returns how many slots of pads to add, in whole groups. */
   private int countMissingPads(int maxSlots) {
-    int targetSize = parts.nodes.isSpaceLow() ? parts.padPool.getMinSize() : parts.padPool.getTargetSize();
-    int slotCount = Math.clamp(targetSize - (long) parts.padPool.size() - parts.writer.getSlotsInFlight(), 0, maxSlots);
+    int targetSize =
+        parts.nodes.isSpaceLow() ? parts.padPool.getMinSize() : parts.padPool.getTargetSize();
+    int slotCount =
+        Math.clamp(
+            targetSize - (long) parts.padPool.size() - parts.writer.getSlotsInFlight(),
+            0,
+            maxSlots);
     return slotCount - slotCount % GROUP_PAGES;
   }
 
   private int computeFragmentQuota(int roundPages) {
-    return context.isEnabled(Mechanism.FRAGMENT_SPREADING) ? Math.clamp(roundPages / GROUP_PAGES, 1, MAX_FRAGMENTS_PER_ROUND) : MAX_ROUND_PAGES;
+    return context.isEnabled(Mechanism.FRAGMENT_SPREADING)
+        ? Math.clamp(roundPages / GROUP_PAGES, 1, MAX_FRAGMENTS_PER_ROUND)
+        : MAX_ROUND_PAGES;
   }
 
   private int sendReads(int floor, boolean quiet, @Nullable OpenExtent target) {
@@ -203,14 +224,19 @@ final class RoundScheduler {
       if (target != null && room > 0 && !quiet) {
         // The sweep keeps pace with the writes, ahead of clients, or disk use would be unbounded.
         int sweepPages = Math.min(room, lastWrittenPages + GROUP_PAGES);
-        selector.addSweepPages(parts.sweeper.getBacklog() > sweepSlackPages ? sweepPages : GROUP_PAGES, sweepSlackPages);
+        selector.addSweepPages(
+            parts.sweeper.getBacklog() > sweepSlackPages ? sweepPages : GROUP_PAGES,
+            sweepSlackPages);
       }
-      int maxRecords = quiet ? Math.min(room, GROUP_PAGES) : room;
-      int expectedPages = selector.getBatch().size() + Math.min(maxRecords, parts.fetches.size());
-      recordCount = parts.fetches.requestPages(maxRecords, computeFragmentQuota(Math.max(floor, expectedPages)), selector::addRequestedPage);
+      int expectedPages = selector.getBatch().size() + Math.min(room, parts.fetches.size());
+      recordCount =
+          selector.addRequestedPages(
+              parts.fetches, room, computeFragmentQuota(Math.max(floor, expectedPages)));
       if (target != null) {
-        boolean behind = quiet && room > 0 && (parts.sweeper.getBacklog() > sweepSlackPages || parts.sweeper.isUrgent());
-        selector.addSweepPages(behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0);
+        boolean behind =
+            quiet && room > 0 && (parts.sweeper.getBacklog() > sweepSlackPages || floor == 0);
+        selector.addSweepPages(
+            behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0);
       }
       selector.addCoverPages(floor);
     }
@@ -225,18 +251,27 @@ final class RoundScheduler {
     int maxPages = Math.min(maxSlots, parts.padPool.getAvailablePages());
     // Relocation gets up to three quarters of a round, so that stores cannot starve reads.
     int relocationPages = Math.min(parts.pool.getExcessPages(), maxPages * 3 / 4);
-    int fragmentQuota = computeFragmentQuota(Math.max(floor, parts.stores.estimatePages() + relocationPages));
+    int fragmentQuota =
+        computeFragmentQuota(Math.max(floor, parts.stores.estimatePages() + relocationPages));
     var pages = new ArrayList<PageDraft>();
     int recordCount = parts.stores.fillPages(pages, maxPages - relocationPages, fragmentQuota);
     pages.forEach(parts.pool::fillPage);
     while (pages.size() < maxPages
-        && (pages.size() < floor || parts.pool.getExcessPages() > 0 || (quiet && floor > 0 && (target.getNextOffset() + pages.size()) % GROUP_PAGES != 0))) {
+        && (pages.size() < floor
+            || parts.pool.getExcessPages() > 0
+            || (quiet
+                && floor > 0
+                && (target.getNextOffset() + pages.size()) % GROUP_PAGES != 0))) {
       var page = new PageDraft(context.pageCapacity);
       parts.pool.fillPage(page);
       pages.add(page);
     }
     Collections.shuffle(pages, context.random);
-    int padSlotCount = countMissingPads(Math.min(maxSlots - pages.size(), needsPads() ? MAX_ROUND_PAGES : Math.max(GROUP_PAGES, pages.size())));
+    int padSlotCount =
+        countMissingPads(
+            Math.min(
+                maxSlots - pages.size(),
+                needsPads() ? MAX_ROUND_PAGES : Math.max(GROUP_PAGES, pages.size())));
     lastWrittenPages = pages.size();
     parts.pool.onPagesWritten(pages.size());
     if (pages.size() + padSlotCount > 0) {

@@ -30,9 +30,14 @@ final class ShardKeys {
   ShardKeys(ShardEnvironment environment) {
     this.environment = environment;
     Keyring keyring = environment.keyring().get();
-    extentCiphers = IntStream.range(0, owners.length).mapToObj(provider -> LabelCipher.forExtents(keyring, provider)).toList();
+    extentCiphers =
+        IntStream.range(0, owners.length)
+            .mapToObj(provider -> LabelCipher.forExtents(keyring, provider))
+            .toList();
     for (int provider = 0; provider < owners.length; provider++) {
-      owners[provider] = computeExtentLabel(provider, new ItemId(ItemId.KIND_OWNER, environment.shard(), 0, 0)).high();
+      owners[provider] =
+          computeExtentLabel(provider, new ItemId(ItemId.KIND_OWNER, environment.shard(), 0, 0))
+              .high();
     }
   }
 
@@ -45,11 +50,14 @@ final class ShardKeys {
   }
 
   Label computeExtentLabel(int provider, Extent extent) {
-    return computeExtentLabel(provider, new ItemId(ItemId.KIND_DATA, environment.shard(), extent.getEpoch(), extent.getNumber()));
+    return computeExtentLabel(
+        provider,
+        new ItemId(ItemId.KIND_DATA, environment.shard(), extent.getEpoch(), extent.getNumber()));
   }
 
   ItemId decodeExtentLabel(int provider, Label label) {
-    byte[] bytes = ByteBuffer.allocate(Label.BYTES).putLong(label.high()).putLong(label.low()).array();
+    byte[] bytes =
+        ByteBuffer.allocate(Label.BYTES).putLong(label.high()).putLong(label.low()).array();
     return extentCiphers.get(provider).decodeLabel(bytes);
   }
 
@@ -59,34 +67,51 @@ final class ShardKeys {
   }
 
   Label computeShareLabel(int provider, Extent extent, long slot) {
-    return computeShareLabel(provider, extent.getKeyGeneration(), new ItemId(ItemId.KIND_DATA, environment.shard(), extent.getEpoch(), slot));
+    return computeShareLabel(
+        provider,
+        extent.getKeyGeneration(),
+        new ItemId(ItemId.KIND_DATA, environment.shard(), extent.getEpoch(), slot));
   }
 
   PageCipher getPageCipher(Extent extent) {
     return pageCiphers.computeIfAbsent(
         new PageKeyId(extent.getKeyGeneration(), extent.getEpoch()),
-        id -> new PageCipher(environment.keyring().get(), id.generation(), ItemId.KIND_DATA, environment.shard(), id.epoch()));
+        id ->
+            new PageCipher(
+                environment.keyring().get(),
+                id.generation(),
+                ItemId.KIND_DATA,
+                environment.shard(),
+                id.epoch()));
   }
 
   /** Returns the generator of an extent that is open or has unused pads. */
   PadGenerator getPadGenerator(Extent extent) {
     return padGenerators.computeIfAbsent(
         extent.getNumber(),
-        _ -> PadGenerator.unwrapSeed(environment.keyring().get(), extent.getKeyGeneration(), Objects.requireNonNull(extent.getWrappedSeed(), "pad seed")));
+        _ ->
+            PadGenerator.unwrapSeed(
+                environment.keyring().get(),
+                extent.getKeyGeneration(),
+                Objects.requireNonNull(extent.getWrappedSeed(), "pad seed")));
   }
 
   /** Forgets the seeds that the directory has erased. */
   void forgetSpentSeeds(PageTable pages) {
-    padGenerators.keySet().removeIf(
-        number -> {
-          Extent extent = pages.findExtent(number);
-          return extent == null || extent.getWrappedSeed() == null;
-        });
+    padGenerators
+        .keySet()
+        .removeIf(
+            number -> {
+              Extent extent = pages.findExtent(number);
+              return extent == null || extent.getWrappedSeed() == null;
+            });
   }
 
   private List<LabelCipher> createShareCiphers(int generation) {
     Keyring keyring = environment.keyring().get();
-    return IntStream.range(0, owners.length).mapToObj(provider -> LabelCipher.forShares(keyring, generation, provider)).toList();
+    return IntStream.range(0, owners.length)
+        .mapToObj(provider -> LabelCipher.forShares(keyring, generation, provider))
+        .toList();
   }
 
   private static Label toLabel(byte[] bytes) {

@@ -67,9 +67,14 @@ public final class ShardReplica implements Shard {
     drainScheduled.set(false);
     Leader current = leader;
     if (current == null) {
-      takeSubmissions(submission -> submission.callback().accept(new Outcome.Refused(Outcome.RefusalCause.NOT_LEADER)));
+      takeSubmissions(
+          submission ->
+              submission.callback().accept(new Outcome.Refused(Outcome.RefusalCause.NOT_LEADER)));
     } else {
-      current.runEvent(() -> takeSubmissions(submission -> current.submit(submission.operation(), submission.callback())));
+      current.runEvent(
+          () ->
+              takeSubmissions(
+                  submission -> current.submit(submission.operation(), submission.callback())));
     }
   }
 
@@ -92,7 +97,8 @@ public final class ShardReplica implements Shard {
         new Operation.Fetch(new RecordTag(0, 0), Precondition.NONE, true),
         outcome -> {
           if (outcome instanceof Outcome.Refused refused) {
-            tags.completeExceptionally(new IllegalStateException("the shard refused: " + refused.cause()));
+            tags.completeExceptionally(
+                new IllegalStateException("the shard refused: " + refused.cause()));
           } else {
             tags.complete(directory.getRecords().listTags(partition));
           }
@@ -113,7 +119,10 @@ public final class ShardReplica implements Shard {
         directory.getRecords().getLiveBytes(),
         pages.getExtents().stream().mapToLong(Extent::getWrittenSlotCount).sum(),
         pages.getQuarantinedPageCount(),
-        pages.getExtents().stream().mapToInt(Extent::getKeyGeneration).min().orElse(environment.keyring().get().getCurrentGeneration()),
+        pages.getExtents().stream()
+            .mapToInt(Extent::getKeyGeneration)
+            .min()
+            .orElse(environment.keyring().get().getCurrentGeneration()),
         leader == null ? null : leader.getStatus());
   }
 
@@ -142,13 +151,15 @@ public final class ShardReplica implements Shard {
   private void restartLeader(ReplicatedLog log, long term) {
     stopLeading();
     long expectedChanges = leadershipChanges;
-    environment.scheduler().schedule(
-        RESTART_DELAY_NANOS,
-        () -> {
-          if (leadershipChanges == expectedChanges) {
-            startLeading(log, term);
-          }
-        });
+    environment
+        .scheduler()
+        .schedule(
+            RESTART_DELAY_NANOS,
+            () -> {
+              if (leadershipChanges == expectedChanges) {
+                startLeading(log, term);
+              }
+            });
   }
 
   @Override

@@ -111,12 +111,22 @@ final class StorageNodes {
           }
           callback.accept(response);
         };
-    context.environment.transport().send(node.member, request, timeoutNanos, response -> context.execute(() -> handler.accept(response)));
+    context
+        .environment
+        .transport()
+        .send(
+            node.member,
+            request,
+            timeoutNanos,
+            response -> context.execute(() -> handler.accept(response)));
   }
 
   private void recordReply(StorageNode node, Request request, Response.Reply reply) {
     node.lastReplyNanos = context.nanoTime();
-    boolean rejected = reply instanceof Response.Rejected && request instanceof Request.Put && !node.rejectingWrites;
+    boolean rejected =
+        reply instanceof Response.Rejected
+            && request instanceof Request.Put
+            && !node.rejectingWrites;
     if (rejected) {
       node.rejectingWrites = true;
       context.schedule(
@@ -154,7 +164,8 @@ final class StorageNodes {
     for (StorageNode node : nodes.values()) {
       boolean due =
           node.reachable
-              ? now - node.lastReplyNanos > IDLE_PROBE_NANOS || !context.barrier.hasContacted(node.getProvider(), overdueTicket)
+              ? now - node.lastReplyNanos > IDLE_PROBE_NANOS
+                  || !context.barrier.hasContacted(node.getProvider(), overdueTicket)
               : now - node.lastProbeNanos > UNREACHABLE_PROBE_NANOS;
       if (due && !node.probing) {
         node.probing = true;
@@ -172,12 +183,15 @@ final class StorageNodes {
     }
     membership = current;
     for (StorageMember member : current.nodes()) {
-      nodes.computeIfAbsent(member.id(), _ -> new StorageNode(member, context.nanoTime())).member = member;
+      nodes.computeIfAbsent(member.id(), _ -> new StorageNode(member, context.nanoTime())).member =
+          member;
     }
     nodes.values().removeIf(node -> !current.nodes().contains(node.member));
     nodesByProvider =
         IntStream.range(0, Membership.PROVIDER_COUNT)
-            .mapToObj(provider -> nodes.values().stream().filter(node -> node.getProvider() == provider).toList())
+            .mapToObj(
+                provider ->
+                    nodes.values().stream().filter(node -> node.getProvider() == provider).toList())
             .toList();
     summarizeHealth();
   }
@@ -194,8 +208,10 @@ final class StorageNodes {
 
   private boolean hasQuorumsOf(Predicate<StorageNode> condition) {
     for (List<StorageNode> providerNodes : nodesByProvider) {
-      List<StorageNode> eligible = providerNodes.stream().filter(node -> !node.member.draining()).filter(condition).toList();
-      if (eligible.isEmpty() || eligible.size() < computeQuorum(eligible.getFirst().member.kind().getReplicaCount())) {
+      List<StorageNode> eligible =
+          providerNodes.stream().filter(node -> !node.member.draining()).filter(condition).toList();
+      if (eligible.isEmpty()
+          || eligible.size() < computeQuorum(eligible.getFirst().member.kind().getReplicaCount())) {
         return false;
       }
     }

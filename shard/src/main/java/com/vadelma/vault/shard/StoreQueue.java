@@ -34,7 +34,8 @@ final class StoreQueue {
   private long largeBytes;
   private long queuedHeadBytes;
 
-  StoreQueue(LeaderContext context, OperationTracker tracker, Proposer proposer, FetchTable fetches) {
+  StoreQueue(
+      LeaderContext context, OperationTracker tracker, Proposer proposer, FetchTable fetches) {
     this.context = context;
     this.tracker = tracker;
     this.proposer = proposer;
@@ -58,12 +59,15 @@ final class StoreQueue {
 
   /** Returns the most fragments that any waiting store has left to send. */
   int getMaxRemainingFragments() {
-    return largeBytes == 0 ? 0 : queue.stream().mapToInt(store -> store.fragmentCount - store.nextIndex).max().orElse(0);
+    return largeBytes == 0
+        ? 0
+        : queue.stream().mapToInt(store -> store.fragmentCount - store.nextIndex).max().orElse(0);
   }
 
   void addStore(PendingOperation pending, Operation.Store request) {
     int size = request.body().length;
-    if (queue.size() >= MAX_QUEUED_STORES || (size > LARGE_RECORD_BYTES && largeBytes + size > MAX_LARGE_BYTES)) {
+    if (queue.size() >= MAX_QUEUED_STORES
+        || (size > LARGE_RECORD_BYTES && largeBytes + size > MAX_LARGE_BYTES)) {
       tracker.abandon(pending, Outcome.RefusalCause.OVERLOADED);
       return;
     }
@@ -122,7 +126,8 @@ final class StoreQueue {
       this.request = request;
       this.version = version;
       int size = request.body().length;
-      fragmentCapacity = PageCipher.getFragmentCapacity(context.settings.pageBytes(), request.id().length);
+      fragmentCapacity =
+          PageCipher.getFragmentCapacity(context.settings.pageBytes(), request.id().length);
       fragmentCount = Math.max(1, Math.ceilDiv(size, fragmentCapacity));
       headBytes = context.pageCapacity - Math.max(0, fragmentCapacity - size);
       budgetBytes = size > LARGE_RECORD_BYTES ? size : 0;
@@ -136,9 +141,11 @@ final class StoreQueue {
     boolean addEntries(List<PageDraft> pages, int maxPages, int quota) {
       int addedCount = 0;
       while (addedCount < quota && hasUnsentEntries()) {
-        StoreEntry entry = failedEntries.isEmpty() ? createEntry(nextIndex++) : failedEntries.remove();
+        StoreEntry entry =
+            failedEntries.isEmpty() ? createEntry(nextIndex++) : failedEntries.remove();
         int pageIndex = 0;
-        while (pageIndex < pages.size() && pages.get(pageIndex).getFreeBytes() < entry.entry.getEncodedSize()) {
+        while (pageIndex < pages.size()
+            && pages.get(pageIndex).getFreeBytes() < entry.entry.getEncodedSize()) {
           pageIndex++;
         }
         if (pageIndex == maxPages) {
@@ -157,10 +164,12 @@ final class StoreQueue {
     private StoreEntry createEntry(int index) {
       byte[] body = request.body();
       if (fragmentCount == 1) {
-        return new StoreEntry(this, new PageEntry(request.id(), version, PageEntry.WHOLE_RECORD, body));
+        return new StoreEntry(
+            this, new PageEntry(request.id(), version, PageEntry.WHOLE_RECORD, body));
       }
       int start = index * fragmentCapacity;
-      byte[] data = Arrays.copyOfRange(body, start, Math.min(body.length, start + fragmentCapacity));
+      byte[] data =
+          Arrays.copyOfRange(body, start, Math.min(body.length, start + fragmentCapacity));
       return new StoreEntry(this, new PageEntry(request.id(), version, index, data));
     }
 
@@ -183,9 +192,15 @@ final class StoreQueue {
     void proposeStore(long address, Runnable onRejected) {
       pending.proposed = true;
       pending.lastProgressNanos = context.nanoTime();
-      var location = new RecordLocation(version, request.body().length, RecordLocation.countIdWords(request.id().length), address);
+      var location =
+          new RecordLocation(
+              version,
+              request.body().length,
+              RecordLocation.countIdWords(request.id().length),
+              address);
       proposer.enqueue(
-          new Command.Store(request.tag(), location, request.precondition(), request.idempotencyKey()),
+          new Command.Store(
+              request.tag(), location, request.precondition(), request.idempotencyKey()),
           result -> {
             if (result.status() == Status.REJECTED) {
               onRejected.run();
@@ -197,8 +212,10 @@ final class StoreQueue {
 
     private void finishStore(Result result) {
       releaseBudget();
-      if (!result.repeated() && (result.status() == Status.CREATED || result.status() == Status.REPLACED)) {
-        fetches.onRecordChanged(request.tag(), new Outcome.Found(version, request.id(), request.body()));
+      if (!result.repeated()
+          && (result.status() == Status.CREATED || result.status() == Status.REPLACED)) {
+        fetches.onRecordChanged(
+            request.tag(), new Outcome.Found(version, request.id(), request.body()));
       }
       tracker.finish(pending, result);
     }

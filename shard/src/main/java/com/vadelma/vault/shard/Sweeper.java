@@ -10,13 +10,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Passes over pages in write order, live or dead, so that the time at which a share is read or deleted
- * does not show when its record changed.
+ * Passes over pages in write order, live or dead, so that the time at which a share is read or
+ * deleted does not show when its record changed.
  *
- * <p>The cursor enters an extent only after its fence has committed, so no page can appear behind the
- * cursor. It advances while stored pages exceed the space factor, and through every <em>urgent</em>
- * extent: one that is half the erasure deadline old, sealed under an old key, or stored with an
- * operator that is being replaced.
+ * <p>The cursor enters an extent only after its fence has committed, so no page can appear behind
+ * the cursor. It advances while stored pages exceed the space factor, and through every
+ * <em>urgent</em> extent: one that is half the erasure deadline old, sealed under an old key, or
+ * stored with an operator that is being replaced.
  */
 final class Sweeper {
   /** A store smaller than this many pad pools would fence its pads before they are used. */
@@ -40,7 +40,13 @@ final class Sweeper {
   private boolean fenceUncommitted;
   private boolean releaseUncommitted;
 
-  Sweeper(LeaderContext context, StorageNodes nodes, Proposer proposer, PadPool padPool, PageRetirement retirement, Consumer<Extent> onReleased) {
+  Sweeper(
+      LeaderContext context,
+      StorageNodes nodes,
+      Proposer proposer,
+      PadPool padPool,
+      PageRetirement retirement,
+      Consumer<Extent> onReleased) {
     this.context = context;
     this.nodes = nodes;
     this.proposer = proposer;
@@ -52,8 +58,11 @@ final class Sweeper {
   /** Returns the number of pages that may lie ahead of the cursor. */
   long getAllowedPages() {
     double spaceFactor = context.settings.spaceFactor();
-    double factor = nodes.isSpaceLow() ? Math.min(spaceFactor, EMERGENCY_SPACE_FACTOR) : spaceFactor;
-    return Math.max((long) (factor * context.records.estimateLivePages()), (long) MIN_PAD_POOLS_PER_STORE * context.settings.minPadPoolSize());
+    double factor =
+        nodes.isSpaceLow() ? Math.min(spaceFactor, EMERGENCY_SPACE_FACTOR) : spaceFactor;
+    return Math.max(
+        (long) (factor * context.records.estimateLivePages()),
+        (long) MIN_PAD_POOLS_PER_STORE * context.settings.minPadPoolSize());
   }
 
   /** Returns the pages ahead of the cursor beyond those allowed; negative if there are fewer. */
@@ -70,8 +79,8 @@ final class Sweeper {
   }
 
   /**
-   * Returns the next page to read, until it is retired, or {@link Slots#NONE} if the backlog is at most
-   * {@code minBacklog} and nothing is urgent, or the next extent is not fenced yet.
+   * Returns the next page to read, until it is retired, or {@link Slots#NONE} if the backlog is at
+   * most {@code minBacklog} and nothing is urgent, or the next extent is not fenced yet.
    */
   long findNextPage(long minBacklog) {
     while (isUrgent() || getBacklog() > minBacklog) {
@@ -130,12 +139,15 @@ final class Sweeper {
       return;
     }
     for (Extent extent : context.pages.getExtents()) {
-      if (extent.getNumber() >= cursorExtent || (extent.isReferenced() && context.pages.getQuarantinedPageCount() == 0)) {
+      if (extent.getNumber() >= cursorExtent
+          || (extent.isReferenced() && context.pages.getQuarantinedPageCount() == 0)) {
         return;
       }
       if (!extent.isReferenced()) {
         releaseUncommitted = true;
-        proposer.enqueue(new Command.AdvanceExtent(extent.getNumber(), State.RELEASED), result -> finishRelease(extent, result));
+        proposer.enqueue(
+            new Command.AdvanceExtent(extent.getNumber(), State.RELEASED),
+            result -> finishRelease(extent, result));
         return;
       }
     }
@@ -152,7 +164,9 @@ final class Sweeper {
 
   /** Finds how far the cursor must go before every urgent extent can be released. */
   void findUrgentExtents() {
-    long openedBefore = context.directory.getClockMillis() - TimeUnit.SECONDS.toMillis(context.settings.erasureDeadlineSeconds()) / 2;
+    long openedBefore =
+        context.directory.getClockMillis()
+            - TimeUnit.SECONDS.toMillis(context.settings.erasureDeadlineSeconds()) / 2;
     int keyGeneration = context.environment.keyring().get().getCurrentGeneration();
     boolean hasDrainingNode = nodes.getNodes().stream().anyMatch(node -> node.member.draining());
     long lastReferencing = NO_EXTENT;
@@ -160,7 +174,9 @@ final class Sweeper {
     for (Extent extent : context.pages.getExtents()) {
       // Extents are released in order, so an urgent one also waits for all before it.
       lastReferencing = Math.max(lastReferencing, extent.getLastReferencingExtent());
-      if (extent.getOpenedAtMillis() < openedBefore || extent.getKeyGeneration() < keyGeneration || (hasDrainingNode && isWithLeavingOperator(extent))) {
+      if (extent.getOpenedAtMillis() < openedBefore
+          || extent.getKeyGeneration() < keyGeneration
+          || (hasDrainingNode && isWithLeavingOperator(extent))) {
         lastUrgentExtent = lastReferencing;
       }
     }
@@ -181,6 +197,9 @@ final class Sweeper {
   private boolean canCopyFrom(StorageNode source) {
     return source.member.kind() == Membership.StorageKind.NATIVE
         && nodes.getNodes(source.getProvider()).stream()
-            .anyMatch(node -> !node.member.draining() && node.member.operator().equals(source.member.operator()));
+            .anyMatch(
+                node ->
+                    !node.member.draining()
+                        && node.member.operator().equals(source.member.operator()));
   }
 }

@@ -1,0 +1,47 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Deletes the data extents that a node lists and should not hold: released ones whose deletion it
+ * missed or that came back with an old disk, and copies that have moved to another node.
+ */
+final class OrphanCollector {
+  private final LeaderContext context;
+  private final LeaderParts parts;
+
+  OrphanCollector(LeaderContext context, LeaderParts parts) {
+    this.context = context;
+    this.parts = parts;
+  }
+
+  void deleteOrphans(StorageNode node, Inventory.Listing listing) {
+    List<Label> orphans =
+        listing.shareCounts().keySet().stream()
+            .filter(id -> id.kind() == ItemId.KIND_DATA && isOrphan(node, id))
+            .sorted(Comparator.comparingLong(ItemId::sequence))
+            .map(id -> parts.keys.computeExtentLabel(node.getProvider(), id))
+            .toList();
+    if (!orphans.isEmpty()) {
+      // The barrier keeps a deposed leader from acting on replica sets that have changed since.
+      context.barrier.await(
+          () ->
+              parts.awaitBackup(
+                  () -> parts.nodes.send(node, new Request.Delete(orphans), _ -> {})));
+    }
+  }
+
+  private boolean isOrphan(StorageNode node, ItemId id) {
+    Extent extent = context.pages.findExtent(id.sequence());
+    if (extent == null) {
+      return id.sequence() < context.pages.getNextExtentNumber();
+    }
+    return !parts.nodes.findNodes(extent.getReplicas(node.getProvider())).contains(node)
+        && parts.repairer.isFullyReplicated(extent, node.getProvider());
+  }
+}

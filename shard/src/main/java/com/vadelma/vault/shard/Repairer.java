@@ -1,0 +1,235 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Brings each extent back to a full set of copies. Nodes copy shares from their peers; the leader
+ * only says which, so repair cannot bring back an extent that the directory has released.
+ *
+ * <p>A replica that holds fewer shares than were committed, or than a peer, is refilled. One that
+ * drains, has left or stays away is replaced by a spare node of the same operator, which receives
+ * its copy before the directory names it.
+ */
+final class Repairer {
+  private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+  private static final int MAX_REPAIRS = 16;
+  private static final int MAX_REPAIRS_PER_NODE = 2;
+  private static final int NOT_LISTED = -1;
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final ShardKeys keys;
+  private final Inventory inventory;
+  private final Proposer proposer;
+
+  /** By node id, the share counts of its closed extents in its latest listing. */
+  private final Int2ObjectMap<Long2IntMap> listedCounts = new Int2ObjectOpenHashMap<>();
+
+  private final Set<Task> running = new HashSet<>();
+
+  /** Tasks that are not repeated before their node has been listed again. */
+  private final Set<Task> attempted = new HashSet<>();
+
+  private record Task(long extentNumber, StorageNode target) {}
+
+  Repairer(
+      LeaderContext context,
+      StorageNodes nodes,
+      ShardKeys keys,
+      Inventory inventory,
+      Proposer proposer) {
+    this.context = context;
+    this.nodes = nodes;
+    this.keys = keys;
+    this.inventory = inventory;
+    this.proposer = proposer;
+  }
+
+  void onNodeListed(StorageNode node, Inventory.Listing listing) {
+    var counts = new Long2IntOpenHashMap();
+    for (long number : listing.closedExtents()) {
+      Extent extent = context.pages.findExtent(number);
+      if (extent != null) {
+        counts.put(number, inventory.getShareCount(listing, extent));
+      }
+    }
+    listedCounts.put(node.getId(), counts);
+    attempted.removeIf(task -> task.target().equals(node));
+  }
+
+  /** Returns the number of extents that lack a copy at some provider. */
+  int countBacklog() {
+    return (int)
+        context.pages.getExtents().stream()
+            .filter(extent -> extent.getWrittenSlotCount() > 0)
+            .filter(
+                extent ->
+                    IntStream.range(0, Membership.PROVIDER_COUNT)
+                        .anyMatch(provider -> lacksCopy(extent, provider)))
+            .count();
+  }
+
+  /** Returns whether every replica has been listed with all shares and no repair is under way. */
+  boolean isFullyReplicated(Extent extent, int provider) {
+    return !lacksCopy(extent, provider)
+        && !isUnderRepair(extent, provider)
+        && Arrays.stream(extent.getReplicas(provider))
+            .allMatch(id -> getListedCount(extent, id) != NOT_LISTED);
+  }
+
+  private boolean lacksCopy(Extent extent, int provider) {
+    List<StorageNode> replicas = nodes.findNodes(extent.getReplicas(provider));
+    return replicas.size() < extent.getReplicas(provider).length
+        || replicas.stream()
+            .anyMatch(
+                node -> !node.reachable || node.member.draining() || needsRefill(extent, node));
+  }
+
+  /** Starts repairs up to the limits, newest extents first: they hold the pads and live longest. */
+  void startRepairs() {
+    for (Extent extent : List.copyOf(context.pages.getExtents()).reversed()) {
+      for (int provider = 0;
+          provider < Membership.PROVIDER_COUNT && running.size() < MAX_REPAIRS;
+          provider++) {
+        if (extent.getState() != Extent.State.OPEN
+            && lacksCopy(extent, provider)
+            && !isUnderRepair(extent, provider)) {
+          repairExtent(extent, provider);
+        }
+      }
+    }
+  }
+
+  private void repairExtent(Extent extent, int provider) {
+    int[] replicaIds = extent.getReplicas(provider);
+    for (int index = 0; index < replicaIds.length; index++) {
+      StorageNode node = nodes.findNode(replicaIds[index]);
+      if ((node == null || shouldReplace(node)) && startReplacement(extent, provider, index)) {
+        return;
+      }
+      if (node != null && needsRefill(extent, node) && startCopy(extent, node, () -> {})) {
+        return;
+      }
+    }
+  }
+
+  private boolean shouldReplace(StorageNode node) {
+    long awayNanos = node.reachable ? 0 : context.nanoTime() - node.lastReplyNanos;
+    return node.member.draining()
+        || awayNanos > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds());
+  }
+
+  private boolean startReplacement(Extent extent, int provider, int replacedIndex) {
+    int[] oldIds = extent.getReplicas(provider);
+    List<StorageNode> replicas = nodes.findNodes(oldIds);
+    if (replicas.isEmpty()) {
+      return false;
+    }
+    var kept = new ArrayList<>(replicas);
+    kept.removeIf(node -> node.getId() == oldIds[replacedIndex]);
+    List<StorageNode> spares =
+        nodes.getNodes(provider).stream()
+            .filter(node -> node.getWritePenalty() == 0 && !replicas.contains(node))
+            .filter(node -> node.member.operator().equals(replicas.getFirst().member.operator()))
+            .toList();
+    Optional<StorageNode> spare = ReplicaPlacement.chooseNextReplica(spares, kept, context.random);
+    if (spare.isEmpty()) {
+      return false;
+    }
+    int[] newIds = oldIds.clone();
+    newIds[replacedIndex] = spare.get().getId();
+    return startCopy(
+        extent,
+        spare.get(),
+        () -> proposer.enqueue(new Command.SetReplicas(extent.getNumber(), provider, newIds)));
+  }
+
+  private boolean startCopy(Extent extent, StorageNode target, Runnable onCopied) {
+    int provider = target.getProvider();
+    var task = new Task(extent.getNumber(), target);
+    List<Request.Source> sources =
+        nodes.findNodes(extent.getReplicas(provider)).stream()
+            .filter(
+                node ->
+                    node.reachable
+                        && !node.equals(target)
+                        && node.member.kind() == Membership.StorageKind.NATIVE)
+            .map(
+                node ->
+                    new Request.Source(node.member.name(), node.member.host(), node.member.port()))
+            .toList();
+    boolean targetBusy =
+        running.stream().filter(other -> other.target().equals(target)).count()
+            >= MAX_REPAIRS_PER_NODE;
+    if (sources.isEmpty() || !target.acceptsWrites() || targetBusy || attempted.contains(task)) {
+      return false;
+    }
+    running.add(task);
+    var repair =
+        new Request.Repair(
+            keys.getOwner(provider), keys.computeExtentLabel(provider, extent), sources);
+    nodes.send(
+        target,
+        repair,
+        REPAIR_TIMEOUT_NANOS,
+        response -> {
+          if (response instanceof Response.Done) {
+            context.addCount(ShardMetrics.Counter.EXTENTS_REPAIRED, 1);
+            onCopied.run();
+          }
+          // The task ends once a new replica set is applied, so that none is derived from the old.
+          context.barrier.await(
+              () -> {
+                running.remove(task);
+                attempted.add(task);
+                startRepairs();
+              });
+        });
+    return true;
+  }
+
+  private boolean isUnderRepair(Extent extent, int provider) {
+    return running.stream()
+        .anyMatch(
+            task ->
+                task.extentNumber() == extent.getNumber()
+                    && task.target().getProvider() == provider);
+  }
+
+  /**
+   * Shares of failed rounds can hide a gap from the committed count, but not from a peer's count.
+   */
+  private boolean needsRefill(Extent extent, StorageNode node) {
+    int count = getListedCount(extent, node.getId());
+    if (inventory.isIncomplete(extent.getNumber(), node.getId())) {
+      return true;
+    }
+    for (int peerId : extent.getReplicas(node.getProvider())) {
+      if (count != NOT_LISTED && getListedCount(extent, peerId) > count) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int getListedCount(Extent extent, int nodeId) {
+    Long2IntMap counts = listedCounts.get(nodeId);
+    return counts == null ? NOT_LISTED : counts.getOrDefault(extent.getNumber(), NOT_LISTED);
+  }
+}
