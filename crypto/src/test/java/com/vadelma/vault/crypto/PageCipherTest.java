@@ -1,0 +1,77 @@
+package com.vadelma.vault.crypto;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class PageCipherTest {
+  private static final int PAGE_BYTES = 4608;
+
+  private final Keyring keyring = Keyring.generate(new SecureRandom());
+  private final PageCipher cipher = new PageCipher(keyring, 1, ItemId.KIND_DATA, 2, 77);
+
+  @Test
+  void randomPagesRoundTripAtOneSize() {
+    var random = new Random(1);
+    for (int pageId = 0; pageId < 500; pageId++) {
+      List<PageEntry> entries = generateEntries(random);
+      byte[] page = cipher.sealPage(pageId, entries, PAGE_BYTES);
+      assertThat(page).hasSize(PAGE_BYTES);
+      assertThat(cipher.openPage(pageId, page)).usingRecursiveComparison().isEqualTo(entries);
+    }
+  }
+
+  @Test
+  void entryOfExactlyTheFragmentCapacityFits() {
+    byte[] data = new byte[PageCipher.getFragmentCapacity(PAGE_BYTES, 256)];
+    var entry = new PageEntry(new byte[256], 1, PageEntry.WHOLE_RECORD, data);
+    assertThat(entry.getEncodedSize()).isEqualTo(PageCipher.getCapacity(PAGE_BYTES));
+    assertThat(cipher.openPage(0, cipher.sealPage(0, List.of(entry), PAGE_BYTES))).hasSize(1);
+  }
+
+  @Test
+  void anyFlippedBitFailsAuthentication() {
+    byte[] page = cipher.sealPage(5, generateEntries(new Random(2)), PAGE_BYTES);
+    for (int index = 0; index < page.length; index++) {
+      byte[] corrupted = page.clone();
+      corrupted[index] ^= (byte) (1 << index % 8);
+      assertThat(cipher.openPage(5, corrupted)).isNull();
+    }
+  }
+
+  @Test
+  void pageOpensOnlyUnderItsOwnIdentity() {
+    byte[] page = cipher.sealPage(5, List.of(), PAGE_BYTES);
+    Keyring rotated = keyring.addGeneration(new SecureRandom());
+    assertThat(new PageCipher(rotated, 1, ItemId.KIND_DATA, 2, 77).openPage(5, page)).isEmpty();
+    assertThat(cipher.openPage(6, page)).isNull();
+    assertThat(new PageCipher(rotated, 2, ItemId.KIND_DATA, 2, 77).openPage(5, page)).isNull();
+    assertThat(new PageCipher(keyring, 1, ItemId.KIND_BACKUP, 2, 77).openPage(5, page)).isNull();
+    assertThat(new PageCipher(keyring, 1, ItemId.KIND_DATA, 3, 77).openPage(5, page)).isNull();
+    assertThat(new PageCipher(keyring, 1, ItemId.KIND_DATA, 2, 78).openPage(5, page)).isNull();
+  }
+
+  private static List<PageEntry> generateEntries(Random random) {
+    var entries = new ArrayList<PageEntry>();
+    int freeBytes = PageCipher.getCapacity(PAGE_BYTES);
+    while (true) {
+      var entry =
+          new PageEntry(
+              new byte[1 + random.nextInt(256)],
+              random.nextLong(),
+              random.nextInt(-1, 4000),
+              new byte[random.nextInt(1 << random.nextInt(13))]);
+      freeBytes -= entry.getEncodedSize();
+      if (freeBytes < 0) {
+        return entries;
+      }
+      random.nextBytes(entry.id());
+      random.nextBytes(entry.data());
+      entries.add(entry);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package com.vadelma.vault.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.directory.Command.AddSlot;
+import com.vadelma.vault.directory.Command.AdvanceExtent;
+import com.vadelma.vault.directory.Command.Relocate;
+import com.vadelma.vault.directory.Command.RetirePage;
+import com.vadelma.vault.directory.Command.StageFragment;
+import com.vadelma.vault.directory.Extent.State;
+import com.vadelma.vault.directory.Result.Status;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DirectoryTest {
+  private static final long TERM = 3;
+  private static final RecordTag TAG = new RecordTag(11, 12);
+  private static final int WHOLE = RecordLocation.WHOLE_RECORD;
+
+  private Directory directory = new Directory(4589);
+  private long epoch = 100;
+  private long sequence;
+
+  /** Extent 0 holds 8 slots of pads, and extent 1 holds 4 pages that use half of them. */
+  @BeforeEach
+  void createPages() {
+    for (int number = 0; number < 2; number++) {
+      applyCommand(
+          new Command.OpenExtent(number, 1, 8, new byte[40], new int[][] {{1}, {2}, {3}, {4}}));
+    }
+    for (int offset = 0; offset < 8; offset++) {
+      applyCommand(new AddSlot(offset, null));
+    }
+    for (int offset = 0; offset < 4; offset++) {
+      assertThat(applyCommand(createPage(offset, offset))).isEqualTo(Status.APPLIED);
+    }
+  }
+
+  @Test
+  void entriesOfAnotherTermOrEpochOrAfterGapAreIgnored() {
+    assertThat(directory.applyEntry(TERM + 1, new LogEntry(TERM, epoch, sequence, 0, List.of())))
+        .isNull();
+    assertThat(directory.applyEntry(TERM, new LogEntry(TERM, epoch + 1, sequence, 0, List.of())))
+        .isNull();
+    assertThat(directory.applyEntry(TERM, new LogEntry(TERM, epoch, sequence + 1, 0, List.of())))
+        .isNull();
+    assertThat(directory.applyEntry(TERM, new LogEntry(TERM, epoch, sequence, 0, List.of())))
+        .isEmpty();
+  }
+
+  @Test
+  void applyDecidesPreconditions() {
+    var createOnly = new Precondition(null, new long[] {Precondition.ANY_VERSION});
+    assertThat(applyCommand(createStore(1, getPage(0), createOnly, null)))
+        .isEqualTo(Status.CREATED);
+    assertThat(applyCommand(createStore(2, getPage(1), createOnly, null)))
+        .isEqualTo(Status.PRECONDITION_FAILED);
+    assertThat(
+            applyCommand(createStore(3, getPage(1), new Precondition(new long[] {1}, null), null)))
+        .isEqualTo(Status.REPLACED);
+    assertThat(applyCommand(new Command.Delete(TAG, new Precondition(new long[] {1}, null), null)))
+        .isEqualTo(Status.PRECONDITION_FAILED);
+    assertThat(directory.getRecords().findRecord(TAG).version()).isEqualTo(3);
+  }
+
+  @Test
+  void relocationThatLosesToStoreChangesNothing() {
+    storeVersion(1, getPage(0));
+    storeVersion(2, getPage(1));
+    applyCommand(new Relocate(TAG, 1, WHOLE, getPage(2)));
+    assertThat(directory.getRecords().findEntrySlot(TAG, 2, WHOLE)).isEqualTo(getPage(1));
+    assertThat(directory.getPages().hasLiveEntry(getPage(2))).isFalse();
+  }
+
+  @Test
+  void padIsUsedOnceAndNotAfterFence() {
+    assertThat(applyCommand(createPage(4, 0))).isEqualTo(Status.REJECTED);
+    assertThat(storeVersion(1, getPage(4))).isEqualTo(Status.REJECTED);
+    applyCommand(new AdvanceExtent(0, State.FENCED));
+    assertThat(applyCommand(createPage(5, 5))).isEqualTo(Status.REJECTED);
+    assertThat(directory.getPages().findExtent(0).getWrappedSeed()).isNull();
+  }
+
+  @Test
+  void extentIsReleasedOnlyWhenFencedAndUnreferenced() throws IOException {
+    storeVersion(1, getPage(0));
+    applyCommand(new AdvanceExtent(0, State.FENCED));
+    for (int offset = 0; offset < 4; offset++) {
+      applyCommand(new RetirePage(getPage(offset)));
+    }
+    restoreFromSnapshot();
+    assertThat(applyCommand(new AdvanceExtent(0, State.RELEASED))).isEqualTo(Status.REJECTED);
+    assertThat(directory.getPages().getRecentlyRetiredPages()).hasSize(4);
+    applyCommand(new Command.Delete(TAG, Precondition.NONE, null));
+    assertThat(directory.getPages().getRecentlyRetiredPages()).isEmpty();
+    assertThat(applyCommand(new AdvanceExtent(1, State.RELEASED))).isEqualTo(Status.REJECTED);
+    assertThat(applyCommand(new AdvanceExtent(0, State.RELEASED))).isEqualTo(Status.APPLIED);
+  }
+
+  @Test
+  void fragmentsArePublishedTogetherAndDiscardedByNewEpoch() throws IOException {
+    applyCommand(new StageFragment(TAG, 1, 0, getPage(0)));
+    assertThat(storeVersion(1, -2)).isEqualTo(Status.REJECTED);
+    applyCommand(new StageFragment(TAG, 1, 1, getPage(1)));
+    assertThat(storeVersion(1, -2)).isEqualTo(Status.CREATED);
+    applyCommand(new StageFragment(TAG, 2, 0, getPage(2)));
+    restoreFromSnapshot();
+    epoch++;
+    sequence = 0;
+    applyCommand(new Command.AbortStore(99));
+    assertThat(directory.getRecords().findEntrySlot(TAG, 1, 1)).isEqualTo(getPage(1));
+    assertThat(directory.getPages().hasLiveEntry(getPage(2))).isFalse();
+  }
+
+  @Test
+  void idempotencyKeyAppliesOnceUntilItExpires() throws IOException {
+    var key = new IdempotencyKey(5, 6, 700);
+    applyCommand(createStore(1, getPage(0), Precondition.NONE, key));
+    restoreFromSnapshot();
+    Command repeat = createStore(2, getPage(1), Precondition.NONE, key);
+    assertThat(applyAfter(IdempotencyKey.RETENTION_MILLIS, repeat))
+        .isEqualTo(new Result(Status.CREATED, 1, true));
+    assertThat(
+            applyCommand(new Command.Delete(TAG, Precondition.NONE, new IdempotencyKey(5, 6, 800))))
+        .isEqualTo(Status.IDEMPOTENCY_CONFLICT);
+    assertThat(applyAfter(IdempotencyKey.RETENTION_MILLIS, repeat))
+        .isEqualTo(new Result(Status.REPLACED, 2, false));
+  }
+
+  private void restoreFromSnapshot() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    directory.createSnapshot().writeTo(new DataOutputStream(bytes));
+    directory = new Directory(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+  }
+
+  private static long getPage(int offset) {
+    return Slots.of(1, offset);
+  }
+
+  private static AddSlot createPage(int offset, long padSlot) {
+    return new AddSlot(getPage(offset), new long[] {getPage(offset), padSlot, padSlot, padSlot});
+  }
+
+  private static Command createStore(
+      long version, long address, Precondition precondition, IdempotencyKey key) {
+    return new Command.Store(TAG, new RecordLocation(version, 10, 1, address), precondition, key);
+  }
+
+  private Status storeVersion(long version, long address) {
+    return applyCommand(createStore(version, address, Precondition.NONE, null));
+  }
+
+  private Status applyCommand(Command command) {
+    return applyAfter(0, command).status();
+  }
+
+  private Result applyAfter(long elapsedMillis, Command command) {
+    return directory
+        .applyEntry(
+            TERM, new LogEntry(TERM, epoch, sequence++, (int) elapsedMillis, List.of(command)))
+        .getFirst();
+  }
+}

@@ -1,0 +1,77 @@
+package com.vadelma.vault.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LogEntryCodecTest {
+  private final Random random = new Random(4);
+
+  @Test
+  void randomEntriesRoundTrip() {
+    for (int count = 0; count < 200; count++) {
+      List<Command> commands =
+          Stream.generate(this::generateCommand).limit(random.nextInt(20)).toList();
+      var entry =
+          new LogEntry(
+              random.nextLong(), random.nextLong(), random.nextLong(), random.nextInt(), commands);
+      assertThat(LogEntryCodec.decodeEntry(LogEntryCodec.encodeEntry(entry)))
+          .usingRecursiveComparison()
+          .isEqualTo(entry);
+    }
+  }
+
+  @Test
+  void unknownFormatVersionIsRejected() {
+    byte[] bytes = LogEntryCodec.encodeEntry(new LogEntry(1, 2, 3, 4, List.of()));
+    bytes[0] = 99;
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> LogEntryCodec.decodeEntry(bytes))
+        .withMessageContaining("version 99");
+  }
+
+  private Command generateCommand() {
+    var tag = new RecordTag(random.nextLong(), random.nextInt());
+    long slot = random.nextLong(1L << 31, 1L << 48);
+    int[] replicas = random.ints(1 + random.nextInt(3)).toArray();
+    var precondition = new Precondition(generateVersions(), generateVersions());
+    IdempotencyKey key =
+        random.nextBoolean()
+            ? null
+            : new IdempotencyKey(random.nextLong(), random.nextInt(), random.nextLong());
+    var location =
+        new RecordLocation(random.nextLong(), random.nextInt(1 << 24), random.nextInt(65), slot);
+    List<Command> candidates =
+        List.of(
+            new Command.OpenExtent(
+                slot,
+                random.nextInt(),
+                4096,
+                new byte[40],
+                new int[][] {replicas, {1}, {2, 3, 4}, replicas}),
+            new Command.AdvanceExtent(slot, Extent.State.values()[random.nextInt(4)]),
+            new Command.SetReplicas(slot, random.nextInt(4), replicas),
+            new Command.DropPads(slot, random.nextInt(4)),
+            new Command.AddSlot(slot, null),
+            new Command.AddSlot(
+                slot, random.longs(4, slot - Integer.MAX_VALUE, slot + 1).toArray()),
+            new Command.RetirePage(slot),
+            new Command.QuarantinePage(slot),
+            new Command.StageFragment(tag, random.nextLong(), random.nextInt(), slot),
+            new Command.AbortStore(random.nextLong()),
+            new Command.Relocate(tag, random.nextLong(), random.nextInt(), slot),
+            new Command.Store(tag, location, precondition, key),
+            new Command.Delete(tag, precondition, key));
+    return candidates.get(random.nextInt(candidates.size()));
+  }
+
+  private long[] generateVersions() {
+    return random.nextBoolean()
+        ? null
+        : random.longs(random.nextInt(Precondition.MAX_VERSIONS + 1)).toArray();
+  }
+}
