@@ -1,0 +1,144 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.consensus.StateMachineDriver.Capture;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes checkpoints and purges the log of one {@link RatisMember}, on a thread of its own.
+ *
+ * <p>A checkpoint is due once the log has grown by the configured interval and by the size of the
+ * last checkpoint, so checkpoints at most double the bytes written. A leader keeps the log that a
+ * live follower still needs, so that a refill is not overtaken by the next checkpoint.
+ */
+final class Checkpointer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration DISK_FULL_DELAY = Duration.ofSeconds(2);
+
+  /** Bounds the log that is kept for a follower, in checkpoint intervals. */
+  private static final int MAX_RETAINED_INTERVAL_COUNT = 32;
+
+  private final long intervalBytes;
+  private final GroupStorage storage;
+  private final RatisMember member;
+  private final StateMachineDriver driver;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final Thread thread;
+  private volatile boolean isCheckpointRequested;
+  private volatile boolean isClosed;
+  private long checkpointedBytes;
+  private long purgedIndex = -1;
+  private int retainedIntervalCount;
+
+  Checkpointer(
+      long intervalBytes,
+      GroupStorage storage,
+      RatisMember member,
+      StateMachineDriver driver,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.intervalBytes = intervalBytes;
+    this.storage = storage;
+    this.member = member;
+    this.driver = driver;
+    this.fatalErrorHandler = fatalErrorHandler;
+    thread = Threads.startDaemon("raft-checkpoint-" + storage.shard(), this::runLoop);
+  }
+
+  /** Asks for a checkpoint that replaces a damaged one. */
+  void requestCheckpoint() {
+    isCheckpointRequested = true;
+  }
+
+  /** Abandons a checkpoint in progress, and waits until the thread has ended. */
+  @Override
+  public void close() throws IOException {
+    isClosed = true;
+    thread.interrupt();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      throw new IOException("interrupted while waiting for " + thread.getName(), e);
+    }
+  }
+
+  private void runLoop() throws InterruptedException {
+    while (!isClosed) {
+      Thread.sleep(CHECK_INTERVAL);
+      try {
+        if (isCheckpointDue()) {
+          writeCheckpoint();
+        }
+        purgeLog();
+      } catch (IOException | ExecutionException | RuntimeException e) {
+        if (isClosed || !member.isHealthy()) {
+          return;
+        } else if (!GroupStorage.isDiskFull(e)) {
+          fatalErrorHandler.accept(e);
+          return;
+        }
+        LOG.warn(
+            "shard {}: no space for a checkpoint in {}; free disk space",
+            storage.shard(),
+            storage.root());
+        Thread.sleep(DISK_FULL_DELAY);
+      }
+    }
+  }
+
+  private boolean isCheckpointDue() {
+    long newBytes = member.getStateMachine().getAppliedBytes() - checkpointedBytes;
+    // After a repair the state may be ahead of the log, and must not be recorded as its checkpoint.
+    boolean isStateInLog = driver.getSubmittedIndex() <= member.getLog().getLastCommittedIndex();
+    return isStateInLog
+        && (isCheckpointRequested
+            || (newBytes >= intervalBytes
+                && newBytes >= storage.getCheckpointFile().toFile().length()));
+  }
+
+  private void writeCheckpoint() throws IOException, InterruptedException, ExecutionException {
+    long appliedBytes = member.getStateMachine().getAppliedBytes();
+    Path temporaryFile = storage.getTemporaryCheckpointFile();
+    try (var channel =
+        FileChannel.open(temporaryFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      Capture capture = driver.captureCheckpoint().get();
+      CheckpointFile.writeDurably(channel, capture.header(), capture.checkpoint());
+      CheckpointFile.publishDurably(temporaryFile, storage.getCheckpointFile());
+      member.getStateMachine().setCheckpointEntry(capture.header().lastEntry());
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    checkpointedBytes = appliedBytes;
+    isCheckpointRequested = false;
+    retainedIntervalCount++;
+  }
+
+  private void purgeLog() {
+    SnapshotInfo checkpoint = member.getStateMachine().getLatestSnapshot();
+    if (checkpoint == null) {
+      return;
+    }
+    long limit = checkpoint.getIndex() - 1;
+    if (retainedIntervalCount <= MAX_RETAINED_INTERVAL_COUNT) {
+      for (FollowerAppender appender : member.getAppenders()) {
+        limit = Math.min(limit, appender.getPurgeLimit());
+      }
+    }
+    if (limit == checkpoint.getIndex() - 1) {
+      retainedIntervalCount = 0;
+    }
+    if (limit > purgedIndex) {
+      member.getLog().purge(limit);
+      purgedIndex = limit;
+    }
+  }
+}

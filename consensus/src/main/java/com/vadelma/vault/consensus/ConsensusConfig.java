@@ -1,0 +1,71 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.NodeTls;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The settings of a {@link ConsensusServer}.
+ *
+ * @param gatewayName this gateway's name in {@code membership}
+ * @param listenAddress differs from the address in {@code membership} behind address translation
+ * @param directory holds one subdirectory per hosted group
+ * @param replicaCount the number of members of each group
+ * @param membership read again several times a second
+ * @param checkpointIntervalBytes the least log volume between two checkpoints
+ * @param isVoteFloorEnabled false only in tests that show that writes are lost without the floor
+ */
+public record ConsensusConfig(
+    String gatewayName,
+    InetSocketAddress listenAddress,
+    Path directory,
+    int shardCount,
+    int replicaCount,
+    Supplier<Membership> membership,
+    NodeTls tls,
+    long checkpointIntervalBytes,
+    boolean isVoteFloorEnabled) {
+  private static final long DEFAULT_CHECKPOINT_INTERVAL_BYTES = 64L << 20;
+
+  /** Creates the production configuration of {@code gateway}. */
+  public ConsensusConfig(GatewayConfig gateway, Supplier<Membership> membership, NodeTls tls) {
+    this(
+        gateway.name(),
+        new InetSocketAddress(gateway.host(), gateway.raftPort()),
+        getDirectory(gateway),
+        gateway.shardCount(),
+        gateway.replicaCount(),
+        membership,
+        tls,
+        DEFAULT_CHECKPOINT_INTERVAL_BYTES,
+        true);
+  }
+
+  /** Returns the directory of the Raft state of {@code gateway}. */
+  public static Path getDirectory(GatewayConfig gateway) {
+    return gateway.dataDirectory().resolve("raft");
+  }
+
+  /** Returns this configuration with the vote floor disabled, for mutation tests. */
+  public ConsensusConfig disableVoteFloor() {
+    return new ConsensusConfig(
+        gatewayName,
+        listenAddress,
+        directory,
+        shardCount,
+        replicaCount,
+        membership,
+        tls,
+        checkpointIntervalBytes,
+        false);
+  }
+
+  /** Returns the gateways that should host {@code shard}, the preferred leader first. */
+  List<String> getDesiredMembers(int shard) {
+    return Placement.selectMembers(membership.get(), shard, replicaCount);
+  }
+}

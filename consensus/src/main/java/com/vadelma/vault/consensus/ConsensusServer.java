@@ -1,0 +1,228 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import com.vadelma.vault.consensus.PeerConnection.Frame;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+
+/**
+ * A gateway's members of all Raft groups, behind one port. It follows the membership by itself: it
+ * joins and leaves groups, and spreads leaders, as {@link Placement} says. Thread-safe.
+ */
+public final class ConsensusServer implements AutoCloseable {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+  private static final String OVERRIDE_FILE = "override-vote-floor";
+
+  private final ConsensusConfig config;
+  private final ReplicaHost host;
+  private final PeerNetwork network;
+  private final PeerMonitor monitor;
+  private final Map<Integer, GroupMember> groups = new ConcurrentHashMap<>();
+  private final Thread thread;
+  private volatile Map<Integer, String> reportedLeaders = Map.of();
+  private volatile boolean isDraining;
+  private volatile boolean isClosed;
+
+  private ConsensusServer(ConsensusConfig config, ReplicaHost host) throws IOException {
+    this.config = config;
+    this.host = host;
+    network = new PeerNetwork(config);
+    monitor = new PeerMonitor(network);
+    DurableFiles.createDirectories(config.directory());
+    // Peers take a missing group for an empty one, so every group on disk is opened first.
+    updateGroups();
+    try {
+      network.startListening(this::handleRequest);
+    } catch (IOException e) {
+      groups.values().forEach(GroupMember::startClosing);
+      throw e;
+    }
+    thread = Threads.startDaemon("raft-server", this::runLoop);
+  }
+
+  /** Binds the Raft port and returns; the groups load and elect leaders in the background. */
+  public static ConsensusServer start(ConsensusConfig config, ReplicaHost host) throws IOException {
+    return new ConsensusServer(config, host);
+  }
+
+  /**
+   * Lets the server of {@code directory}, running or started later, go on once without the peers
+   * that it cannot reach. Writes that only those peers still hold are then lost.
+   */
+  public static void requestVoteFloorOverride(Path directory) throws IOException {
+    DurableFiles.createDirectories(directory);
+    DurableFiles.writeAtomically(directory.resolve(OVERRIDE_FILE), "");
+  }
+
+  /** Returns the name of the gateway that leads {@code shard}, as far as is known. Never blocks. */
+  public Optional<String> getLeader(int shard) {
+    GroupMember group = groups.get(shard);
+    String leader = group == null ? null : group.getLeader();
+    return Optional.ofNullable(leader == null ? reportedLeaders.get(shard) : leader);
+  }
+
+  /** Returns the status of each hosted group, in shard order. */
+  public List<GroupStatus> getStatus() {
+    return groups.values().stream()
+        .map(GroupMember::getStatus)
+        .sorted(Comparator.comparingInt(GroupStatus::shard))
+        .toList();
+  }
+
+  /**
+   * Hands every leadership to another member, now and from now on.
+   *
+   * @return whether this gateway led no group within {@code timeout}
+   */
+  public boolean drain(Duration timeout) throws InterruptedException {
+    isDraining = true;
+    groups.values().forEach(GroupMember::startDraining);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (getStatus().stream().anyMatch(status -> status.role() == Role.LEADER)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Thread.sleep(10);
+    }
+    return true;
+  }
+
+  /** Stops all groups. The executors of their state machines must still be running. */
+  @Override
+  public void close() {
+    isClosed = true;
+    try {
+      thread.join();
+      groups.values().forEach(GroupMember::startClosing);
+      monitor.close();
+      network.close();
+      for (GroupMember group : groups.values()) {
+        group.awaitClosed();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runLoop() throws InterruptedException {
+    try {
+      while (!isClosed) {
+        monitor.setPeers(
+            config.membership().get().gateways().stream()
+                .map(GatewayMember::name)
+                .filter(name -> !name.equals(config.gatewayName()))
+                .collect(Collectors.toSet()));
+        network.closeExpiredConnections();
+        updateGroups();
+        updateReportedLeaders();
+        if (Files.deleteIfExists(config.directory().resolve(OVERRIDE_FILE))) {
+          groups.values().forEach(GroupMember::overrideVoteFloor);
+        }
+        Thread.sleep(TICK_INTERVAL);
+      }
+    } catch (IOException | RuntimeException e) {
+      host.onFatalError(e);
+    }
+  }
+
+  private void updateGroups() throws IOException {
+    groups.values().removeIf(GroupMember::isRemoved);
+    for (int shard = 0; shard < config.shardCount(); shard++) {
+      if (!groups.containsKey(shard)
+          && (config.getDesiredMembers(shard).contains(config.gatewayName())
+              || Files.exists(GroupStorage.locateGroup(config.directory(), shard).root()))) {
+        groups.put(shard, new GroupMember(config, shard, network, monitor, host));
+      }
+    }
+  }
+
+  private void updateReportedLeaders() {
+    Map<Integer, String> leaders = new HashMap<>();
+    Map<Integer, Long> terms = new HashMap<>();
+    monitor
+        .getReports()
+        .forEach(
+            (peer, report) ->
+                report
+                    .groups()
+                    .forEach(
+                        (shard, state) -> {
+                          if (state.role() == Role.LEADER
+                              && terms.merge(shard, state.term(), Math::max) == state.term()) {
+                            leaders.put(shard, peer);
+                          }
+                        }));
+    reportedLeaders = leaders;
+  }
+
+  private byte[] handleRequest(Frame request, PeerConnection connection) throws IOException {
+    byte[] payload = request.payload();
+    return switch (request.type()) {
+      case STATUS -> Json.MAPPER.writeValueAsBytes(createReport());
+      case APPEND_ENTRIES ->
+          getGroup(request)
+              .getRunningMember()
+              .appendEntries(AppendEntriesRequestProto.parseFrom(payload))
+              .toByteArray();
+      case REQUEST_VOTE ->
+          getGroup(request)
+              .getRunningMember()
+              .requestVote(RequestVoteRequestProto.parseFrom(payload))
+              .toByteArray();
+      case START_ELECTION ->
+          getGroup(request)
+              .getRunningMember()
+              .startElection(StartLeaderElectionRequestProto.parseFrom(payload))
+              .toByteArray();
+      case OFFER_CHECKPOINT -> {
+        // | required index (8) | the leader's name |
+        ByteBuffer offer = ByteBuffer.wrap(payload);
+        long requiredIndex = offer.getLong();
+        getGroup(request)
+            .offerCheckpoint(StandardCharsets.UTF_8.decode(offer).toString(), requiredIndex);
+        yield new byte[0];
+      }
+      case FETCH_CHECKPOINT -> {
+        getGroup(request).sendCheckpoint(connection);
+        yield new byte[0];
+      }
+      case REPLY, ERROR -> throw new ProtocolException(request.type() + " is not a request");
+    };
+  }
+
+  private GroupMember getGroup(Frame request) throws IOException {
+    GroupMember group = groups.get(request.shard());
+    if (group == null) {
+      throw new IOException(config.gatewayName() + " does not host shard " + request.shard());
+    }
+    return group;
+  }
+
+  private PeerReport createReport() {
+    Map<Integer, MemberState> states = new HashMap<>();
+    groups.forEach((shard, group) -> states.put(shard, group.getState()));
+    return new PeerReport(
+        config.membership().get().version(), isDraining, monitor.getStoppedPeers(), states);
+  }
+}

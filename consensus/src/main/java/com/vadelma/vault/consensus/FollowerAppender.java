@@ -1,0 +1,234 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.consensus.PeerConnection.FrameType;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replicates the leader's log to one follower, one batch at a time, on a thread of its own.
+ *
+ * <p>Unlike the appenders of Ratis it does not assume that a follower keeps what it acknowledged:
+ * after a lost connection or a rejected request it forgets the match index, and goes back as far as
+ * the follower asks. A follower that needs purged entries is told to download the checkpoint.
+ */
+final class FollowerAppender extends LogAppenderBase {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(80);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  /** How long a follower's fsync may take before Ratis counts the follower as silent. */
+  private static final Duration SLOW_REPLY_ALLOWANCE = Duration.ofSeconds(1);
+
+  /** How long the log is kept for a follower that has stopped replying. */
+  private static final Duration LOG_RETENTION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final int shard;
+  private final PeerNetwork network;
+  private final Semaphore wakeUps = new Semaphore(0);
+  private volatile @Nullable PeerConnection connection;
+  private volatile boolean isStopped;
+  private volatile boolean isLogUnreadable;
+  private volatile long lastReplyNanos = System.nanoTime();
+
+  FollowerAppender(
+      RaftServer.Division division,
+      LeaderState leader,
+      FollowerInfo follower,
+      int shard,
+      PeerNetwork network) {
+    super(division, leader, follower);
+    this.shard = shard;
+    this.network = network;
+    follower.setAttemptedToInstallSnapshot();
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  /** Returns whether the leader's own log turned out to be damaged. */
+  boolean isLogUnreadable() {
+    return isLogUnreadable;
+  }
+
+  /** Returns the highest index that may be purged without forcing a live follower to refill. */
+  long getPurgeLimit() {
+    boolean isLive = System.nanoTime() - lastReplyNanos < LOG_RETENTION_TIMEOUT.toNanos();
+    return isLive ? getFollower().getNextIndex() - 2 : Long.MAX_VALUE;
+  }
+
+  /** Keeps the leader from stepping down over a short stall of the follower's disk. */
+  void extendResponseTime() {
+    if (connection != null && System.nanoTime() - lastReplyNanos < SLOW_REPLY_ALLOWANCE.toNanos()) {
+      getFollower().updateLastRpcResponseTime();
+    }
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    try {
+      while (isRunning()) {
+        try {
+          replicateBatch();
+        } catch (RaftLogIOException e) {
+          isLogUnreadable = isRunning();
+          Thread.sleep(RETRY_DELAY);
+        } catch (IOException e) {
+          LoggerFactory.getLogger(FollowerAppender.class).debug("{} failed", this, e);
+          if (!(e instanceof PeerConnection.RefusedException)) {
+            closeConnection();
+          }
+          rewindFollower(getFollower().getNextIndex());
+          Thread.sleep(RETRY_DELAY);
+        }
+        wakeUps.drainPermits();
+        if (!hasAppendEntries()) {
+          boolean _ = wakeUps.tryAcquire(HEARTBEAT_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        }
+      }
+    } finally {
+      closeConnection();
+    }
+  }
+
+  /** Ignores the notification of each commit; the next request carries the commit index. */
+  @Override
+  public void notifyLogAppender() {
+    if (getRaftLog().isOpened() && hasAppendEntries()) {
+      wakeUps.release();
+    }
+  }
+
+  @Override
+  public CompletableFuture<LifeCycle.State> stopAsync() {
+    isStopped = true;
+    CompletableFuture<LifeCycle.State> stopped = super.stopAsync();
+    closeConnection();
+    return stopped;
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+
+  private void replicateBatch() throws IOException, InterruptedException {
+    long nextIndex = getFollower().getNextIndex();
+    TermIndex previous = getPrevious(nextIndex);
+    long startIndex = getRaftLog().getStartIndex();
+    if (nextIndex >= startIndex && (previous != null || nextIndex == 0)) {
+      sendEntries(previous, readBatch(nextIndex));
+      return;
+    }
+    // The follower downloads the checkpoint unless it has committed requiredIndex already.
+    long requiredIndex = getPrevious(startIndex) == null ? startIndex : startIndex - 1;
+    byte[] leader = getServer().getId().toString().getBytes(StandardCharsets.UTF_8);
+    sendRequest(
+        FrameType.OFFER_CHECKPOINT,
+        ByteBuffer.allocate(Long.BYTES + leader.length).putLong(requiredIndex).put(leader).array());
+    sendEntries(getRaftLog().getLastEntryTermIndex(), List.of());
+    Thread.sleep(RETRY_DELAY);
+  }
+
+  private List<LogEntryProto> readBatch(long firstIndex) throws RaftLogIOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    long endIndex = getRaftLog().getNextIndex();
+    long batchBytes = 0;
+    for (long index = firstIndex; index < endIndex; index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null) {
+        break;
+      }
+      batchBytes += entry.getSerializedSize();
+      if (batchBytes > RatisSettings.MAX_BATCH_SIZE.getSize()) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private void sendEntries(@Nullable TermIndex previous, List<LogEntryProto> entries)
+      throws IOException, InterruptedException {
+    FollowerInfo follower = getFollower();
+    byte[] request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement())
+            .toByteArray();
+    if (!isRunning() || (previous == null && entries.isEmpty())) {
+      return;
+    }
+    var reply = AppendEntriesReplyProto.parseFrom(sendRequest(FrameType.APPEND_ENTRIES, request));
+    switch (reply.getResult()) {
+      case SUCCESS -> {
+        long matchIndex = (previous == null ? -1 : previous.getIndex()) + entries.size();
+        follower.setNextIndex(matchIndex + 1);
+        follower.updateCommitIndex(reply.getFollowerCommit());
+        if (follower.updateMatchIndex(matchIndex)) {
+          getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+      }
+      case INCONSISTENCY ->
+          rewindFollower(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+      default -> {
+        onFollowerTerm(reply.getTerm());
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  /** Forgets the match index. Setting the snapshot index is the only way to lower it in Ratis. */
+  private void rewindFollower(long nextIndex) {
+    if (getFollower().getMatchIndex() >= 0) {
+      getFollower().setSnapshotIndex(-1);
+    }
+    getFollower().setNextIndex(nextIndex);
+  }
+
+  private byte[] sendRequest(FrameType type, byte[] payload) throws IOException {
+    PeerConnection current = connection;
+    if (current == null) {
+      current = network.openConnection(getFollowerId().toString());
+      connection = current;
+    }
+    if (isStopped) {
+      throw new IOException(this + " has stopped");
+    }
+    byte[] reply = current.sendRequest(type, shard, payload, PeerNetwork.REQUEST_TIMEOUT);
+    lastReplyNanos = System.nanoTime();
+    getFollower().updateLastRpcResponseTime();
+    return reply;
+  }
+
+  private void closeConnection() {
+    PeerConnection current = connection;
+    connection = null;
+    if (current != null) {
+      current.close();
+    }
+  }
+}

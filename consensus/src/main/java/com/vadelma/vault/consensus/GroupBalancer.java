@@ -1,0 +1,183 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a group towards its {@link Placement}: one member at a time, and then the leadership. It
+ * also shortens the election after a leader's process has died. Used by the member's thread only.
+ *
+ * <p>Ratis priorities are not used, because they make members refuse votes and so slow elections.
+ */
+final class GroupBalancer {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupBalancer.class);
+
+  /**
+   * How long the preferred leader must have kept up, so that a crash loop attracts no leadership.
+   */
+  private static final Duration MIN_READY_TIME = Duration.ofSeconds(3);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final int MAX_APPLY_LAG = 500;
+
+  private final ConsensusConfig config;
+  private final String self;
+  private final int shard;
+  private final RatisMember member;
+  private final Map<String, Long> readySinceNanos = new HashMap<>();
+  private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
+  private long nextChangeNanos = System.nanoTime();
+
+  GroupBalancer(ConsensusConfig config, int shard, RatisMember member) {
+    this.config = config;
+    this.self = config.gatewayName();
+    this.shard = shard;
+    this.member = member;
+  }
+
+  /** Starts at most one change, without waiting for it. */
+  void balanceGroup(
+      MemberState state,
+      Map<String, PeerReport> reports,
+      Set<String> stoppedPeers,
+      boolean isDraining) {
+    try {
+      if (state.role() != Role.LEADER) {
+        readySinceNanos.clear();
+        if (!isDraining) {
+          replaceStoppedLeader(state, reports, stoppedPeers);
+        }
+        return;
+      }
+      updateReadyPeers(state, reports);
+      if (pendingChange.isDone()
+          && state.isConfigurationStable()
+          && System.nanoTime() - nextChangeNanos > 0) {
+        startChange(state, reports, isDraining);
+      }
+    } catch (IOException e) {
+      LOG.warn("shard {}: cannot change the leader or the members: {}", shard, e.toString());
+    }
+  }
+
+  private void startChange(MemberState state, Map<String, PeerReport> reports, boolean isDraining)
+      throws IOException {
+    long version = config.membership().get().version();
+    List<String> desired = config.getDesiredMembers(shard);
+    boolean isMembershipCurrent =
+        reports.values().stream().allMatch(report -> report.membershipVersion() <= version);
+    Optional<String> successor =
+        isDraining || isMembershipCurrent
+            ? findSuccessor(state, desired, isDraining)
+            : Optional.empty();
+    if (successor.isPresent()) {
+      LOG.info("shard {}: transferring the leadership to {}", shard, successor.get());
+      readySinceNanos.remove(successor.get());
+      pendingChange = member.transferLeadership(successor.get());
+    } else {
+      List<String> members = planMembers(state.members(), desired, reports);
+      if (isDraining || !isMembershipCurrent || members.equals(state.members())) {
+        return;
+      }
+      LOG.info("shard {}: changing the members from {} to {}", shard, state.members(), members);
+      pendingChange = member.changeMembers(members);
+    }
+    nextChangeNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+  }
+
+  private void updateReadyPeers(MemberState state, Map<String, PeerReport> reports) {
+    List<String> ready =
+        state.members().stream()
+            .filter(
+                peer -> {
+                  PeerReport report = reports.get(peer);
+                  return report != null
+                      && !report.isDraining()
+                      && self.equals(report.getState(shard).leader())
+                      && report.getState(shard).appliedIndex()
+                          >= state.commitIndex() - MAX_APPLY_LAG;
+                })
+            .toList();
+    readySinceNanos.keySet().retainAll(ready);
+    ready.forEach(peer -> readySinceNanos.putIfAbsent(peer, System.nanoTime()));
+  }
+
+  private Optional<String> findSuccessor(
+      MemberState state, List<String> desired, boolean isDraining) {
+    if (isDraining) {
+      return Stream.concat(desired.stream(), state.members().stream())
+          .filter(readySinceNanos::containsKey)
+          .findFirst();
+    }
+    long now = System.nanoTime();
+    return desired.stream()
+        .limit(desired.contains(self) ? 1 : desired.size())
+        .filter(peer -> now - readySinceNanos.getOrDefault(peer, now) > MIN_READY_TIME.toNanos())
+        .findFirst();
+  }
+
+  /** Returns {@code current} with at most one member added and one removed, never this one. */
+  private List<String> planMembers(
+      List<String> current, List<String> desired, Map<String, PeerReport> reports) {
+    List<String> members = new ArrayList<>(current);
+    desired.stream()
+        .filter(peer -> !current.contains(peer) && isRunning(reports, peer))
+        .findFirst()
+        .ifPresent(members::add);
+    if (members.size() > config.replicaCount()) {
+      current.stream()
+          .filter(peer -> !desired.contains(peer) && !peer.equals(self))
+          .min(Comparator.comparing(peer -> isRunning(reports, peer)))
+          .ifPresent(members::remove);
+    }
+    return members;
+  }
+
+  private boolean isRunning(Map<String, PeerReport> reports, String peer) {
+    PeerReport report = reports.get(peer);
+    return report != null && report.getState(shard).role() != Role.WAITING;
+  }
+
+  /** Starts an election if a majority finds the leader's port closed and this log is their best. */
+  private void replaceStoppedLeader(
+      MemberState state, Map<String, PeerReport> reports, Set<String> stoppedPeers)
+      throws IOException {
+    String leader = state.leader();
+    if (leader == null || !stoppedPeers.contains(leader)) {
+      return;
+    }
+    int witnessCount = 1;
+    for (String peer : state.members()) {
+      PeerReport report = reports.get(peer);
+      if (report != null && report.stoppedPeers().contains(leader) && isRunning(reports, peer)) {
+        int logOrder = report.getState(shard).getLastEntry().compareTo(state.getLastEntry());
+        if (logOrder > 0
+            || (logOrder == 0 && rankMember(peer) < rankMember(self))
+            || report.getState(shard).term() > state.term()) {
+          return;
+        }
+        witnessCount++;
+      }
+    }
+    if (witnessCount > state.members().size() / 2) {
+      member.replaceLeader(leader);
+    }
+  }
+
+  /** Orders the successors differently from shard to shard, to spread a dead gateway's load. */
+  private int rankMember(String name) {
+    return Long.hashCode((name.hashCode() + 1L) * (2L * shard + 1) * 0x9E3779B97F4A7C15L);
+  }
+}

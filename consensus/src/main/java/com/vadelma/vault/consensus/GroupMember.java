@@ -1,0 +1,394 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.consensus.CheckpointFile.Header;
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import com.vadelma.vault.consensus.GroupStorage.Contents;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This gateway's member of one group. Its own thread takes it through these states; other threads
+ * may call every method.
+ *
+ * <pre>
+ * REPAIR     verify the disk and discard what is damaged            -> WAIT
+ * WAIT       for enough peers to set the vote floor, and for space  -> RUN
+ * RUN        Ratis is open; a full disk, an unreadable log or a
+ *            downloaded checkpoint closes it                        -> REPAIR
+ * any state  the group has removed this member: delete its files    -> end
+ * any state  an fsync failed: report a fatal error                  -> end
+ * </pre>
+ */
+final class GroupMember {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(40);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** How long an override still waits for the peers that are reachable. */
+  private static final Duration OVERRIDE_DELAY = Duration.ofSeconds(3);
+
+  private static final String OVERRIDE_HINT =
+      "; start the missing gateways, or accept the risk of lost writes with `vadelma"
+          + " override-vote-floor`";
+
+  private final ConsensusConfig config;
+  private final int shard;
+  private final GroupStorage storage;
+  private final PeerNetwork network;
+  private final PeerMonitor monitor;
+  private final ReplicaHost host;
+  private final VoteFloor floor;
+  private final StateMachineDriver driver;
+  private final AtomicBoolean isOverrideRequested = new AtomicBoolean();
+  private final Thread thread;
+  private volatile @Nullable RatisMember member;
+  private volatile @Nullable Checkpointer checkpointer;
+  private volatile MemberState waitingState = MemberState.UNKNOWN;
+  private volatile @Nullable String checkpointSource;
+  private volatile String detail = "";
+  private volatile boolean isDraining;
+  private volatile boolean isClosed;
+  private volatile boolean isRemoved;
+
+  // Used by the member's thread only.
+  private boolean needsVoteFloor = true;
+  private long minimumTerm;
+  private List<String> initialMembers = List.of();
+
+  GroupMember(
+      ConsensusConfig config, int shard, PeerNetwork network, PeerMonitor monitor, ReplicaHost host)
+      throws IOException {
+    this.config = config;
+    this.shard = shard;
+    this.network = network;
+    this.monitor = monitor;
+    this.host = host;
+    storage = GroupStorage.locateGroup(config.directory(), shard);
+    floor = new VoteFloor(storage.getVoteFloorFile());
+    driver = new StateMachineDriver(host.openReplica(shard), host::onFatalError);
+    thread = Threads.startDaemon("raft-member-" + shard, this::runLoop);
+  }
+
+  RatisMember getRunningMember() throws IOException {
+    RatisMember current = member;
+    if (current == null) {
+      throw new IOException("shard " + shard + " is not running on " + config.gatewayName());
+    }
+    return current;
+  }
+
+  @Nullable String getLeader() {
+    RatisMember current = member;
+    return current == null ? null : current.getLeader();
+  }
+
+  MemberState getState() {
+    RatisMember current = member;
+    return current == null ? waitingState : current.getState();
+  }
+
+  GroupStatus getStatus() {
+    MemberState state = getState();
+    boolean isBlocked =
+        state.role() != Role.WAITING
+            && state.leader() == null
+            && !floor.admitsCandidate(state.getLastEntry());
+    String text =
+        isBlocked
+            ? "no leader, and this log is below the vote floor " + floor + OVERRIDE_HINT
+            : detail;
+    return new GroupStatus(
+        shard,
+        state.role(),
+        state.term(),
+        state.lastIndex(),
+        state.commitIndex(),
+        state.leader(),
+        state.members(),
+        text);
+  }
+
+  /** Schedules a download from {@code leader}, unless {@code requiredIndex} is committed here. */
+  void offerCheckpoint(String leader, long requiredIndex) {
+    RatisMember current = member;
+    if (current != null && current.getLog().getLastCommittedIndex() < requiredIndex) {
+      checkpointSource = leader;
+    }
+  }
+
+  /** Sends the checkpoint, and then has it replaced if it was damaged. */
+  void sendCheckpoint(PeerConnection connection) throws IOException {
+    CheckpointTransfer.sendFile(storage.getCheckpointFile(), shard, connection);
+    Threads.startDaemon(
+        "raft-verify-" + shard,
+        () -> {
+          Checkpointer current = checkpointer;
+          if (current != null && !isCheckpointIntact()) {
+            LOG.warn(
+                "shard {}: {} is damaged; writing a new one", shard, storage.getCheckpointFile());
+            current.requestCheckpoint();
+          }
+        });
+  }
+
+  void overrideVoteFloor() {
+    isOverrideRequested.set(true);
+  }
+
+  void startDraining() {
+    isDraining = true;
+  }
+
+  /** Returns whether the group has removed this member, and its files and replica are gone. */
+  boolean isRemoved() {
+    return isRemoved && !thread.isAlive();
+  }
+
+  void startClosing() {
+    isClosed = true;
+    driver.close();
+  }
+
+  void awaitClosed() throws InterruptedException {
+    thread.join();
+  }
+
+  private boolean isCheckpointIntact() {
+    try {
+      return CheckpointFile.verifyFile(storage.getCheckpointFile()).isPresent();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void runLoop() throws InterruptedException {
+    while (!isClosed && !isRemoved) {
+      try {
+        Contents contents = storage.repairDurably(floor);
+        minimumTerm = Math.max(minimumTerm, contents.state().term());
+        waitingState = contents.state();
+        if (contents.checkpoint() != null) {
+          driver.loadCheckpoint(storage.getCheckpointFile(), contents.checkpoint());
+        }
+        if (waitUntilStartable()) {
+          runMember(contents.checkpoint());
+        }
+        if (isRemoved) {
+          LOG.info(
+              "shard {}: this gateway is no longer a member; deleting {}", shard, storage.root());
+          DurableFiles.deleteRecursively(storage.root());
+          host.closeReplica(shard);
+        }
+      } catch (IOException | RuntimeException | Error e) {
+        if (!GroupStorage.isDiskFull(e) || isLogSyncFailure(e)) {
+          setDetail("stopped after a fatal error: " + e);
+          host.onFatalError(e);
+          return;
+        }
+        setDiskFullDetail();
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code failure} came from the log's fsync, after which its content is unknown.
+   */
+  private static boolean isLogSyncFailure(Throwable failure) {
+    return String.valueOf(failure.getMessage()).contains("Failed to flush");
+  }
+
+  private boolean waitUntilStartable() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (shouldContinue()) {
+      if (needsVoteFloor) {
+        needsVoteFloor = !establishVoteFloor(startNanos);
+      } else if (storage.hasFreeSpace()) {
+        return true;
+      } else {
+        setDiskFullDetail();
+      }
+      Thread.sleep(needsVoteFloor || !storage.hasFreeSpace() ? TICK_INTERVAL : Duration.ZERO);
+    }
+    return false;
+  }
+
+  /**
+   * Sets the floor and the term from the peers' reports since {@code startNanos}, if they suffice.
+   */
+  private boolean establishVoteFloor(long startNanos) throws IOException {
+    Map<String, MemberState> states = collectStates(monitor.getReportsSince(startNanos));
+    Set<String> gateways =
+        config.membership().get().gateways().stream()
+            .map(GatewayMember::name)
+            .collect(Collectors.toSet());
+    Set<String> awaited = VoteFloor.findAwaitedPeers(config.gatewayName(), states, gateways);
+    MemberState newest = VoteFloor.findNewestState(states);
+    boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
+    if (config.isVoteFloorEnabled()) {
+      if (isOverdue && isOverrideRequested.getAndSet(false)) {
+        applyOverride(newest.getLastEntry());
+      } else if (awaited.isEmpty()) {
+        floor.raiseDurably(newest.getLastEntry());
+      } else {
+        if (isOverdue) {
+          setDetail(
+              "waiting for gateways " + awaited + " to establish the vote floor" + OVERRIDE_HINT);
+        }
+        return false;
+      }
+      minimumTerm =
+          Math.max(
+              minimumTerm,
+              Collections.max(states.values().stream().map(MemberState::term).toList()));
+    }
+    List<String> members =
+        newest.members().isEmpty() ? config.getDesiredMembers(shard) : newest.members();
+    initialMembers = members.contains(config.gatewayName()) ? members : List.of();
+    return true;
+  }
+
+  private Map<String, MemberState> collectStates(Map<String, PeerReport> reports) {
+    Map<String, MemberState> states = new HashMap<>(Map.of(config.gatewayName(), getState()));
+    reports.forEach(
+        (peer, report) -> {
+          if (report.getState(shard).isLogKnown()) {
+            states.put(peer, report.getState(shard));
+          }
+        });
+    return states;
+  }
+
+  private void applyOverride(TermIndex reachableEntry) throws IOException {
+    LOG.warn(
+        "shard {}: the operator overrides the vote floor {} with {}", shard, floor, reachableEntry);
+    floor.replaceDurably(reachableEntry);
+  }
+
+  private void runMember(@Nullable Header checkpoint) throws IOException, InterruptedException {
+    storage.writeMetadataDurably(minimumTerm, config.gatewayName(), checkpoint);
+    var transport = new RatisTransport(shard, network, floor);
+    var running =
+        new RatisMember(
+            config,
+            storage,
+            transport,
+            driver,
+            checkpoint == null ? null : checkpoint.lastEntry(),
+            initialMembers);
+    Optional<Header> download;
+    try (running) {
+      running.start();
+      try (var writer =
+          new Checkpointer(
+              config.checkpointIntervalBytes(), storage, running, driver, host::onFatalError)) {
+        setDetail("");
+        checkpointSource = null;
+        checkpointer = writer;
+        waitingState = MemberState.UNKNOWN;
+        member = running;
+        download = superviseMember(running);
+      } finally {
+        member = null;
+      }
+    }
+    Throwable logFailure = running.getStateMachine().getLogFailure();
+    if (logFailure != null) {
+      throw new IOException(
+          "cannot write the log in " + storage.root() + ": " + logFailure.getMessage(), logFailure);
+    }
+    if (download.isPresent()
+        && download.get().lastEntry().getIndex() > running.getLog().getLastCommittedIndex()) {
+      CheckpointFile.publishDurably(storage.getDownloadFile(), storage.getCheckpointFile());
+    }
+  }
+
+  /** Returns when Ratis must close, with the header of a downloaded checkpoint if that is why. */
+  private Optional<Header> superviseMember(RatisMember running)
+      throws IOException, InterruptedException {
+    var balancer = new GroupBalancer(config, shard, running);
+    while (shouldContinue() && running.isHealthy()) {
+      MemberState state = running.getState();
+      minimumTerm = Math.max(minimumTerm, state.term());
+      if (running.getAppenders().stream().anyMatch(FollowerAppender::isLogUnreadable)) {
+        needsVoteFloor = true;
+        break;
+      }
+      running.getAppenders().forEach(FollowerAppender::extendResponseTime);
+      Map<String, PeerReport> reports = monitor.getReports();
+      if (isOverrideRequested.getAndSet(false)) {
+        applyOverride(VoteFloor.findNewestState(collectStates(reports)).getLastEntry());
+      }
+      balancer.balanceGroup(state, reports, monitor.getStoppedPeers(), isDraining);
+      String source = checkpointSource;
+      if (source != null) {
+        Optional<Header> download = downloadCheckpoint(source);
+        if (download.isPresent()) {
+          return download;
+        }
+        checkpointSource = null;
+        Thread.sleep(RETRY_DELAY);
+      }
+      Thread.sleep(TICK_INTERVAL);
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Header> downloadCheckpoint(String source) throws IOException {
+    setDetail("downloading a checkpoint from " + source);
+    try (var channel = CheckpointTransfer.createFile(storage.getDownloadFile())) {
+      try (PeerConnection connection = network.openConnection(source)) {
+        CheckpointTransfer.receiveFile(connection, shard, channel, () -> isClosed);
+      } catch (IOException e) {
+        setDetail("cannot download a checkpoint from " + source + ": " + e);
+        Files.delete(storage.getDownloadFile());
+        return Optional.empty();
+      }
+      channel.force(true);
+    }
+    return CheckpointFile.verifyFile(storage.getDownloadFile());
+  }
+
+  /** Returns false once the server closes, or a leader has committed this member's removal. */
+  private boolean shouldContinue() {
+    if (!config.getDesiredMembers(shard).contains(config.gatewayName())) {
+      isRemoved =
+          monitor.getReports().values().stream()
+              .map(report -> report.getState(shard))
+              .anyMatch(
+                  state ->
+                      state.role() == Role.LEADER
+                          && state.isConfigurationStable()
+                          && state.term() >= minimumTerm
+                          && state.commitIndex() >= driver.getSubmittedIndex()
+                          && !state.members().contains(config.gatewayName()));
+    }
+    return !isClosed && !isRemoved;
+  }
+
+  private void setDiskFullDetail() {
+    setDetail("the disk of " + storage.root() + " is full; free space on it");
+  }
+
+  private void setDetail(String text) {
+    if (!text.isEmpty() && !text.equals(detail)) {
+      LOG.warn("shard {}: {}", shard, text);
+    }
+    detail = text;
+  }
+}

@@ -1,0 +1,161 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.consensus.CheckpointFile.Header;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one member of one group.
+ *
+ * <pre>
+ * shard-N/checkpoint                 see CheckpointFile
+ * shard-N/vote-floor                 see VoteFloor
+ * shard-N/ratis/GROUP-ID/current/    log segments, term and vote, in the formats of Ratis
+ * </pre>
+ */
+record GroupStorage(int shard, Path root) {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupStorage.class);
+  private static final Pattern TERM_PATTERN = Pattern.compile("(?m)^term=(\\d{1,15})$");
+  private static final long MIN_FREE_BYTES = 16L << 20;
+
+  /** The least entry of any log: the floor of a member whose only data was a damaged checkpoint. */
+  private static final TermIndex FIRST_ENTRY = TermIndex.valueOf(1, 0);
+
+  /** What survived on disk. */
+  record Contents(MemberState state, @Nullable Header checkpoint) {}
+
+  static GroupStorage locateGroup(Path serverDirectory, int shard) {
+    return new GroupStorage(shard, serverDirectory.resolve("shard-" + shard));
+  }
+
+  RaftGroupId getGroupId() {
+    return RaftGroupId.valueOf(new UUID(1, shard));
+  }
+
+  Path getCheckpointFile() {
+    return root.resolve("checkpoint");
+  }
+
+  Path getTemporaryCheckpointFile() {
+    return root.resolve("checkpoint.tmp");
+  }
+
+  Path getDownloadFile() {
+    return root.resolve("checkpoint.download");
+  }
+
+  Path getVoteFloorFile() {
+    return root.resolve("vote-floor");
+  }
+
+  Path getRatisDirectory() {
+    return root.resolve("ratis");
+  }
+
+  Path getLogDirectory() {
+    return getRatisDirectory().resolve(getGroupId().getUuid().toString()).resolve("current");
+  }
+
+  boolean hasFreeSpace() {
+    return root.toFile().getUsableSpace() >= MIN_FREE_BYTES;
+  }
+
+  /** Returns whether a full disk or quota explains {@code failure}. */
+  static boolean isDiskFull(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      String message = String.valueOf(cause.getMessage());
+      if (message.contains("No space left on device") || message.contains("quota exceeded")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Verifies all files and discards what is damaged, after raising {@code floor} to cover it. */
+  Contents repairDurably(VoteFloor floor) throws IOException {
+    Files.deleteIfExists(getTemporaryCheckpointFile());
+    Files.deleteIfExists(getDownloadFile());
+    DurableFiles.createDirectories(getLogDirectory());
+    boolean hasCheckpointFile = Files.exists(getCheckpointFile());
+    Header checkpoint =
+        hasCheckpointFile ? CheckpointFile.verifyFile(getCheckpointFile()).orElse(null) : null;
+    var log =
+        new LogRepair(
+            getLogDirectory(), checkpoint == null ? MemberState.NO_ENTRY : checkpoint.lastEntry());
+    if (log.getLastDiscardedEntry().compareTo(log.getLastEntry()) > 0) {
+      LOG.warn(
+          "shard {}: discarding the log from {} to {}; peers will refill it",
+          shard,
+          log.getLastEntry(),
+          log.getLastDiscardedEntry());
+      floor.raiseDurably(log.getLastDiscardedEntry());
+    }
+    if (hasCheckpointFile && checkpoint == null) {
+      LOG.warn(
+          "shard {}: discarding {}, whose checksum is wrong; peers will refill it",
+          shard,
+          getCheckpointFile());
+      floor.raiseDurably(FIRST_ENTRY);
+      Files.delete(getCheckpointFile());
+    }
+    log.repairDurably();
+    LogEntryProto configuration = log.findConfiguration();
+    if (configuration == null) {
+      configuration =
+          checkpoint == null ? LogEntryProto.getDefaultInstance() : checkpoint.configuration();
+    }
+    MemberState state =
+        MemberState.createWaiting(
+            Math.max(readTerm(), log.getLastEntry().getTerm()),
+            log.getLastEntry(),
+            getNames(configuration.getConfigurationEntry().getPeersList()),
+            getNames(configuration.getConfigurationEntry().getOldPeersList()));
+    return new Contents(state, checkpoint);
+  }
+
+  /**
+   * Rewrites the two Ratis files that have no checksum. The vote for {@code self} refuses every
+   * candidate of {@code term}, in which this member may have voted before its disk was rolled back.
+   */
+  void writeMetadataDurably(long term, String self, @Nullable Header checkpoint)
+      throws IOException {
+    Path configurationFile = getLogDirectory().resolve("raft-meta.conf");
+    if (checkpoint == null) {
+      Files.deleteIfExists(configurationFile);
+    } else {
+      DurableFiles.writeAtomically(configurationFile, checkpoint.configuration().toByteArray());
+    }
+    DurableFiles.writeAtomically(getTermFile(), "term=" + term + "\nvotedFor=" + self + "\n");
+  }
+
+  private Path getTermFile() {
+    return getLogDirectory().resolve("raft-meta");
+  }
+
+  private long readTerm() throws IOException {
+    if (!Files.exists(getTermFile())) {
+      return 0;
+    }
+    Matcher term =
+        TERM_PATTERN.matcher(Files.readString(getTermFile(), StandardCharsets.ISO_8859_1));
+    return term.find() ? Long.parseLong(term.group(1)) : 0;
+  }
+
+  private static List<String> getNames(List<RaftPeerProto> peers) {
+    return peers.stream().map(peer -> peer.getId().toStringUtf8()).toList();
+  }
+}

@@ -1,0 +1,56 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a member tells its peers about itself.
+ *
+ * @param isLogKnown false while the member scans its disk; the other fields then mean nothing
+ * @param members the Raft configuration; empty if the member has none
+ * @param oldMembers the other half of a joint configuration; usually empty
+ * @param isConfigurationStable whether {@code members} is committed and not joint
+ */
+record MemberState(
+    boolean isLogKnown,
+    Role role,
+    long term,
+    long lastTerm,
+    long lastIndex,
+    long commitIndex,
+    long appliedIndex,
+    @Nullable String leader,
+    List<String> members,
+    List<String> oldMembers,
+    boolean isConfigurationStable) {
+  /** The last entry of an empty log. */
+  static final TermIndex NO_ENTRY = TermIndex.valueOf(0, -1);
+
+  static final MemberState UNKNOWN =
+      new MemberState(false, Role.WAITING, 0, 0, -1, -1, -1, null, List.of(), List.of(), false);
+
+  /** The state of a gateway that does not host the group. */
+  static final MemberState EMPTY = createWaiting(0, NO_ENTRY, List.of(), List.of());
+
+  static MemberState createWaiting(
+      long term, TermIndex lastEntry, List<String> members, List<String> oldMembers) {
+    return new MemberState(
+        true,
+        Role.WAITING,
+        term,
+        lastEntry.getTerm(),
+        lastEntry.getIndex(),
+        -1,
+        -1,
+        null,
+        members,
+        oldMembers,
+        false);
+  }
+
+  TermIndex getLastEntry() {
+    return TermIndex.valueOf(lastTerm, lastIndex);
+  }
+}

@@ -1,0 +1,128 @@
+package com.vadelma.vault.consensus;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import javax.net.ssl.SSLSocket;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A blocking TLS connection between two gateways, with one request at a time. One thread reads and
+ * writes; any thread may close it.
+ *
+ * <pre>
+ * frame: | version (1) = 1 | type (1) | shard (4) | length (4) | payload |
+ * </pre>
+ *
+ * <p>Each request is answered by one REPLY or ERROR frame, except FETCH_CHECKPOINT, whose REPLY
+ * frames carry the file and end with an empty one.
+ */
+final class PeerConnection implements AutoCloseable {
+  private static final int VERSION = 1;
+  private static final int MAX_PAYLOAD_BYTES = 8 << 20;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** The frame types. The ordinal is the wire code, so only append. */
+  enum FrameType {
+    REPLY,
+    ERROR,
+    STATUS,
+    REQUEST_VOTE,
+    APPEND_ENTRIES,
+    START_ELECTION,
+    OFFER_CHECKPOINT,
+    FETCH_CHECKPOINT;
+
+    private static final FrameType[] VALUES = values();
+  }
+
+  record Frame(FrameType type, int shard, byte[] payload) {}
+
+  /** The peer answered with an ERROR frame; the connection is still usable. */
+  static final class RefusedException extends IOException {
+    RefusedException(String message) {
+      super(message);
+    }
+  }
+
+  private final Socket socket;
+  private final DataInputStream input;
+  private final DataOutputStream output;
+  private volatile long deadlineNanos;
+
+  PeerConnection(Socket socket, SSLSocket tlsSocket, Duration timeout) throws IOException {
+    this.socket = socket;
+    input = new DataInputStream(new BufferedInputStream(tlsSocket.getInputStream(), BUFFER_BYTES));
+    output =
+        new DataOutputStream(new BufferedOutputStream(tlsSocket.getOutputStream(), BUFFER_BYTES));
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  /** Lets {@link PeerNetwork} close the connection {@code timeout} from now. */
+  void setTimeout(Duration timeout) {
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  boolean isExpired() {
+    return socket.isClosed() || System.nanoTime() - deadlineNanos > 0;
+  }
+
+  /** Sends a request and returns the payload of its reply. */
+  byte[] sendRequest(FrameType type, int shard, byte[] payload, Duration timeout)
+      throws IOException {
+    setTimeout(timeout);
+    writeFrame(type, shard, payload);
+    return readReply();
+  }
+
+  byte[] readReply() throws IOException {
+    Frame reply = readFrame();
+    if (reply.type() != FrameType.REPLY) {
+      throw new RefusedException(new String(reply.payload(), StandardCharsets.UTF_8));
+    }
+    return reply.payload();
+  }
+
+  void writeFrame(FrameType type, int shard, byte[] payload) throws IOException {
+    output.writeByte(VERSION);
+    output.writeByte(type.ordinal());
+    output.writeInt(shard);
+    output.writeInt(payload.length);
+    output.write(payload);
+    output.flush();
+  }
+
+  Frame readFrame() throws IOException {
+    int version = input.readUnsignedByte();
+    int type = input.readUnsignedByte();
+    int shard = input.readInt();
+    int length = input.readInt();
+    if (version != VERSION
+        || type >= FrameType.VALUES.length
+        || length < 0
+        || length > MAX_PAYLOAD_BYTES) {
+      throw new ProtocolException(
+          "unsupported frame with version=%d, type=%d, length=%d; run the same release on all gateways"
+              .formatted(version, type, length));
+    }
+    byte[] payload = new byte[length];
+    input.readFully(payload);
+    return new Frame(FrameType.VALUES[type], shard, payload);
+  }
+
+  /** Closes the TCP socket, because closing the TLS socket waits for a blocked writer. */
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(PeerConnection.class).debug("cannot close {}", socket, e);
+    }
+  }
+}

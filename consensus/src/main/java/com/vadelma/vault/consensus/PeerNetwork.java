@@ -1,0 +1,182 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.consensus.PeerConnection.Frame;
+import com.vadelma.vault.consensus.PeerConnection.FrameType;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens and accepts mutual-TLS connections between gateways. Thread-safe.
+ *
+ * <p>Each connection has its own blocking thread, so that a log entry crosses no event loop on its
+ * way from the leader's appender to the follower's log. See journal/raft-library.md.
+ */
+final class PeerNetwork implements AutoCloseable {
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int MAX_CONNECTION_COUNT = 2048;
+  private static final String[] PROTOCOLS = {"TLSv1.3"};
+
+  /** Answers requests. An exception becomes an ERROR frame. */
+  @FunctionalInterface
+  interface Handler {
+    byte[] handleRequest(Frame request, PeerConnection connection) throws IOException;
+  }
+
+  private final ConsensusConfig config;
+  private final ServerSocket listener = new ServerSocket();
+  private final Set<PeerConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Map<String, SSLSocketFactory> clientFactories = new ConcurrentHashMap<>();
+
+  PeerNetwork(ConsensusConfig config) throws IOException {
+    this.config = config;
+  }
+
+  /** Binds this gateway's Raft port and serves it in the background. */
+  void startListening(Handler handler) throws IOException {
+    InetSocketAddress address = config.listenAddress();
+    listener.setReuseAddress(true);
+    try {
+      listener.bind(address, MAX_CONNECTION_COUNT);
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot bind the Raft port " + address + "; free it or change raft_port", e);
+    }
+    SSLSocketFactory factory = createSocketFactory(NodeIdentity::isGateway);
+    Threads.startDaemon("raft-accept", () -> acceptConnections(factory, handler));
+  }
+
+  /** Returns a new connection whose first request performs the TLS handshake. */
+  PeerConnection openConnection(String peer) throws IOException {
+    SSLSocketFactory factory =
+        clientFactories.computeIfAbsent(
+            peer, _ -> createSocketFactory(NodeIdentity.ofGateway(peer)::equals));
+    InetSocketAddress address = getAddress(peer);
+    var socket = new Socket();
+    try {
+      socket.connect(address, CONNECT_TIMEOUT_MILLIS);
+      var tlsSocket =
+          (SSLSocket)
+              factory.createSocket(socket, address.getHostString(), address.getPort(), true);
+      return registerConnection(socket, tlsSocket);
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
+  /** Sends one request on a connection of its own. */
+  byte[] sendRequest(String peer, FrameType type, int shard, byte[] payload) throws IOException {
+    try (PeerConnection connection = openConnection(peer)) {
+      return connection.sendRequest(type, shard, payload, REQUEST_TIMEOUT);
+    }
+  }
+
+  /** Enforces the timeouts, which a socket cannot do for a blocked write. */
+  void closeExpiredConnections() {
+    for (PeerConnection connection : Set.copyOf(connections)) {
+      if (connection.isExpired()) {
+        connection.close();
+        connections.remove(connection);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    connections.forEach(PeerConnection::close);
+  }
+
+  private void acceptConnections(SSLSocketFactory factory, Handler handler)
+      throws InterruptedException {
+    while (!listener.isClosed()) {
+      try {
+        Socket socket = listener.accept();
+        if (connections.size() >= MAX_CONNECTION_COUNT) {
+          socket.close();
+        } else {
+          Threads.startDaemon("raft-connection", () -> serveConnection(socket, factory, handler));
+        }
+      } catch (IOException e) {
+        LOG.debug("accept failed", e);
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  private void serveConnection(Socket socket, SSLSocketFactory factory, Handler handler) {
+    try (socket) {
+      var tlsSocket = (SSLSocket) factory.createSocket(socket, null, true);
+      tlsSocket.setNeedClientAuth(true);
+      PeerConnection connection = registerConnection(socket, tlsSocket);
+      while (true) {
+        Frame request = connection.readFrame();
+        connection.setTimeout(IDLE_TIMEOUT);
+        try {
+          connection.writeFrame(
+              FrameType.REPLY, request.shard(), handler.handleRequest(request, connection));
+        } catch (IOException | RuntimeException e) {
+          connection.writeFrame(
+              FrameType.ERROR, request.shard(), e.toString().getBytes(StandardCharsets.UTF_8));
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("the connection from {} ended", socket.getRemoteSocketAddress(), e);
+    }
+  }
+
+  private PeerConnection registerConnection(Socket socket, SSLSocket tlsSocket) throws IOException {
+    socket.setTcpNoDelay(true);
+    tlsSocket.setEnabledProtocols(PROTOCOLS);
+    var connection = new PeerConnection(socket, tlsSocket, REQUEST_TIMEOUT);
+    connections.add(connection);
+    if (listener.isClosed()) {
+      connection.close();
+    }
+    return connection;
+  }
+
+  private InetSocketAddress getAddress(String name) throws IOException {
+    for (GatewayMember gateway : config.membership().get().gateways()) {
+      if (gateway.name().equals(name)) {
+        return new InetSocketAddress(gateway.host(), gateway.raftPort());
+      }
+    }
+    throw new IOException("gateway " + name + " is not in the membership");
+  }
+
+  private SSLSocketFactory createSocketFactory(Predicate<NodeIdentity> isAllowed) {
+    try {
+      SSLContext context = SSLContext.getInstance(PROTOCOLS[0]);
+      context.init(
+          new KeyManager[] {config.tls().getKeyManager()},
+          new TrustManager[] {config.tls().createTrustManager(isAllowed)},
+          null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot create a TLS 1.3 context", e);
+    }
+  }
+}

@@ -1,0 +1,285 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of one Ratis server with one group. A server per group lets a group be closed, repaired
+ * and reopened alone. Thread-safe.
+ */
+final class RatisMember implements ReplicatedLog, AutoCloseable {
+  private static final int MAX_ENTRY_BYTES = RatisSettings.MAX_BATCH_SIZE.getSizeInt() - 1024;
+  private static final long TRANSFER_TIMEOUT_MILLIS = 1000;
+  private static final Duration STALLED_ELECTION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ClientId clientId = ClientId.randomId();
+  private final RaftGroupId groupId;
+  private final RatisTransport transport;
+  private final StateMachineDriver driver;
+  private final RatisStateMachine stateMachine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final Lock appendLock = new ReentrantLock();
+  private volatile boolean isClosed;
+
+  /** Creates a server that uses {@code initialMembers} until its log names a configuration. */
+  RatisMember(
+      ConsensusConfig config,
+      GroupStorage storage,
+      RatisTransport transport,
+      StateMachineDriver driver,
+      @Nullable TermIndex checkpointEntry,
+      List<String> initialMembers)
+      throws IOException {
+    this.transport = transport;
+    this.driver = driver;
+    groupId = storage.getGroupId();
+    stateMachine = new RatisStateMachine(driver, checkpointEntry, this::startLeading);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(config.gatewayName()))
+            .setGroup(RaftGroup.valueOf(groupId, toPeers(initialMembers)))
+            .setOption(StartupOption.RECOVER)
+            .setProperties(RatisSettings.createProperties(config, storage))
+            .setParameters(transport.toParameters())
+            .setStateMachine(stateMachine)
+            .build();
+    division = server.getDivision(groupId);
+  }
+
+  static List<RaftPeer> toPeers(List<String> names) {
+    return names.stream()
+        .map(name -> RaftPeer.newBuilder().setId(name).setAddress(name).build())
+        .toList();
+  }
+
+  void start() throws IOException {
+    server.start();
+  }
+
+  RatisStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  RaftLog getLog() {
+    return division.getRaftLog();
+  }
+
+  List<FollowerAppender> getAppenders() {
+    return transport.getAppenders();
+  }
+
+  /** Returns false once Ratis has given up, as it does when it cannot write its log or its vote. */
+  boolean isHealthy() {
+    boolean isElectionStalled =
+        division.getInfo().isCandidate()
+            && System.nanoTime() - transport.getLastVoteRequestNanos()
+                > STALLED_ELECTION_TIMEOUT.toNanos();
+    return division.getInfo().isAlive()
+        && getLog().isOpened()
+        && stateMachine.getLogFailure() == null
+        && !isElectionStalled;
+  }
+
+  @Nullable String getLeader() {
+    RaftPeerId leader = division.getInfo().getLeaderId();
+    return leader == null ? null : leader.toString();
+  }
+
+  MemberState getState() {
+    TermIndex lastEntry;
+    try {
+      lastEntry = getLastEntry();
+    } catch (IllegalStateException | IllegalArgumentException logIsClosed) {
+      return MemberState.UNKNOWN;
+    }
+    DivisionInfo info = division.getInfo();
+    RaftConfiguration configuration = division.getRaftConf();
+    long commitIndex = getLog().getLastCommittedIndex();
+    return new MemberState(
+        true,
+        info.isLeader() ? Role.LEADER : info.isCandidate() ? Role.CANDIDATE : Role.FOLLOWER,
+        info.getCurrentTerm(),
+        lastEntry.getTerm(),
+        lastEntry.getIndex(),
+        commitIndex,
+        driver.getAppliedIndex(),
+        getLeader(),
+        toNames(configuration.getCurrentPeers()),
+        toNames(configuration.getPreviousPeers()),
+        configuration.getPreviousPeers().isEmpty()
+            && configuration.getLogEntryIndex() <= commitIndex);
+  }
+
+  @Override
+  public void propose(long term, byte[] entry, Runnable onFailure) {
+    if (entry.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "entry.length is " + entry.length + ", above the limit of " + MAX_ENTRY_BYTES);
+    }
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(groupId)
+            .setCallId(CallId.getAndIncrement())
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .build();
+    submitRequest(term, request)
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null || !reply.isSuccess()) {
+                onFailure.run();
+              }
+            });
+  }
+
+  /** Appends a leader's entries. Success means that the log is on disk up to the last of them. */
+  AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+    try {
+      // Ratis acknowledges a repeated entry at once, even while its first write is still queued.
+      if (!appendLock.tryLock(1, TimeUnit.SECONDS)) {
+        throw new IOException("an earlier append is still being written");
+      }
+      try {
+        AppendEntriesReplyProto reply = server.appendEntriesAsync(request).get(1, TimeUnit.MINUTES);
+        long matchIndex =
+            (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1)
+                + request.getEntriesCount();
+        if (reply.getResult() == AppendResult.SUCCESS && getLog().getFlushIndex() < matchIndex) {
+          throw new IOException("entry " + matchIndex + " is not on disk yet");
+        }
+        return reply;
+      } finally {
+        appendLock.unlock();
+      }
+    } catch (InterruptedException | ExecutionException | TimeoutException e) {
+      throw new IOException("the append did not complete", e);
+    }
+  }
+
+  RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    transport.checkVoteFloor(request);
+    return server.requestVote(request);
+  }
+
+  StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return server.startLeaderElection(request);
+  }
+
+  /** Starts an election without waiting for the timeout, as if {@code leader} had asked for it. */
+  void replaceLeader(String leader) throws IOException {
+    startElection(
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+                    .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(groupId.toByteString())))
+            .setLeaderLastEntry(getLastEntry().toProto())
+            .build());
+  }
+
+  CompletableFuture<RaftClientReply> transferLeadership(String target) throws IOException {
+    return server.transferLeadershipAsync(
+        new TransferLeadershipRequest(
+            clientId,
+            server.getId(),
+            groupId,
+            CallId.getAndIncrement(),
+            RaftPeerId.valueOf(target),
+            TRANSFER_TIMEOUT_MILLIS));
+  }
+
+  /** Changes the configuration. Ratis first replicates the log to new members, without a vote. */
+  CompletableFuture<RaftClientReply> changeMembers(List<String> members) throws IOException {
+    return server.setConfigurationAsync(
+        new SetConfigurationRequest(
+            clientId, server.getId(), groupId, CallId.getAndIncrement(), toPeers(members)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    isClosed = true;
+    driver.stopLeading();
+    server.close();
+  }
+
+  private CompletableFuture<RaftClientReply> submitRequest(long term, RaftClientRequest request) {
+    // Ratis changes the term under this monitor. Calling the division directly keeps proposals in
+    // order and saves a round trip to the client thread pool.
+    synchronized (division) {
+      try {
+        return isLeading(term)
+            ? ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request)
+            : CompletableFuture.failedFuture(
+                new IOException("this member does not lead in term " + term));
+      } catch (IOException | IllegalStateException | IllegalArgumentException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+    }
+  }
+
+  private boolean isLeading(long term) {
+    return !isClosed
+        && division.getInfo().isLeaderReady()
+        && division.getInfo().getCurrentTerm() == term;
+  }
+
+  private void startLeading() {
+    long term = division.getInfo().getCurrentTerm();
+    driver.startLeading(this, term, () -> isLeading(term));
+  }
+
+  private TermIndex getLastEntry() {
+    SnapshotInfo checkpoint = stateMachine.getLatestSnapshot();
+    return Objects.requireNonNullElse(
+        getLog().getLastEntryTermIndex(),
+        checkpoint == null ? MemberState.NO_ENTRY : checkpoint.getTermIndex());
+  }
+
+  private static List<String> toNames(Collection<RaftPeer> peers) {
+    return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
+  }
+}

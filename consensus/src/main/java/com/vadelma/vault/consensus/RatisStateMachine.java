@@ -1,0 +1,97 @@
+package com.vadelma.vault.consensus;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the callbacks of one Ratis server to a {@link StateMachineDriver}. Thread-safe. */
+final class RatisStateMachine extends BaseStateMachine {
+  /** What an entry costs in replay time and index memory besides its bytes. */
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  private static final CompletableFuture<Message> EMPTY_REPLY =
+      CompletableFuture.completedFuture(Message.EMPTY);
+
+  private final StateMachineDriver driver;
+  private final Runnable leaderReadyListener;
+  private final AtomicLong appliedBytes = new AtomicLong();
+  private final AtomicReference<@Nullable Throwable> logFailure = new AtomicReference<>();
+  private volatile @Nullable SnapshotInfo checkpoint;
+
+  RatisStateMachine(
+      StateMachineDriver driver,
+      @Nullable TermIndex checkpointEntry,
+      Runnable leaderReadyListener) {
+    this.driver = driver;
+    this.leaderReadyListener = leaderReadyListener;
+    if (checkpointEntry != null) {
+      setCheckpointEntry(checkpointEntry);
+      setLastAppliedTermIndex(checkpointEntry);
+    }
+  }
+
+  void setCheckpointEntry(TermIndex entry) {
+    checkpoint = new FileListSnapshotInfo(List.of(), entry.getTerm(), entry.getIndex());
+  }
+
+  /** Returns the volume of the entries applied since this server started. */
+  long getAppliedBytes() {
+    return appliedBytes.get();
+  }
+
+  /** Returns the first failure of a write or sync of the log. */
+  @Nullable Throwable getLogFailure() {
+    return logFailure.get();
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return checkpoint;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    driver.submitEntry(entry);
+    appliedBytes.addAndGet(entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES);
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return EMPTY_REPLY;
+  }
+
+  @Override
+  public void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    driver.submitEntry(
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(index)
+            .setConfigurationEntry(configuration)
+            .build());
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    leaderReadyListener.run();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+    driver.stopLeading();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+    logFailure.compareAndSet(null, cause);
+  }
+}

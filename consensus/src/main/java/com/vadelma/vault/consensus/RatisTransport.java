@@ -1,0 +1,155 @@
+package com.vadelma.vault.consensus;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** Plugs {@link PeerNetwork} into one Ratis server, for the requests that it sends. Thread-safe. */
+final class RatisTransport implements ServerFactory, RaftServerRpc {
+  private static final String PARAMETER_KEY = "transport";
+
+  /** The entry point, which Ratis instantiates by class name. */
+  static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return Objects.requireNonNull(parameters.get(PARAMETER_KEY, RatisTransport.class));
+    }
+  }
+
+  private final int shard;
+  private final PeerNetwork network;
+  private final VoteFloor floor;
+  private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
+  private volatile long lastVoteRequestNanos = System.nanoTime();
+
+  RatisTransport(int shard, PeerNetwork network, VoteFloor floor) {
+    this.shard = shard;
+    this.network = network;
+    this.floor = floor;
+  }
+
+  Parameters toParameters() {
+    var parameters = new Parameters();
+    parameters.put(PARAMETER_KEY, this, RatisTransport.class);
+    return parameters;
+  }
+
+  /** Returns the appenders of this member's leadership; empty if it does not lead. */
+  List<FollowerAppender> getAppenders() {
+    appenders.removeIf(FollowerAppender::isStopped);
+    return List.copyOf(appenders);
+  }
+
+  long getLastVoteRequestNanos() {
+    return lastVoteRequestNanos;
+  }
+
+  /** Refuses a request, sent or received, of a candidate below the vote floor. */
+  void checkVoteFloor(RequestVoteRequestProto request) throws IOException {
+    TermIndex lastEntry = TermIndex.valueOf(request.getCandidateLastEntry());
+    if (!floor.admitsCandidate(lastEntry)) {
+      throw new IOException(
+          "the candidate's last entry " + lastEntry + " is below the vote floor " + floor);
+    }
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    lastVoteRequestNanos = System.nanoTime();
+    checkVoteFloor(request);
+    String peer = request.getServerRequest().getReplyId().toStringUtf8();
+    byte[] reply =
+        network.sendRequest(
+            peer, PeerConnection.FrameType.REQUEST_VOTE, shard, request.toByteArray());
+    // Without the voter's last entry Ratis counts the vote of a member that is still being
+    // refilled, which the floor makes safe. GroupMember decides when a removed member stops.
+    return RequestVoteReplyProto.parseFrom(reply).toBuilder()
+        .clearLastEntry()
+        .clearShouldShutdown()
+        .build();
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    String peer = request.getServerRequest().getReplyId().toStringUtf8();
+    return StartLeaderElectionReplyProto.parseFrom(
+        network.sendRequest(
+            peer, PeerConnection.FrameType.START_ELECTION, shard, request.toByteArray()));
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    var appender = new FollowerAppender(division, leader, follower, shard, network);
+    appenders.add(appender);
+    return appender;
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    throw new UnsupportedOperationException("FollowerAppender sends entries on its own connection");
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    throw new UnsupportedOperationException("followers download checkpoints themselves");
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  /** Returns a placeholder: addresses come from the membership, by gateway name. */
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved("unused", 0);
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean shouldReconnect) {}
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,144 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.consensus.CheckpointFile.Header;
+import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Runs a {@link LogStateMachine} on its executor. It outlives the Ratis servers of its member, and
+ * skips the entries that a reopened server delivers again. Thread-safe.
+ */
+final class StateMachineDriver {
+  private static final int MAX_QUEUED_ENTRY_COUNT = 256;
+
+  /** The applied state, and the entries that it covers. */
+  record Capture(Header header, Checkpoint checkpoint) {}
+
+  private final LogStateMachine stateMachine;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_ENTRY_COUNT);
+  private volatile long submittedIndex = -1;
+  private volatile boolean isClosed;
+
+  // Written only on the executor.
+  private volatile TermIndex appliedEntry = MemberState.NO_ENTRY;
+  private LogEntryProto appliedConfiguration = LogEntryProto.getDefaultInstance();
+
+  StateMachineDriver(LogStateMachine stateMachine, Consumer<Throwable> fatalErrorHandler) {
+    this.stateMachine = stateMachine;
+    this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  long getSubmittedIndex() {
+    return submittedIndex;
+  }
+
+  long getAppliedIndex() {
+    return appliedEntry.getIndex();
+  }
+
+  /** Queues a committed entry, and blocks while the queue is full. Call in log order. */
+  void submitEntry(LogEntryProto entry) {
+    if (entry.getIndex() <= submittedIndex || !acquirePermit()) {
+      return;
+    }
+    submittedIndex = entry.getIndex();
+    submitTask(
+        () -> {
+          queuePermits.release();
+          if (entry.hasConfigurationEntry()) {
+            appliedConfiguration = entry;
+          } else {
+            stateMachine.applyEntry(
+                entry.getTerm(), entry.getStateMachineLogEntry().getLogData().toByteArray());
+          }
+          appliedEntry = TermIndex.valueOf(entry.getTerm(), entry.getIndex());
+        });
+  }
+
+  /** Replaces the state with the verified checkpoint in {@code file}, unless the state is newer. */
+  void loadCheckpoint(Path file, Header header) throws IOException {
+    if (header.lastEntry().getIndex() <= submittedIndex) {
+      return;
+    }
+    Runnable replaceState;
+    try (InputStream input = CheckpointFile.openData(file)) {
+      replaceState = stateMachine.readCheckpoint(input);
+    }
+    submittedIndex = header.lastEntry().getIndex();
+    submitTask(
+        () -> {
+          replaceState.run();
+          appliedConfiguration = header.configuration();
+          appliedEntry = header.lastEntry();
+        });
+  }
+
+  CompletableFuture<Capture> captureCheckpoint() {
+    var capture = new CompletableFuture<Capture>();
+    submitTask(
+        () ->
+            capture.complete(
+                new Capture(
+                    new Header(appliedEntry, appliedConfiguration),
+                    stateMachine.captureCheckpoint())));
+    return capture;
+  }
+
+  /**
+   * Checks {@code isStillLeading} on the executor, since a step-down may have been queued first.
+   */
+  void startLeading(ReplicatedLog log, long term, BooleanSupplier isStillLeading) {
+    submitTask(
+        () -> {
+          if (isStillLeading.getAsBoolean()) {
+            stateMachine.startLeading(log, term);
+          }
+        });
+  }
+
+  void stopLeading() {
+    submitTask(stateMachine::stopLeading);
+  }
+
+  /** Releases a blocked {@link #submitEntry}. No entry is applied afterwards. */
+  void close() {
+    isClosed = true;
+  }
+
+  private boolean acquirePermit() {
+    try {
+      while (!isClosed) {
+        if (queuePermits.tryAcquire(100, TimeUnit.MILLISECONDS)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted before entry " + (submittedIndex + 1), e);
+    }
+  }
+
+  private void submitTask(Runnable task) {
+    stateMachine
+        .getExecutor()
+        .execute(
+            () -> {
+              try {
+                task.run();
+              } catch (RuntimeException | Error e) {
+                fatalErrorHandler.accept(e);
+              }
+            });
+  }
+}

@@ -1,0 +1,113 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.common.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * The last entry that a candidate must have to get this member's vote, or to ask for votes itself.
+ *
+ * <p>Raft assumes that a member remembers what it acknowledged. A rolled-back, wiped or damaged
+ * disk breaks that, and cannot always be detected, so after every start the floor is raised to the
+ * greatest last entry of enough peers to include every entry that this member helped to commit.
+ *
+ * <pre>
+ * file: | version (4) = 1 | term (8) | index (8) | CRC-32C of the preceding bytes (4) |
+ * </pre>
+ *
+ * <p>The member's thread writes the floor; any thread may read it.
+ */
+final class VoteFloor {
+  private static final int VERSION = 1;
+  private static final int FILE_BYTES = 24;
+
+  private final Path file;
+  private volatile TermIndex floor = MemberState.NO_ENTRY;
+
+  /** Reads {@code file}. A missing or damaged one is no floor, since the peers supply another. */
+  VoteFloor(Path file) throws IOException {
+    this.file = file;
+    if (Files.exists(file) && Files.size(file) == FILE_BYTES) {
+      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+      TermIndex stored = TermIndex.valueOf(content.getLong(4), content.getLong(12));
+      if (content.equals(ByteBuffer.wrap(encodeFloor(stored)))) {
+        floor = stored;
+      }
+    }
+  }
+
+  boolean admitsCandidate(TermIndex lastEntry) {
+    return lastEntry.compareTo(floor) >= 0;
+  }
+
+  void raiseDurably(TermIndex entry) throws IOException {
+    if (entry.compareTo(floor) > 0) {
+      replaceDurably(entry);
+    }
+  }
+
+  void replaceDurably(TermIndex entry) throws IOException {
+    DurableFiles.writeAtomically(file, encodeFloor(entry));
+    floor = entry;
+  }
+
+  @Override
+  public String toString() {
+    return floor.toString();
+  }
+
+  /** Returns the state with the most recent log among {@code states} that has a configuration. */
+  static MemberState findNewestState(Map<String, MemberState> states) {
+    return states.values().stream()
+        .filter(state -> !state.members().isEmpty())
+        .max(Comparator.comparing(MemberState::getLastEntry))
+        .orElse(MemberState.EMPTY);
+  }
+
+  /**
+   * Returns the gateways whose state is still needed; empty if {@code states} suffice.
+   *
+   * @param states the known states by gateway name, that of {@code self} included
+   * @param gateways all gateways; a group is new only if none of them knows it
+   */
+  static Set<String> findAwaitedPeers(
+      String self, Map<String, MemberState> states, Set<String> gateways) {
+    MemberState newest = findNewestState(states);
+    Set<String> awaited = new TreeSet<>();
+    if (newest.members().isEmpty()) {
+      awaited.addAll(gateways);
+    }
+    for (List<String> members : List.of(newest.members(), newest.oldMembers())) {
+      // A committed entry is on size / 2 + 1 members, of which this one may have lost it.
+      int toleratedCount = members.size() / 2 - (members.contains(self) ? 1 : 0);
+      if (members.stream().filter(member -> !states.containsKey(member)).count() > toleratedCount) {
+        awaited.addAll(members);
+      }
+    }
+    // A live leader may still count an acknowledgement that this member has lost.
+    for (MemberState state : states.values()) {
+      if (state.leader() != null && state.term() >= newest.term()) {
+        awaited.add(state.leader());
+      }
+    }
+    awaited.removeAll(states.keySet());
+    return awaited;
+  }
+
+  private static byte[] encodeFloor(TermIndex entry) {
+    ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
+    content.putInt(VERSION).putLong(entry.getTerm()).putLong(entry.getIndex());
+    var checksum = new CRC32C();
+    checksum.update(content.array(), 0, content.position());
+    return content.putInt((int) checksum.getValue()).array();
+  }
+}

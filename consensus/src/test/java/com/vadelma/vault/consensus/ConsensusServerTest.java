@@ -1,0 +1,121 @@
+package com.vadelma.vault.consensus;
+
+import static com.vadelma.vault.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.consensus.PeerConnection.FrameType;
+import com.vadelma.vault.consensus.TestCluster.Node;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConsensusServerTest {
+  @TempDir Path root;
+
+  @Test
+  void leadersAreSpreadAndReturnAfterFailoverAndDrain() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 6)) {
+      cluster.startAll();
+      waitUntilLeadersArePreferred(cluster, 6);
+      cluster.appendValues(10);
+      Node first = cluster.nodes.getFirst();
+      first.stop();
+      cluster.appendValues(10);
+      first.start();
+      waitUntilLeadersArePreferred(cluster, 6);
+
+      assertThat(first.server.drain(Duration.ofSeconds(60))).isTrue();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+      assertThat(cluster.findLeader(0)).isNotEqualTo(first);
+    }
+  }
+
+  @Test
+  void checkpointsBoundTheLogAndSurviveARestartOfAll() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      cluster.appendValues(600);
+      for (Node node : cluster.nodes) {
+        waitUntil("the log is purged", () -> node.listSegments().size() <= 8);
+      }
+      cluster.nodes.forEach(Node::stop);
+      cluster.startAll();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+      cluster.nodes.forEach(node -> assertThat(node.replicas.get(0).loadCount).hasPositiveValue());
+    }
+  }
+
+  @Test
+  void groupsMoveToNewGatewaysAndAwayFromRemovedOnes() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 2)) {
+      cluster.startAll();
+      cluster.appendValues(200);
+      Node leader = cluster.nodes.get(0);
+      Node dead = cluster.nodes.get(1);
+      dead.stop();
+      cluster.removeFromMembership(dead);
+      cluster.addNode().start();
+      waitUntilMembersAre(cluster, List.of("g0", "g2", "g3"));
+
+      cluster.addNode().start();
+      cluster.removeFromMembership(leader);
+      waitUntilMembersAre(cluster, List.of("g2", "g3", "g4"));
+      waitUntil("g0 leaves both groups", leader.replicas::isEmpty);
+
+      assertThat(cluster.findLostValues()).isEmpty();
+      assertThat(Files.exists(leader.getStorage().root())).isFalse();
+      waitUntil("g0 still routes", () -> leader.server.getLeader(0).equals(Optional.of("g2")));
+    }
+  }
+
+  @Test
+  void onlyGatewayCertificatesAreAccepted() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node node = cluster.nodes.getFirst();
+      node.start();
+      try (var gateway =
+              new PeerNetwork(
+                  node.createConfig(cluster.issueCertificate(NodeIdentity.ofGateway("g1"))));
+          var provider =
+              new PeerNetwork(
+                  node.createConfig(
+                      cluster.issueCertificate(NodeIdentity.ofProviderNode(0, "g1"))))) {
+        assertThat(gateway.sendRequest("g0", FrameType.STATUS, 0, new byte[0])).isNotEmpty();
+        assertThatIOException()
+            .isThrownBy(() -> provider.sendRequest("g0", FrameType.STATUS, 0, new byte[0]));
+      }
+    }
+  }
+
+  private static void waitUntilMembersAre(TestCluster cluster, List<String> expected)
+      throws Exception {
+    waitUntil(
+        "the members are " + expected,
+        () -> {
+          cluster.appendValues(1);
+          return cluster.nodes.getLast().server.getStatus().stream()
+                  .filter(status -> status.members().equals(expected))
+                  .count()
+              == 2;
+        });
+  }
+
+  private static void waitUntilLeadersArePreferred(TestCluster cluster, int shardCount)
+      throws Exception {
+    waitUntil(
+        "each shard has its preferred leader",
+        () ->
+            IntStream.range(0, shardCount)
+                .allMatch(
+                    shard -> cluster.nodes.get(shard % cluster.nodes.size()).isLeading(shard)));
+  }
+}

@@ -1,0 +1,189 @@
+package com.vadelma.vault.consensus;
+
+import static com.vadelma.vault.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.consensus.TestCluster.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskFaultTest {
+  @TempDir Path root;
+
+  @Test
+  void flippedBitsAndTornFilesNeverGiveAWrongState() throws Exception {
+    var random = new Random(1);
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      cluster.appendValues(100);
+      for (int round = 0; round < 12; round++) {
+        cluster.appendValues(20);
+        assertThat(cluster.findLostValues()).isEmpty();
+        Node node = cluster.nodes.get(random.nextInt(3));
+        node.stop();
+        try (var paths = Files.walk(node.directory)) {
+          for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+            switch (random.nextInt(8)) {
+              case 0, 1 -> flipBit(file, random);
+              case 2 ->
+                  Files.write(
+                      file,
+                      Arrays.copyOf(
+                          Files.readAllBytes(file), random.nextInt((int) Files.size(file) + 1)));
+              case 3 -> Files.delete(file);
+              default -> {}
+            }
+          }
+        }
+        node.start();
+      }
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void tornTailsOnAllMembersKeepTheIntactEntries() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      cluster.appendValues(10);
+      for (Node node : cluster.nodes) {
+        node.stop();
+      }
+      for (Node node : cluster.nodes) {
+        // Half of a record of 100 bytes, followed by preallocated zeros.
+        byte[] tail = new byte[4096];
+        Arrays.fill(tail, 0, 50, (byte) 100);
+        Files.write(node.listSegments().getLast(), tail, StandardOpenOption.APPEND);
+      }
+      cluster.startAll();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void damagedCheckpointsOnAllMembersDoNotBecomeAnEmptyState() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      startAndPurgeLog(cluster);
+      for (Node node : cluster.nodes) {
+        node.stop();
+        flipBit(node.getStorage().getCheckpointFile(), new Random(2));
+      }
+      cluster.startAll();
+      Thread.sleep(Duration.ofSeconds(3));
+
+      for (Node node : cluster.nodes) {
+        waitUntil(
+            "the floor blocks", () -> node.getStatus().detail().contains("below the vote floor"));
+      }
+      assertThat(cluster.findLeader(0)).isNull();
+    }
+  }
+
+  @Test
+  void leaderReplacesItsDamagedCheckpointToRefillAWipedMember() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      startAndPurgeLog(cluster);
+      Node wiped = cluster.nodes.get(2);
+      wiped.stop();
+      DurableFiles.deleteRecursively(wiped.directory);
+      for (Node node : cluster.getRunningNodes()) {
+        flipBit(node.getStorage().getCheckpointFile(), new Random(3));
+      }
+      wiped.start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void refillThatOutlastsTheTimeoutsAndManyCheckpointsFinishes() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      startAndPurgeLog(cluster);
+      Node wiped = cluster.nodes.get(2);
+      wiped.stop();
+      DurableFiles.deleteRecursively(wiped.directory);
+      wiped.loadDelay = Duration.ofSeconds(12);
+      wiped.start();
+      waitUntil(
+          "the checkpoint is loaded",
+          () -> {
+            cluster.appendValues(5);
+            Thread.sleep(50);
+            return wiped.replicas.get(0).loadCount.get() > 0;
+          });
+
+      assertThat(cluster.findLostValues()).isEmpty();
+      assertThat(wiped.replicas.get(0).loadCount).hasValue(1);
+    }
+  }
+
+  @Test
+  void fullDiskDuringACheckpointLosesNothingAndTheNextOneSucceeds() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node node = redirectNextCheckpoint(cluster, "/dev/full");
+
+      waitUntil("a checkpoint exists", () -> Files.exists(node.getStorage().getCheckpointFile()));
+      node.stop();
+      node.start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void failedFsyncIsFatal() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      // This device takes writes and fails fsync.
+      Node node = redirectNextCheckpoint(cluster, "/dev/null");
+
+      waitUntil("the host is told", () -> !cluster.fatalErrors.isEmpty());
+
+      assertThat(node.getStorage().getCheckpointFile()).doesNotExist();
+      assertThat(cluster.fatalErrors).singleElement().isInstanceOf(IOException.class);
+      cluster.fatalErrors.clear();
+    }
+  }
+
+  private static Node redirectNextCheckpoint(TestCluster cluster, String device) throws Exception {
+    cluster.startAll();
+    assertThat(cluster.findLostValues()).isEmpty();
+    Node node = cluster.nodes.getFirst();
+    Files.createSymbolicLink(node.getStorage().getTemporaryCheckpointFile(), Path.of(device));
+    cluster.appendValues(100);
+    return node;
+  }
+
+  private static void startAndPurgeLog(TestCluster cluster) throws Exception {
+    cluster.startAll();
+    cluster.appendValues(150);
+    for (Node node : cluster.nodes) {
+      waitUntil(
+          "the first segment is purged",
+          () -> {
+            List<Path> segments = node.listSegments();
+            return !segments.isEmpty()
+                && segments.stream()
+                    .noneMatch(
+                        file -> file.getFileName().toString().matches("log_(0-.*|inprogress_0)"));
+          });
+    }
+  }
+
+  private static void flipBit(Path file, Random random) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    if (content.length > 0) {
+      content[random.nextInt(content.length)] ^= (byte) (1 << random.nextInt(8));
+      Files.write(file, content);
+    }
+  }
+}

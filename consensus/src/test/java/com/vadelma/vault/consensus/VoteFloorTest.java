@@ -1,0 +1,143 @@
+package com.vadelma.vault.consensus;
+
+import static com.vadelma.vault.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import com.vadelma.vault.consensus.TestCluster.Node;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VoteFloorTest {
+  /** Long enough for several elections. */
+  private static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
+
+  @TempDir Path root;
+
+  @Test
+  void rolledBackMemberElectsNoStaleLeader() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node holder = leaveOneCopy(cluster);
+      Thread.sleep(ELECTION_WINDOW);
+      assertThat(cluster.findLeader(0)).isNull();
+      assertThat(cluster.nodes.get(1).getStatus().detail()).contains("override-vote-floor");
+
+      holder.start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void withoutTheFloorTheSameFaultsLoseAnAcknowledgedEntry() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.isVoteFloorEnabled = false;
+      leaveOneCopy(cluster);
+
+      assertThat(cluster.findLostValues()).hasSize(1);
+    }
+  }
+
+  @Test
+  void overrideGivesUpTheEntriesOfAnUnreachableMember() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      leaveOneCopy(cluster);
+
+      ConsensusServer.requestVoteFloorOverride(cluster.nodes.get(1).directory);
+
+      assertThat(cluster.findLostValues()).hasSize(1);
+    }
+  }
+
+  @Test
+  void secondRestartOfThreeWaitsForTheOverride() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      cluster.appendValues(5);
+      assertThat(cluster.findLostValues()).isEmpty();
+      Node restarted = cluster.nodes.get(1);
+      cluster.nodes.get(2).stop();
+      restarted.stop();
+      restarted.start();
+      waitUntil("the member names g2", () -> restarted.getStatus().detail().contains("[g2]"));
+      assertThat(restarted.getStatus().role()).isEqualTo(Role.WAITING);
+
+      ConsensusServer.requestVoteFloorOverride(restarted.directory);
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void memberOfFiveRestartsWithOneDeadPeerButNotWithTwo() throws Exception {
+    try (var cluster = new TestCluster(root, 5, 5, 1)) {
+      cluster.startAll();
+      assertThat(cluster.findLostValues()).isEmpty();
+      Node restarted = cluster.nodes.get(1);
+      cluster.nodes.get(0).stop();
+      cluster.nodes.get(2).stop();
+      cluster.appendValues(5);
+      restarted.stop();
+      restarted.start();
+      waitUntil("the member names both", () -> restarted.getStatus().detail().contains("[g0, g2]"));
+
+      cluster.nodes.get(2).start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void survivingLeaderRefillsARolledBackMember() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.checkpointIntervalBytes = 4 << 20;
+      cluster.startAll();
+      assertThat(cluster.findLostValues()).isEmpty();
+      Node member = cluster.nodes.get(1);
+      member.stop();
+      member.saveDisk();
+      member.start();
+      cluster.appendValues(20);
+      assertThat(cluster.findLostValues()).isEmpty();
+      member.stop();
+      member.rollBackDisk();
+      member.start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  /**
+   * Commits one entry on g0 and g1 only, rolls g1 back, lets it start, and stops g0 before it can
+   * refill anyone. Returns g0.
+   */
+  private static Node leaveOneCopy(TestCluster cluster) throws Exception {
+    Node holder = cluster.nodes.get(0);
+    Node rolledBack = cluster.nodes.get(1);
+    Node stale = cluster.nodes.get(2);
+    cluster.startAll();
+    assertThat(cluster.findLostValues()).isEmpty();
+    rolledBack.stop();
+    rolledBack.saveDisk();
+    startAndWait(rolledBack);
+    waitUntil("g0 leads", () -> holder.isLeading(0));
+    holder.blockedPeers.add(stale);
+    stale.stop();
+    startAndWait(stale);
+    cluster.appendValues(1);
+    holder.blockedPeers.add(rolledBack);
+    rolledBack.stop();
+    rolledBack.rollBackDisk();
+    startAndWait(rolledBack);
+    holder.stop();
+    holder.blockedPeers.clear();
+    return holder;
+  }
+
+  private static void startAndWait(Node node) throws Exception {
+    node.start();
+    waitUntil(node.name + " runs", () -> node.getStatus().role() != Role.WAITING);
+  }
+}
