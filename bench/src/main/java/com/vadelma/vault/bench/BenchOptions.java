@@ -1,0 +1,240 @@
+package com.vadelma.vault.bench;
+
+import com.vadelma.vault.client.RecordLimits;
+import java.security.SecureRandom;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The settings of a benchmark, as command-line options. */
+public final class BenchOptions {
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      converter = WorkloadConverter.class,
+      description = "hospital (default), uniform or load.")
+  Workload workload = Workload.HOSPITAL;
+
+  @Option(
+      names = "--records",
+      paramLabel = "N",
+      description = "Records of all generators together (default: ${DEFAULT-VALUE}).")
+  long recordCount = 300_000;
+
+  @Option(
+      names = "--rate",
+      split = ",",
+      paramLabel = "OPS",
+      description =
+          "Open loop: this generator's operations per second, one run for each value (default:"
+              + " 2000).")
+  List<Integer> rates = List.of(2000);
+
+  @Option(
+      names = "--clients",
+      split = ",",
+      paramLabel = "N",
+      description = "Closed loop instead: requests in flight, one run for each value.")
+  List<Integer> clientCounts = List.of();
+
+  @Option(
+      names = "--search",
+      description = "Search for the highest rate within the latency limit, starting at --rate.")
+  boolean search;
+
+  @Option(
+      names = "--trial-duration",
+      paramLabel = "SECONDS",
+      description = "Length of each trial of --search (default: ${DEFAULT-VALUE}).")
+  int trialSeconds = 15;
+
+  @Option(
+      names = "--limit-ms",
+      paramLabel = "MS",
+      description = "Limit of the p99 of fetches and of stores (default: ${DEFAULT-VALUE}).")
+  double limitMillis = 25;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "Measured time of each run (default: ${DEFAULT-VALUE}).")
+  int durationSeconds = 120;
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      description = "Unmeasured time before each run (default: ${DEFAULT-VALUE}).")
+  int warmupSeconds = 10;
+
+  @Option(
+      names = "--until-steady",
+      paramLabel = "SECONDS",
+      description =
+          "Before the first run, saturate the cluster until the sweep runs and stored pages have"
+              + " stopped growing, for at most this long.")
+  int steadyTimeoutSeconds;
+
+  @Option(
+      names = "--reuse",
+      description = "Skip the load phase: an earlier run has loaded --dataset.")
+  boolean reuse;
+
+  @Option(
+      names = "--allow-missing",
+      description = "With --reuse, accept records that an interrupted run left deleted.")
+  boolean allowMissing;
+
+  @Option(
+      names = "--load-only",
+      description = "Stop after the load phase and any --until-steady and --read-back.")
+  boolean loadOnly;
+
+  @Option(
+      names = "--load-clients",
+      paramLabel = "N",
+      description =
+          "Requests in flight while loading, saturating and reading back (default:"
+              + " ${DEFAULT-VALUE}).")
+  int loadClientCount = 1024;
+
+  @Option(
+      names = "--read-back",
+      paramLabel = "N",
+      arity = "0..1",
+      fallbackValue = "2147483647",
+      description = "Finally fetch and check N evenly spaced records; all without N.")
+  int readBackCount;
+
+  @Option(
+      names = "--dataset",
+      paramLabel = "NAME",
+      description = "Ids are bench/NAME/NUMBER (default: ${DEFAULT-VALUE}).")
+  String dataset = "default";
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description =
+          "Seed of bodies and traffic; must differ between runs on one dataset (default: random).")
+  long seed = new SecureRandom().nextLong() >>> 16;
+
+  @Option(
+      names = "--record-bytes",
+      paramLabel = "N",
+      description = "Fixed record size, instead of the lognormal distribution.")
+  @Nullable Integer recordBytes;
+
+  @Option(
+      names = "--hot-share",
+      paramLabel = "FRACTION",
+      description = "Share of all requests that goes to one record (default: 0).")
+  double hotShare;
+
+  @Option(names = "--no-conditional", description = "Send no conditional requests.")
+  boolean unconditional;
+
+  @Option(
+      names = "--retry",
+      description = "Retry with an Idempotency-Key. Latency includes all attempts.")
+  boolean retry;
+
+  @Option(names = "--http2", description = "Use HTTP/2 instead of HTTP/1.1.")
+  boolean http2;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description =
+          "Open this many connections first and use them in turn (default: on demand, at most"
+              + " 4096).")
+  @Nullable Integer connectionCount;
+
+  @Option(
+      names = "--reconnect-at",
+      split = ",",
+      paramLabel = "SECOND",
+      description = "Replace all --connections at once at these seconds of each run.")
+  List<Integer> reconnectSeconds = List.of();
+
+  @Option(
+      names = "--no-routing",
+      description = "Send each request to a random gateway, not to its shard's leader.")
+  boolean unrouted;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Generator threads (default: half of the cores, at most 4).")
+  int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+  @Option(
+      names = "--partition-count",
+      paramLabel = "N",
+      description = "Number of generators that share the records (default: 1).")
+  int partitionCount = 1;
+
+  @Option(
+      names = "--partition",
+      paramLabel = "INDEX",
+      description = "This generator's index, from 0 (default: 0).")
+  int partitionIndex;
+
+  /** Throws {@link IllegalArgumentException}, naming the option, if a value is out of range. */
+  public void validate() {
+    requireRange("--partition-count", partitionCount, 1, 100_000);
+    requireRange("--partition", partitionIndex, 0, partitionCount - 1);
+    requireRange("--records", recordCount, partitionCount, 1_000_000_000L * partitionCount);
+    rates.forEach(rate -> requireRange("--rate", rate, 1, 10_000_000));
+    clientCounts.forEach(count -> requireRange("--clients", count, 1, 100_000));
+    requireRange("--load-clients", loadClientCount, 1, 100_000);
+    requireRange("--duration", durationSeconds, 1, 86_400);
+    requireRange("--trial-duration", trialSeconds, 1, 86_400);
+    requireRange("--warmup", warmupSeconds, 0, 86_400);
+    requireRange("--read-back", readBackCount, 0, Integer.MAX_VALUE);
+    requireRange("--threads", threadCount, 1, 256);
+    if (recordBytes != null) {
+      requireRange("--record-bytes", recordBytes, 0, RecordLimits.MAX_BODY_BYTES);
+    }
+    if (connectionCount != null) {
+      requireRange("--connections", connectionCount, 1, 100_000);
+    }
+    require(hotShare >= 0 && hotShare <= 1, "--hot-share is " + hotShare + "; use 0 to 1");
+    require(!search || clientCounts.isEmpty(), "--search is open loop; remove --clients");
+    require(
+        reconnectSeconds.isEmpty() || connectionCount != null,
+        "--reconnect-at needs --connections");
+    require(
+        dataset.matches("[\\w.-]{1,64}"),
+        "--dataset must be 1 to 64 letters, digits, '_', '.' or '-'");
+  }
+
+  /** Returns the number of records that this generator owns. */
+  int getOwnedRecordCount() {
+    return (int) Math.ceilDiv(recordCount - partitionIndex, partitionCount);
+  }
+
+  private static void requireRange(String option, long value, long min, long max) {
+    require(value >= min && value <= max, option + " is " + value + "; use " + min + " to " + max);
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+
+  private static final class WorkloadConverter implements CommandLine.ITypeConverter<Workload> {
+    @Override
+    public Workload convert(String name) {
+      return switch (name) {
+        case "hospital" -> Workload.HOSPITAL;
+        case "uniform" -> Workload.UNIFORM;
+        case "load" -> Workload.LOAD;
+        default ->
+            throw new CommandLine.TypeConversionException(
+                "'" + name + "' is not hospital, uniform or load");
+      };
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package com.vadelma.vault.bench;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides which versions a fetch may return while writes to the same record overlap.
+ *
+ * <p>The stores and deletes of a record are numbered as they are sent. A write is superseded once
+ * another write, sent after it ended, is known to have taken effect. A record's <i>floor</i> is a
+ * number below which all writes are superseded, and a fetch must see a write at or above the floor
+ * at its start. A write with an unknown outcome may take effect at any time and stays acceptable; a
+ * refused one never is. The check is a necessary condition of linearizability, with no false
+ * alarms; it does not order overlapping writes.
+ *
+ * <p>Thread-safe. A record costs 12 bytes, plus an object for each write that is in flight or has
+ * failed.
+ */
+final class FreshnessChecker {
+  private static final int STRIPE_COUNT = 1024;
+  private static final int LAST_SENT = 0;
+  private static final int FLOOR = 1;
+  private static final int LAST_DELETE = 2;
+  private static final int FIELD_COUNT = 3;
+
+  /** Bounds the refused writes remembered for one record; forgetting one only weakens the check. */
+  private static final int MAX_TRACKED_WRITES = 256;
+
+  private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
+  private final boolean initiallyAbsent;
+
+  /** What the client knows about a write. */
+  enum WriteState {
+    IN_FLIGHT,
+    APPLIED,
+    REFUSED,
+    UNKNOWN
+  }
+
+  /** A store or delete. */
+  static final class Write {
+    final int recordIndex;
+    final int version;
+
+    /** The record's floor when the write was sent. */
+    final int startFloor;
+
+    private final boolean delete;
+
+    /** The lowest version in flight when the write was sent: the floor once it has applied. */
+    private final int lowestOverlappingVersion;
+
+    private WriteState state = WriteState.IN_FLIGHT;
+
+    private Write(
+        int recordIndex,
+        int version,
+        int startFloor,
+        boolean delete,
+        int lowestOverlappingVersion) {
+      this.recordIndex = recordIndex;
+      this.version = version;
+      this.startFloor = startFloor;
+      this.delete = delete;
+      this.lowestOverlappingVersion = lowestOverlappingVersion;
+    }
+  }
+
+  private static final class Stripe {
+    /** The writes of each record that are not known to have applied, by ascending version. */
+    final Map<Integer, List<Write>> openWrites = new HashMap<>();
+
+    int[] fields = {};
+
+    int get(int recordIndex, int field) {
+      int offset = recordIndex / STRIPE_COUNT * FIELD_COUNT + field;
+      return offset < fields.length ? fields[offset] : 0;
+    }
+
+    void raise(int recordIndex, int field, int value) {
+      int offset = recordIndex / STRIPE_COUNT * FIELD_COUNT + field;
+      if (offset >= fields.length) {
+        fields = Arrays.copyOf(fields, offset + offset / 8 + FIELD_COUNT);
+      }
+      fields[offset] = Math.max(fields[offset], value);
+    }
+
+    List<Write> getOpenWrites(int recordIndex) {
+      return openWrites.getOrDefault(recordIndex, List.of());
+    }
+  }
+
+  /** With {@code initiallyAbsent}, a record may be absent until a write to it has applied. */
+  FreshnessChecker(boolean initiallyAbsent) {
+    this.initiallyAbsent = initiallyAbsent;
+    Arrays.setAll(stripes, _ -> new Stripe());
+  }
+
+  /** Returns the floor to pass to the checks of a fetch that is sent next. */
+  int getFloor(int recordIndex) {
+    Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
+    synchronized (stripe) {
+      return stripe.get(recordIndex, FLOOR);
+    }
+  }
+
+  Write beginWrite(int recordIndex, boolean delete) {
+    Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
+    synchronized (stripe) {
+      int version = stripe.get(recordIndex, LAST_SENT) + 1;
+      stripe.raise(recordIndex, LAST_SENT, version);
+      List<Write> writes = stripe.openWrites.computeIfAbsent(recordIndex, _ -> new ArrayList<>(2));
+      int lowestVersion = version;
+      for (Write other : writes) {
+        if (other.state == WriteState.IN_FLIGHT) {
+          lowestVersion = other.version;
+          break;
+        }
+      }
+      var write =
+          new Write(recordIndex, version, stripe.get(recordIndex, FLOOR), delete, lowestVersion);
+      writes.add(write);
+      return write;
+    }
+  }
+
+  void endWrite(Write write, WriteState outcome) {
+    Stripe stripe = stripes[write.recordIndex % STRIPE_COUNT];
+    synchronized (stripe) {
+      write.state = outcome;
+      List<Write> writes = stripe.getOpenWrites(write.recordIndex);
+      if (outcome == WriteState.APPLIED) {
+        stripe.raise(write.recordIndex, FLOOR, write.lowestOverlappingVersion);
+        stripe.raise(write.recordIndex, LAST_DELETE, write.delete ? write.version : 0);
+        int floor = stripe.get(write.recordIndex, FLOOR);
+        writes.removeIf(
+            other ->
+                other.state == WriteState.APPLIED
+                    || (other.state == WriteState.REFUSED && other.version < floor));
+      } else if (outcome == WriteState.REFUSED && writes.size() > MAX_TRACKED_WRITES) {
+        writes.remove(write);
+      }
+      if (writes.isEmpty()) {
+        stripe.openWrites.remove(write.recordIndex);
+      }
+    }
+  }
+
+  /** Returns whether a request that started at {@code startFloor} may have seen {@code version}. */
+  boolean isVersionPossible(int recordIndex, int startFloor, int version) {
+    Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
+    synchronized (stripe) {
+      for (Write write : stripe.getOpenWrites(recordIndex)) {
+        if (write.version == version) {
+          return write.state != WriteState.REFUSED;
+        }
+      }
+      return version >= startFloor && version <= stripe.get(recordIndex, LAST_SENT);
+    }
+  }
+
+  /** Returns whether a request that started at {@code startFloor} may have seen no record. */
+  boolean isAbsencePossible(int recordIndex, int startFloor) {
+    Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
+    synchronized (stripe) {
+      int lastDelete = stripe.get(recordIndex, LAST_DELETE);
+      return (lastDelete >= startFloor && (lastDelete > 0 || initiallyAbsent))
+          || stripe.getOpenWrites(recordIndex).stream()
+              .anyMatch(write -> write.delete && write.state != WriteState.REFUSED);
+    }
+  }
+
+  /**
+   * Returns whether another write may have replaced {@code version}, which a fetch that started at
+   * {@code fetchFloor} saw, before the conditional store {@code write} was evaluated.
+   */
+  boolean isConflictPossible(Write write, int fetchFloor, int version) {
+    Stripe stripe = stripes[write.recordIndex % STRIPE_COUNT];
+    synchronized (stripe) {
+      return fetchFloor != version
+          || stripe.get(write.recordIndex, LAST_SENT) != version + 1
+          || stripe.getOpenWrites(write.recordIndex).stream()
+              .anyMatch(other -> other.state == WriteState.UNKNOWN);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package com.vadelma.vault.bench;
+
+import com.vadelma.vault.bench.CheckedOperations.Arrival;
+import com.vadelma.vault.bench.CheckedOperations.Observation;
+import com.vadelma.vault.bench.FreshnessChecker.WriteState;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operation mix of the hospital and uniform workloads. A conditional store is the second half
+ * of a read-modify-write: it names the record and ETag of this thread's latest fetch.
+ */
+final class MixedTraffic implements Traffic {
+  private static final double FETCH_SHARE = 0.76;
+  private static final double DELETE_SHARE = 0.01;
+  private static final double CONDITIONAL_STORE_SHARE = 0.23 / 5;
+
+  private final CheckedOperations operations;
+  private final KeyChooser keys;
+  private final boolean conditional;
+  private final Queue<Integer> deletedIndexes;
+  private final AtomicReference<@Nullable Observation> latestFetch = new AtomicReference<>();
+
+  /** {@code deletedIndexes}, shared by all threads, holds the records to be created again. */
+  MixedTraffic(
+      CheckedOperations operations,
+      KeyChooser keys,
+      boolean conditional,
+      Queue<Integer> deletedIndexes) {
+    this.operations = operations;
+    this.keys = keys;
+    this.conditional = conditional;
+    this.deletedIndexes = deletedIndexes;
+  }
+
+  @Override
+  public CompletableFuture<?> sendOperation(Arrival arrival) {
+    double draw = arrival.random().nextDouble();
+    int recordIndex = keys.drawIndex(arrival.intendedNanos());
+    if (draw < FETCH_SHARE) {
+      return operations
+          .fetchRecord(arrival, recordIndex)
+          .thenAccept(
+              result -> {
+                if (result.observation() != null) {
+                  latestFetch.set(result.observation());
+                }
+              });
+    }
+    if (draw < FETCH_SHARE + DELETE_SHARE) {
+      return operations
+          .deleteRecord(arrival, recordIndex)
+          .thenAccept(outcome -> markDeletedIf(outcome != WriteState.REFUSED, recordIndex));
+    }
+    if (conditional && draw < FETCH_SHARE + DELETE_SHARE + CONDITIONAL_STORE_SHARE) {
+      Observation seen = latestFetch.getAndSet(null);
+      if (seen != null) {
+        return operations.replaceRecord(arrival, seen);
+      }
+    }
+    Integer deletedIndex = deletedIndexes.poll();
+    if (deletedIndex != null) {
+      return operations
+          .storeRecord(arrival, deletedIndex)
+          .thenAccept(outcome -> markDeletedIf(outcome != WriteState.APPLIED, deletedIndex));
+    }
+    return operations.storeRecord(arrival, recordIndex);
+  }
+
+  private void markDeletedIf(boolean possiblyAbsent, int recordIndex) {
+    if (possiblyAbsent) {
+      deletedIndexes.add(recordIndex);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package com.vadelma.vault.bench;
+
+import com.vadelma.vault.bench.CheckedOperations.Arrival;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One generator thread's source of operations. */
+interface Traffic {
+  /** Sends the next operation. Returns null if there is none at the moment. */
+  @Nullable CompletableFuture<?> sendOperation(Arrival arrival);
+}
