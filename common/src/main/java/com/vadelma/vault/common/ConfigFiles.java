@@ -1,12 +1,12 @@
 package com.vadelma.vault.common;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
@@ -28,28 +28,30 @@ public final class ConfigFiles {
   private ConfigFiles() {}
 
   /**
-   * Reads {@code file} in the syntax of {@code mapper}. Unknown keys are refused, record components
-   * without {@code @Nullable} are required, and relative paths start at the file's directory.
+   * Reads {@code file} in {@code syntax}. Unknown keys are refused, record components without
+   * {@code @Nullable} are required, and relative paths start at the file's directory.
    *
    * @throws ConfigException if the file is unreadable or invalid
    */
-  public static <T> T read(ObjectMapper mapper, Path file, Class<T> type) {
+  public static <T> T read(JsonFactory syntax, Path file, Class<T> type) {
     var paths = new SimpleModule().addDeserializer(Path.class, new PathResolver(file));
     T value;
-    try {
+    try (JsonParser parser = syntax.createParser(readText(file))) {
       value =
-          mapper
+          Json.MAPPER
               .copy()
               .registerModule(paths)
               .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
               .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
               .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-              .readValue(readText(file), type);
+              .readValue(parser, type);
     } catch (JsonMappingException e) {
       throw new ConfigException(file, formatKey(e), describeFix(e));
     } catch (JsonProcessingException e) {
       String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
       throw new ConfigException(file + line + ": fix the syntax: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new ConfigException(file + ": fix the syntax: " + e.getMessage(), e);
     }
     if (value == null) {
       throw new ConfigException(file + " has no content; restore it from its bundle");

@@ -60,7 +60,7 @@ public final class Json {
 
   /** Reads a file strictly; see {@link ConfigFiles#read}. */
   public static <T> T readFile(Path file, Class<T> type) {
-    return ConfigFiles.read(MAPPER, file, type);
+    return ConfigFiles.read(MAPPER.getFactory(), file, type);
   }
 
   /** Replaces {@code file} atomically and durably with indented JSON. */

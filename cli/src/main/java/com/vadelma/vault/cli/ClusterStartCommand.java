@@ -1,0 +1,107 @@
+package com.vadelma.vault.cli;
+
+import com.vadelma.vault.deployment.LocalCluster;
+import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.deployment.SettingsOverrides;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "start",
+    description = {
+      "Create or reopen a local cluster, and return when it is ready.",
+      "A reopened cluster keeps the value of each option that is not given."
+    })
+final class ClusterStartCommand implements Callable<Integer> {
+  @Mixin private DirectoryOption directory = new DirectoryOption();
+
+  @Option(names = "--gateways", paramLabel = "N", description = "Gateways (default: 3).")
+  private @Nullable Integer gatewayCount;
+
+  @Option(
+      names = "--nodes-per-provider",
+      paramLabel = "N",
+      description = "Nodes in each of the four providers (default: 3).")
+  private @Nullable Integer nodesPerProvider;
+
+  @Option(
+      names = "--cache-mib",
+      paramLabel = "MIB",
+      description = "Record cache of each gateway (default: 256).")
+  private @Nullable Integer cacheMib;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "First of 3 ports per gateway and 1 per node (default: a free range).")
+  private @Nullable Integer basePort;
+
+  @Option(
+      names = "--request-log",
+      negatable = true,
+      description = "Make provider nodes log each item of each request.")
+  private @Nullable Boolean requestLog;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Shards (default: 2 per gateway).")
+  private @Nullable Integer shardCount;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "Replicas of a shard: 3 or 5.")
+  private @Nullable Integer replicaCount;
+
+  @Option(
+      names = "--capacity-mib",
+      paramLabel = "MIB",
+      description = "Disk limit of each provider node (default: none).")
+  private @Nullable Long capacityMib;
+
+  @Option(
+      names = "--space-factor",
+      paramLabel = "FACTOR",
+      description = "Limit of stored pages, as a multiple of live pages (default: 3).")
+  private @Nullable BigDecimal spaceFactor;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A key of the topology's [settings] table, such as round_delay_micros=2000.")
+  private Map<String, BigDecimal> settings = new TreeMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    if (spaceFactor != null) {
+      settings.put("space_factor", spaceFactor);
+    }
+    LocalClusterOptions options =
+        new LocalClusterOptions()
+            .setGatewayCount(gatewayCount)
+            .setNodesPerProvider(nodesPerProvider)
+            .setCacheMib(cacheMib)
+            .setBasePort(basePort)
+            .setRequestLog(requestLog)
+            .setShardCount(shardCount)
+            .setReplicaCount(replicaCount)
+            .setProviderCapacityMib(capacityMib)
+            .overrideSettings(new SettingsOverrides(settings))
+            .setDetached(true);
+    LocalCluster cluster = LocalCluster.open(directory.directory, options);
+    long runningCount =
+        cluster.getNodes().stream().filter(node -> cluster.isRunning(node.name())).count();
+    if (runningCount > 0) {
+      System.err.printf(
+          "%d nodes already run; they take changed options at their next start.%n", runningCount);
+    }
+    System.err.printf("Starting %d nodes...%n", cluster.getNodes().size() - runningCount);
+    cluster.startAll();
+    System.out.printf(
+        "The cluster is ready at %s%nUse it with --cluster %s%n",
+        String.join(" ", cluster.getDescription().gatewayUrls()), cluster.getClusterFile());
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,49 @@
+package com.vadelma.vault.cli;
+
+import com.vadelma.vault.deployment.Deployment;
+import com.vadelma.vault.deployment.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "init",
+    description = "Write keys, certificates and one bundle per node from a topology file.")
+final class InitCommand implements Callable<Integer> {
+  @Option(
+      names = "--topology",
+      paramLabel = "FILE",
+      required = true,
+      description = "The topology; start from the commented topology.toml of the package.")
+  private Path topologyFile = Path.of("");
+
+  @Mixin private DirectoryOption output = new DirectoryOption();
+
+  @Override
+  public Integer call() throws IOException {
+    Topology topology = Topology.read(topologyFile);
+    Deployment deployment = Deployment.create(output.directory, topology);
+    System.out.printf(
+        """
+        Wrote the bundles of %d gateways and %d storage nodes.
+        1. Back up %s. It holds the keys; without them no record can be read.
+        2. Copy each directory in %s to its own node only.
+        3. Run 'vadelma gateway BUNDLE' or 'vadelma provider BUNDLE' there.
+        4. Run 'vadelma status --cluster %s'.
+        """,
+        topology.gateways().size(),
+        topology.nodes().size(),
+        deployment.getDirectory(),
+        deployment.getBundleDirectory(""),
+        deployment.getClusterFile());
+    if (topology.keyring() == null) {
+      System.err.println(
+          "vadelma: the keyring's passphrase is in each gateway's bundle, beside the keyring;"
+              + " for production, set [keyring] in the topology");
+    }
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,68 @@
+package com.vadelma.vault.cli;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The {@code vadelma} command. */
+@Command(
+    name = "vadelma",
+    description = "Stores records as unlinkable shares at four untrusted providers.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    version = "vadelma 0.1.0",
+    usageHelpWidth = 100,
+    sortOptions = false)
+public final class VadelmaCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          // One command on each line, in the order of the help text.
+          ClusterCommand.class, //
+          InitCommand.class //
+          );
+
+  private VadelmaCommand() {}
+
+  public static void main(String[] arguments) {
+    if (hasInvalidUtf8(arguments)) {
+      System.err.println("vadelma: an argument is not valid UTF-8; convert it to UTF-8");
+      System.exit(ExitCode.USAGE);
+    }
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  /** Loads only the subcommand that {@code arguments} name, which shortens start-up. */
+  private static CommandLine createCommandLine(String[] arguments) {
+    String name = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    var commandLine = new CommandLine(new VadelmaCommand());
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+    return commandLine
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(new FailureHandler());
+  }
+
+  /** The JVM replaces invalid bytes with U+FFFD, which would map distinct ids to one record. */
+  private static boolean hasInvalidUtf8(String[] arguments) {
+    if (Arrays.stream(arguments).noneMatch(argument -> argument.contains("\uFFFD"))) {
+      return false;
+    }
+    try {
+      byte[] rawArguments = Files.readAllBytes(Path.of("/proc/self/cmdline"));
+      StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(rawArguments));
+      return false;
+    } catch (IOException e) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package com.vadelma.vault.deployment;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.KeyWrapping;
+import com.vadelma.vault.common.MembershipFile;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.PemFiles;
+import com.vadelma.vault.common.ProviderConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one bundle for each node. A provider's bundle holds its configuration, its own TLS key and
+ * public certificates, and nothing else. Paths inside a bundle are relative, so it can be moved.
+ */
+final class BundleWriter {
+  private static final Path TLS_DIRECTORY = Path.of("tls");
+  private static final Path MEMBERSHIP_FILE = Path.of("membership.json");
+  private static final Path POSTGRESQL_DIRECTORY = Path.of("postgresql");
+  private static final String STATE_DIRECTORY = "/var/lib/vadelma/";
+  private static final long DEFAULT_RESERVE_MIB = 256;
+  private static final int MIB_SHIFT = 20;
+
+  private final Deployment deployment;
+  private final Topology topology;
+  private final DeploymentState state;
+
+  BundleWriter(Deployment deployment, Topology topology, DeploymentState state) {
+    this.deployment = deployment;
+    this.topology = topology;
+    this.state = state;
+  }
+
+  /** Writes the bundles and returns their description. */
+  ClusterFile writeBundles() throws IOException {
+    for (var entry : listCertificateHosts().entrySet()) {
+      writeTlsFiles(entry.getKey(), entry.getValue());
+    }
+    var nodes = new ArrayList<ClusterFile.Node>();
+    for (Topology.Node node : listNativeNodes()) {
+      nodes.add(writeProviderBundle(node));
+    }
+    for (Topology.Gateway gateway : topology.gateways()) {
+      nodes.add(writeGatewayBundle(gateway));
+    }
+    return new ClusterFile(
+        topology.gateways().stream().map(Topology.Gateway::formatUrl).toList(),
+        deployment.getCaFile(),
+        deployment.getTokenFile(),
+        nodes);
+  }
+
+  List<Path> renewCertificates(int validityDays) throws IOException {
+    var files = new ArrayList<Path>();
+    for (var entry : listCertificateHosts().entrySet()) {
+      Path file = getTlsFile(entry.getKey(), NodeTls.CERTIFICATE_FILE);
+      PublicKey publicKey = PemFiles.readCertificate(file).getPublicKey();
+      issueCertificate(entry.getKey(), publicKey, entry.getValue(), validityDays);
+      files.add(file);
+    }
+    return files;
+  }
+
+  private List<Topology.Node> listNativeNodes() {
+    return topology.nodes().stream().filter(node -> node.postgresql() == null).toList();
+  }
+
+  private Map<NodeIdentity, List<String>> listCertificateHosts() {
+    var hostsByNode = new LinkedHashMap<NodeIdentity, List<String>>();
+    for (Topology.Gateway gateway : topology.gateways()) {
+      var hosts = new ArrayList<>(List.of(gateway.host()));
+      hosts.addAll(requireNonNullElse(gateway.aliases(), List.of()));
+      hostsByNode.put(NodeIdentity.ofGateway(gateway.name()), hosts);
+    }
+    for (Topology.Node node : listNativeNodes()) {
+      hostsByNode.put(
+          NodeIdentity.ofProviderNode(node.provider(), node.name()), List.of(node.host()));
+    }
+    return hostsByNode;
+  }
+
+  private void writeTlsFiles(NodeIdentity node, List<String> hosts) throws IOException {
+    if (Files.exists(getTlsFile(node, NodeTls.CERTIFICATE_FILE))) {
+      return;
+    }
+    Deployment.createPrivateDirectory(deployment.getBundleDirectory(node.name()));
+    DurableFiles.createDirectories(getTlsFile(node, ""));
+    copyIfAbsent(NodeTls.GATEWAY_AUTHORITY_FILE, getTlsFile(node, ""));
+    copyIfAbsent(NodeTls.PROVIDER_AUTHORITY_FILE, getTlsFile(node, ""));
+    PublicKey publicKey = CertificateAuthority.writeNewKey(getTlsFile(node, NodeTls.KEY_FILE));
+    issueCertificate(node, publicKey, hosts, topology.resolveCertificateDays());
+  }
+
+  private void issueCertificate(
+      NodeIdentity node, PublicKey publicKey, List<String> hosts, int validityDays)
+      throws IOException {
+    String authorityFile =
+        node.isGateway() ? NodeTls.GATEWAY_AUTHORITY_FILE : NodeTls.PROVIDER_AUTHORITY_FILE;
+    new CertificateAuthority(deployment.getAuthorityFile(authorityFile))
+        .issueCertificate(
+            getTlsFile(node, NodeTls.CERTIFICATE_FILE),
+            node,
+            publicKey,
+            hosts,
+            Duration.ofDays(validityDays));
+  }
+
+  private ClusterFile.Node writeProviderBundle(Topology.Node node) throws IOException {
+    Path bundle = deployment.getBundleDirectory(node.name());
+    long capacityMib = requireNonNullElse(node.capacityMib(), 0L);
+    long defaultReserveMib =
+        capacityMib == 0 ? DEFAULT_RESERVE_MIB : Math.min(DEFAULT_RESERVE_MIB, capacityMib / 4);
+    Json.writeFileDurably(
+        bundle.resolve(ProviderConfig.FILE_NAME),
+        new ProviderConfig(
+            ProviderConfig.FORMAT_VERSION,
+            state.clusterId(),
+            node.name(),
+            node.provider(),
+            requireNonNullElse(node.listen(), node.host()),
+            node.port(),
+            TLS_DIRECTORY,
+            resolveDirectory(node.dataDirectory(), node.name(), "data"),
+            node.requestLog() == null ? null : Path.of(node.requestLog()),
+            capacityMib << MIB_SHIFT,
+            requireNonNullElse(node.reserveMib(), defaultReserveMib) << MIB_SHIFT));
+    ProviderConfig config = ProviderConfig.load(bundle);
+    return new ClusterFile.Node(
+        node.name(),
+        "provider",
+        node.provider(),
+        getPidFile(node.name()),
+        config.dataDirectory(),
+        config.requestLog(),
+        bundle,
+        node.host(),
+        node.port());
+  }
+
+  private ClusterFile.Node writeGatewayBundle(Topology.Gateway gateway) throws IOException {
+    Path bundle = deployment.getBundleDirectory(gateway.name());
+    KeyWrapping wrapping = topology.keyring();
+    if (wrapping == null) {
+      copyIfAbsent(Deployment.PASSPHRASE_FILE, bundle);
+      wrapping = KeyWrapping.withPassphraseFile(Path.of(Deployment.PASSPHRASE_FILE));
+    }
+    copyIfAbsent(Deployment.KEYRING_FILE, bundle);
+    copyIfAbsent(Deployment.CREDENTIALS_FILE, bundle);
+    if (!Files.exists(bundle.resolve(MEMBERSHIP_FILE))) {
+      MembershipFile.writeDurably(bundle.resolve(MEMBERSHIP_FILE), state.membership());
+    }
+    for (Topology.Node node : topology.nodes()) {
+      if (node.postgresql() != null) {
+        Path directory = bundle.resolve(POSTGRESQL_DIRECTORY);
+        DurableFiles.createDirectories(directory);
+        Json.writeFileDurably(directory.resolve(node.name() + ".json"), node.postgresql());
+      }
+    }
+    Json.writeFileDurably(
+        bundle.resolve(GatewayConfig.FILE_NAME), createGatewayConfig(gateway, wrapping));
+    return new ClusterFile.Node(
+        gateway.name(),
+        "gateway",
+        null,
+        getPidFile(gateway.name()),
+        GatewayConfig.load(bundle).dataDirectory(),
+        null,
+        bundle,
+        gateway.host(),
+        gateway.port());
+  }
+
+  private GatewayConfig createGatewayConfig(Topology.Gateway gateway, KeyWrapping wrapping) {
+    return new GatewayConfig(
+        GatewayConfig.FORMAT_VERSION,
+        state.clusterId(),
+        gateway.name(),
+        requireNonNullElse(gateway.listen(), gateway.host()),
+        gateway.port(),
+        gateway.resolveForwardPort(),
+        gateway.resolveRaftPort(),
+        TLS_DIRECTORY,
+        resolveDirectory(gateway.dataDirectory(), gateway.name(), "data"),
+        resolveDirectory(gateway.auditDirectory(), gateway.name(), "audit"),
+        state.countShards(),
+        state.countReplicas(),
+        state.initialPlacement(),
+        topology.resolveCacheMib(),
+        topology.resolveSettings().toSettings(),
+        MEMBERSHIP_FILE,
+        Path.of(Deployment.KEYRING_FILE),
+        wrapping,
+        Path.of(Deployment.CREDENTIALS_FILE),
+        POSTGRESQL_DIRECTORY);
+  }
+
+  private static Path resolveDirectory(@Nullable String configured, String nodeName, String kind) {
+    return Path.of(requireNonNullElse(configured, STATE_DIRECTORY + nodeName + "/" + kind));
+  }
+
+  private void copyIfAbsent(String authorityFile, Path directory) throws IOException {
+    Path target = directory.resolve(authorityFile);
+    if (!Files.exists(target)) {
+      DurableFiles.writeAtomically(
+          target, Files.readAllBytes(deployment.getAuthorityFile(authorityFile)));
+    }
+  }
+
+  private Path getTlsFile(NodeIdentity node, String fileName) {
+    return deployment.getBundleDirectory(node.name()).resolve(TLS_DIRECTORY).resolve(fileName);
+  }
+
+  private Path getPidFile(String nodeName) {
+    return deployment.getDirectory().resolve("run").resolve(nodeName + ".pid");
+  }
+}

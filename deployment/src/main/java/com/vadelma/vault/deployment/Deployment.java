@@ -1,0 +1,271 @@
+package com.vadelma.vault.deployment;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.ConfigFiles;
+import com.vadelma.vault.common.Credentials;
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.KeyWrapping;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.crypto.Keyring;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * The directory that {@code init} writes. It holds every secret of a cluster.
+ *
+ * <pre>
+ * topology.toml   the topology in use
+ * cluster.json    for clients, with ca.pem and admin.token
+ * authority/      the authorities' keys, the first keyring and credentials, deployment.json
+ * bundles/NAME/   all that one node needs
+ * </pre>
+ */
+public final class Deployment {
+  static final String KEYRING_FILE = "keyring";
+  static final String PASSPHRASE_FILE = "keyring.passphrase";
+  static final String CREDENTIALS_FILE = "credentials.json";
+
+  private final Path directory;
+
+  private Deployment(Path directory) {
+    this.directory = directory.toAbsolutePath().normalize();
+  }
+
+  /** Returns whether {@code directory} holds a complete deployment. */
+  public static boolean exists(Path directory) {
+    return Files.exists(directory.resolve(ClusterFile.FILE_NAME));
+  }
+
+  public static Deployment open(Path directory) {
+    if (!exists(directory)) {
+      throw new ConfigException(
+          directory + " has no cluster.json; give the directory of 'init' or 'cluster start'");
+    }
+    return new Deployment(directory);
+  }
+
+  /** Creates the keys, certificates and bundles of a new cluster in an empty {@code directory}. */
+  public static Deployment create(Path directory, Topology topology) throws IOException {
+    var deployment = new Deployment(directory);
+    new TopologyValidator(deployment.getTopologyFile(), topology).validateTopology();
+    DurableFiles.createDirectories(directory);
+    if (!listDirectory(directory).isEmpty()) {
+      throw new ConfigException(
+          directory + " is not empty, and keys are never overwritten; give a new directory");
+    }
+    try {
+      deployment.createAuthority(topology);
+      DurableFiles.writeAtomically(deployment.getTopologyFile(), topology.toToml());
+      deployment.writeBundles();
+    } catch (IOException | RuntimeException e) {
+      for (Path entry : listDirectory(directory)) {
+        DurableFiles.deleteRecursively(entry);
+      }
+      throw e;
+    }
+    return deployment;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public Path getTopologyFile() {
+    return directory.resolve("topology.toml");
+  }
+
+  public Path getClusterFile() {
+    return directory.resolve(ClusterFile.FILE_NAME);
+  }
+
+  public Path getBundleDirectory(String nodeName) {
+    return directory.resolve("bundles").resolve(nodeName);
+  }
+
+  public Topology readTopology() {
+    return Topology.read(getTopologyFile());
+  }
+
+  /** Validates {@code topology}, makes it the one in use and calls {@link #writeBundles}. */
+  public Membership replaceTopology(Topology topology) throws IOException {
+    new TopologyValidator(getTopologyFile(), topology).validateTopology();
+    checkFixedKeys(topology, readState());
+    DurableFiles.writeAtomically(getTopologyFile(), topology.toToml());
+    return writeBundles();
+  }
+
+  /**
+   * Brings the bundles and cluster.json in line with the topology file and returns its membership.
+   * New nodes get a bundle. Existing nodes keep their keys, certificates, credentials and
+   * membership, which change only through the running cluster.
+   */
+  public Membership writeBundles() throws IOException {
+    Topology topology = readTopology();
+    DeploymentState state = readState();
+    checkFixedKeys(topology, state);
+    state = updateMembership(state, topology);
+    Json.writeFileDurably(getStateFile(), state);
+    Json.writeFileDurably(getClusterFile(), new BundleWriter(this, topology, state).writeBundles());
+    return state.membership();
+  }
+
+  /** Issues every node a new certificate for its existing key, and returns the files written. */
+  public List<Path> renewCertificates(int validityDays) throws IOException {
+    return new BundleWriter(this, readTopology(), readState()).renewCertificates(validityDays);
+  }
+
+  Path getAuthorityFile(String name) {
+    return directory.resolve("authority").resolve(name);
+  }
+
+  Path getTokenFile() {
+    return directory.resolve("admin.token");
+  }
+
+  Path getCaFile() {
+    return directory.resolve("ca.pem");
+  }
+
+  static void createPrivateDirectory(Path path) throws IOException {
+    DurableFiles.createDirectories(path);
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  private Path getStateFile() {
+    return getAuthorityFile("deployment.json");
+  }
+
+  private DeploymentState readState() {
+    DeploymentState state = Json.readFile(getStateFile(), DeploymentState.class);
+    ConfigFiles.checkFormatVersion(
+        getStateFile(), state.formatVersion(), DeploymentState.FORMAT_VERSION);
+    return state;
+  }
+
+  private void createAuthority(Topology topology) throws IOException {
+    var random = new SecureRandom();
+    String clusterId = UUID.randomUUID().toString();
+    createPrivateDirectory(getAuthorityFile(""));
+    Path gatewayAuthority = getAuthorityFile(NodeTls.GATEWAY_AUTHORITY_FILE);
+    CertificateAuthority.createAuthority(gatewayAuthority, "Vadelma gateways " + clusterId);
+    CertificateAuthority.createAuthority(
+        getAuthorityFile(NodeTls.PROVIDER_AUTHORITY_FILE), "Vadelma providers " + clusterId);
+    DurableFiles.writeAtomically(getCaFile(), Files.readAllBytes(gatewayAuthority));
+
+    KeyWrapping wrapping = topology.keyring();
+    if (wrapping == null) {
+      Path passphraseFile = getAuthorityFile(PASSPHRASE_FILE);
+      DurableFiles.writeAtomically(passphraseFile, Credentials.generateToken(random) + "\n");
+      wrapping = KeyWrapping.withPassphraseFile(passphraseFile);
+    }
+    wrapping.writeSecretDurably(getAuthorityFile(KEYRING_FILE), Keyring.generate(random).toBytes());
+
+    String token = Credentials.generateToken(random);
+    DurableFiles.writeAtomically(getTokenFile(), token + "\n");
+    var rights = EnumSet.allOf(Credentials.Right.class);
+    var admin =
+        new Credentials.Credential("admin", Credentials.hashToken(token), rights, List.of(), 0);
+    new Credentials(1, List.of(admin)).writeDurably(getAuthorityFile(CREDENTIALS_FILE));
+
+    Json.writeFileDurably(
+        getStateFile(),
+        new DeploymentState(
+            DeploymentState.FORMAT_VERSION,
+            clusterId,
+            topology.resolveSettings().toSettings().pageBytes(),
+            placeShards(topology),
+            List.of(),
+            new Membership(0, List.of(), List.of())));
+  }
+
+  private static List<List<String>> placeShards(Topology topology) {
+    List<Topology.Gateway> gateways = topology.gateways();
+    return IntStream.range(0, topology.resolveShardCount())
+        .mapToObj(
+            shard ->
+                IntStream.range(shard, shard + topology.resolveReplicaCount())
+                    .mapToObj(index -> gateways.get(index % gateways.size()).name())
+                    .toList())
+        .toList();
+  }
+
+  private void checkFixedKeys(Topology topology, DeploymentState state) {
+    int shardCount = Objects.requireNonNullElse(topology.shards(), state.countShards());
+    checkFixedKey("shards", shardCount, state.countShards());
+    checkFixedKey("replicas", topology.resolveReplicaCount(), state.countReplicas());
+    int pageBytes = topology.resolveSettings().toSettings().pageBytes();
+    checkFixedKey("settings.page_bytes", pageBytes, state.pageBytes());
+  }
+
+  private void checkFixedKey(String key, int actual, int expected) {
+    if (actual != expected) {
+      throw new ConfigException(
+          getTopologyFile(),
+          key,
+          "is %d, but was fixed when the cluster was created; set it to %d"
+              .formatted(actual, expected));
+    }
+  }
+
+  private static DeploymentState updateMembership(DeploymentState state, Topology topology) {
+    var names = new ArrayList<>(state.storageNodeNames());
+    var nodes = new ArrayList<StorageMember>();
+    for (Topology.Node node : topology.nodes()) {
+      if (!names.contains(node.name())) {
+        names.add(node.name());
+      }
+      nodes.add(
+          new StorageMember(
+              names.indexOf(node.name()) + 1,
+              node.name(),
+              node.provider(),
+              node.resolveOperator(),
+              node.postgresql() == null ? StorageKind.NATIVE : StorageKind.POSTGRESQL,
+              Objects.requireNonNullElse(node.machine(), node.host()),
+              node.host(),
+              node.port(),
+              Boolean.TRUE.equals(node.draining())));
+    }
+    List<GatewayMember> gateways =
+        topology.gateways().stream()
+            .map(
+                gateway ->
+                    new GatewayMember(
+                        gateway.name(),
+                        gateway.host(),
+                        gateway.port(),
+                        gateway.resolveForwardPort(),
+                        gateway.resolveRaftPort(),
+                        Boolean.TRUE.equals(gateway.draining())))
+            .toList();
+    Membership previous = state.membership();
+    boolean isUnchanged = previous.gateways().equals(gateways) && previous.nodes().equals(nodes);
+    return new DeploymentState(
+        state.formatVersion(),
+        state.clusterId(),
+        state.pageBytes(),
+        state.initialPlacement(),
+        names,
+        isUnchanged ? previous : new Membership(previous.version() + 1, gateways, nodes));
+  }
+
+  private static List<Path> listDirectory(Path path) throws IOException {
+    try (var entries = Files.list(path)) {
+      return entries.toList();
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package com.vadelma.vault.deployment;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.PostgresqlConnection;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Translates {@link LocalClusterOptions} into a topology. Paths are relative to each bundle. */
+public final class LocalTopology {
+  private static final String HOST = "127.0.0.1";
+  private static final int DEFAULT_COUNT = 3;
+  private static final int MAX_COUNT = 250;
+  private static final int PORTS_PER_GATEWAY = 3;
+  private static final int POSTGRESQL_PORT = 5432;
+
+  private LocalTopology() {}
+
+  /** Describes a local gateway whose ports are {@code portStride} apart. */
+  public static Topology.Gateway createGateway(String name, int port, int portStride) {
+    return new Topology.Gateway(
+        name,
+        HOST,
+        port,
+        port + portStride,
+        port + 2 * portStride,
+        null,
+        List.of("localhost"),
+        "../../data/" + name,
+        "../../audit/" + name,
+        null);
+  }
+
+  /** Describes a local provider node, which counts as a machine of its own. */
+  public static Topology.Node createNode(String name, int provider, int port) {
+    String dataDirectory = "../../data/" + name;
+    return new Topology.Node(
+        name, provider, HOST, port, null, name, null, dataDirectory, null, null, null, null, null);
+  }
+
+  static Topology createTopology(LocalClusterOptions options) throws IOException {
+    int gatewayCount = checkCount("--gateways", options.gatewayCount);
+    int nodesPerProvider = checkCount("--nodes-per-provider", options.nodesPerProvider);
+    int portCount = PORTS_PER_GATEWAY * gatewayCount + Membership.PROVIDER_COUNT * nodesPerProvider;
+    int basePort = options.basePort == null ? FreePorts.findRange(portCount) : options.basePort;
+    var gateways = new ArrayList<Topology.Gateway>();
+    for (int index = 0; index < gatewayCount; index++) {
+      gateways.add(createGateway("g" + index, basePort + index, gatewayCount));
+    }
+    var nodes = new ArrayList<Topology.Node>();
+    int nextPort = basePort + PORTS_PER_GATEWAY * gatewayCount;
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      PostgresqlConnection connection = options.postgresqlProviders.get(provider);
+      if (connection != null) {
+        nodes.add(createPostgresqlNode(provider, connection));
+        continue;
+      }
+      for (int index = 0; index < nodesPerProvider; index++) {
+        nodes.add(createNode("p" + provider + "-n" + index, provider, nextPort++));
+      }
+    }
+    var topology = new Topology(null, null, null, null, null, null, gateways, nodes);
+    return options.topologyEditor.apply(applyOptions(topology, options));
+  }
+
+  /** Returns the topology of a reopened cluster; refuses options that would change its members. */
+  static Topology updateTopology(Topology topology, LocalClusterOptions options) {
+    long nodesPerProvider = topology.nodes().stream().filter(node -> node.provider() == 0).count();
+    checkUnchanged("--gateways", options.gatewayCount, topology.gateways().size());
+    if (options.postgresqlProviders.isEmpty()) {
+      checkUnchanged("--nodes-per-provider", options.nodesPerProvider, nodesPerProvider);
+    }
+    checkUnchanged("--base-port", options.basePort, topology.gateways().getFirst().port());
+    return applyOptions(topology, options);
+  }
+
+  private static Topology applyOptions(Topology topology, LocalClusterOptions options) {
+    SettingsOverrides settings = topology.resolveSettings().merge(options.settings);
+    return new Topology(
+        options.shardCount != null ? options.shardCount : topology.shards(),
+        options.replicaCount != null ? options.replicaCount : topology.replicas(),
+        options.cacheMib != null ? options.cacheMib : topology.cacheMib(),
+        topology.certificateDays(),
+        settings.values().isEmpty() ? null : settings,
+        topology.keyring(),
+        topology.gateways(),
+        topology.nodes().stream().map(node -> applyOptions(node, options)).toList());
+  }
+
+  private static Topology.Node applyOptions(Topology.Node node, LocalClusterOptions options) {
+    String requestLog = node.requestLog();
+    if (options.requestLog != null && node.postgresql() == null) {
+      requestLog = options.requestLog ? "../../logs/" + node.name() + ".requests.jsonl" : null;
+    }
+    return new Topology.Node(
+        node.name(),
+        node.provider(),
+        node.host(),
+        node.port(),
+        node.operator(),
+        node.machine(),
+        node.listen(),
+        node.dataDirectory(),
+        requestLog,
+        options.providerCapacityMib != null ? options.providerCapacityMib : node.capacityMib(),
+        node.reserveMib(),
+        node.postgresql(),
+        node.draining());
+  }
+
+  private static Topology.Node createPostgresqlNode(int provider, PostgresqlConnection connection) {
+    URI address = URI.create(connection.url().replaceFirst("^jdbc:", "").replaceFirst("\\?.*", ""));
+    String name = "p" + provider + "-pg";
+    String host = Objects.requireNonNullElse(address.getHost(), HOST);
+    int port = address.getPort() < 0 ? POSTGRESQL_PORT : address.getPort();
+    return new Topology.Node(
+        name, provider, host, port, null, name, null, null, null, null, null, connection, null);
+  }
+
+  private static int checkCount(String option, @Nullable Integer requested) {
+    int count = requireNonNullElse(requested, DEFAULT_COUNT);
+    if (count < DEFAULT_COUNT || count > MAX_COUNT) {
+      throw new ConfigException(
+          "%s is %d; give a value from %d to %d"
+              .formatted(option, count, DEFAULT_COUNT, MAX_COUNT));
+    }
+    return count;
+  }
+
+  private static void checkUnchanged(String option, @Nullable Integer requested, long actual) {
+    if (requested != null && requested != actual) {
+      throw new ConfigException(
+          "%s is %d, but the existing cluster has %d; omit the option, or give a new directory"
+              .formatted(option, requested, actual));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package com.vadelma.vault.deployment;
+
+import com.sun.management.OperatingSystemMXBean;
+import com.vadelma.vault.common.GatewayConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/** Builds a local node's command from the {@code *.jvm} files that the launcher also uses. */
+final class NodeCommandLine {
+  private static final int GATEWAY_MEMORY_PERCENT = 40;
+  private static final int PROVIDER_MEMORY_PERCENT = 25;
+  private static final int MAX_GATEWAY_HEAP_MIB = 8192;
+  private static final int MAX_PROVIDER_HEAP_MIB = 2048;
+  private static final int MIN_HEAP_MIB = 256;
+
+  private NodeCommandLine() {}
+
+  static List<String> buildCommand(
+      ClusterFile cluster, ClusterFile.Node node, LocalClusterOptions options) throws IOException {
+    var command = new ArrayList<String>();
+    if (options.detached) {
+      // In a session of its own, the node gets no signal from the caller's terminal.
+      command.add("setsid");
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(readOptions("common.jvm"));
+    command.addAll(readOptions(node.role() + ".jvm"));
+    command.add("-Xmx" + computeHeapMib(cluster, node, options) + "m");
+    String variable = "VADELMA_" + node.role().toUpperCase(Locale.ROOT) + "_OPTS";
+    command.addAll(splitWords(System.getenv().getOrDefault(variable, "")));
+    boolean isGateway = node.hasGatewayRole();
+    command.addAll(isGateway ? options.gatewayJvmArguments : options.providerJvmArguments);
+    command.add(isGateway ? options.gatewayMainClass : options.providerMainClass);
+    command.add(node.bundleDirectory().toString());
+    return command;
+  }
+
+  private static long computeHeapMib(
+      ClusterFile cluster, ClusterFile.Node node, LocalClusterOptions options) {
+    Integer requestedMib = node.hasGatewayRole() ? options.gatewayHeapMib : options.providerHeapMib;
+    if (requestedMib != null) {
+      return requestedMib;
+    }
+    long memoryMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long peerCount =
+        cluster.nodes().stream().filter(each -> each.role().equals(node.role())).count();
+    if (!node.hasGatewayRole()) {
+      long shareMib = memoryMib * PROVIDER_MEMORY_PERCENT / 100 / peerCount;
+      return Math.clamp(shareMib, MIN_HEAP_MIB, MAX_PROVIDER_HEAP_MIB);
+    }
+    long shareMib = memoryMib * GATEWAY_MEMORY_PERCENT / 100 / peerCount;
+    return Math.clamp(shareMib, MIN_HEAP_MIB, MAX_GATEWAY_HEAP_MIB)
+        + 2L * GatewayConfig.load(node.bundleDirectory()).cacheMib();
+  }
+
+  private static List<String> readOptions(String resourceName) throws IOException {
+    try (InputStream input = NodeCommandLine.class.getResourceAsStream(resourceName)) {
+      byte[] content = Objects.requireNonNull(input, resourceName).readAllBytes();
+      return splitWords(new String(content, StandardCharsets.UTF_8).replaceAll("#.*", ""));
+    }
+  }
+
+  private static List<String> splitWords(String text) {
+    return text.isBlank() ? List.of() : List.of(text.strip().split("\\s+"));
+  }
+}

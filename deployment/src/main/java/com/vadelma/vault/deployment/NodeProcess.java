@@ -1,0 +1,116 @@
+package com.vadelma.vault.deployment;
+
+import com.vadelma.vault.common.DurableFiles;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+
+/**
+ * One local node's process, found through its pid file. The process's start time is stored beside
+ * the pid, so that a reused pid is never signalled.
+ */
+final class NodeProcess {
+  // Indexes into the fields of /proc/PID/stat that follow the command name.
+  private static final int STATE_INDEX = 0;
+  private static final int THREAD_COUNT_INDEX = 17;
+  private static final int START_TIME_INDEX = 19;
+  private static final int LOG_TAIL_BYTES = 3000;
+
+  private final Path pidFile;
+  private final Path startTimeFile;
+  private final Path logFile;
+
+  NodeProcess(Path pidFile, Path logFile) {
+    this.pidFile = pidFile;
+    this.startTimeFile = pidFile.resolveSibling(pidFile.getFileName() + ".start");
+    this.logFile = logFile;
+  }
+
+  Process startProcess(List<String> command, Map<String, String> environment) throws IOException {
+    DurableFiles.createDirectories(pidFile.resolveSibling(""));
+    DurableFiles.createDirectories(logFile.resolveSibling(""));
+    var builder =
+        new ProcessBuilder(command)
+            .directory(logFile.resolveSibling("").toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    String startTime = readStat(process.pid()).map(stat -> stat.get(START_TIME_INDEX)).orElse("");
+    Files.writeString(startTimeFile, startTime);
+    Files.writeString(pidFile, process.pid() + "\n");
+    return process;
+  }
+
+  /** Returns the pid while any thread of the process remains, and so may hold its files. */
+  OptionalLong findPid() {
+    try {
+      long pid = Long.parseLong(Files.readString(pidFile).strip());
+      String startTime = Files.readString(startTimeFile);
+      return readStat(pid)
+          .filter(stat -> stat.get(START_TIME_INDEX).equals(startTime))
+          .filter(
+              stat ->
+                  !stat.get(STATE_INDEX).equals("Z")
+                      || Integer.parseInt(stat.get(THREAD_COUNT_INDEX)) > 1)
+          .map(_ -> OptionalLong.of(pid))
+          .orElse(OptionalLong.empty());
+    } catch (IOException | NumberFormatException e) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** Sends the signal {@code signalName}, such as "TERM", if the process runs. */
+  void sendSignal(String signalName) throws IOException {
+    OptionalLong pid = findPid();
+    if (pid.isPresent()) {
+      new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, "" + pid.getAsLong())
+          .redirectError(ProcessBuilder.Redirect.DISCARD)
+          .start()
+          .onExit()
+          .join();
+    }
+  }
+
+  void killProcess() {
+    findPid().ifPresent(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+  }
+
+  boolean waitForExit(Duration timeout) throws IOException {
+    return Polling.waitUntil(timeout, () -> findPid().isEmpty());
+  }
+
+  String readLogTail() throws IOException {
+    try (var input = Files.newInputStream(logFile)) {
+      input.skipNBytes(Math.max(0, Files.size(logFile) - LOG_TAIL_BYTES));
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8).strip();
+    }
+  }
+
+  private static Optional<List<String>> readStat(long pid) {
+    try {
+      String stat =
+          Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
+      return Optional.of(List.of(stat.substring(stat.lastIndexOf(')') + 2).split(" ")));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static String getAbsoluteClassPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,135 @@
+package com.vadelma.vault.deployment;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.vadelma.vault.common.ConfigFiles;
+import com.vadelma.vault.common.KeyWrapping;
+import com.vadelma.vault.common.PostgresqlConnection;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's description of a cluster, bound to a TOML file. {@code packaging/topology.toml}
+ * documents each key. A null component takes its default.
+ */
+public record Topology(
+    @Nullable Integer shards,
+    @Nullable Integer replicas,
+    @Nullable Integer cacheMib,
+    @Nullable Integer certificateDays,
+    @Nullable SettingsOverrides settings,
+    @Nullable KeyWrapping keyring,
+    List<Gateway> gateways,
+    List<Node> nodes) {
+  static final ObjectMapper TOML =
+      TomlMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
+          .build();
+
+  private static final int SHARDS_PER_GATEWAY = 2;
+
+  /** A gateway. Directories are strings because they are paths on another machine. */
+  public record Gateway(
+      String name,
+      String host,
+      int port,
+      @Nullable Integer forwardPort,
+      @Nullable Integer raftPort,
+      @Nullable String listen,
+      @Nullable List<String> aliases,
+      @Nullable String dataDirectory,
+      @Nullable String auditDirectory,
+      @Nullable Boolean draining) {
+    int resolveForwardPort() {
+      return Objects.requireNonNullElse(forwardPort, port + 1);
+    }
+
+    int resolveRaftPort() {
+      return Objects.requireNonNullElse(raftPort, port + 2);
+    }
+
+    String formatUrl() {
+      return "https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    }
+  }
+
+  /** A storage node: a provider process, or a PostgreSQL server if {@code postgresql} is set. */
+  public record Node(
+      String name,
+      int provider,
+      String host,
+      int port,
+      @Nullable String operator,
+      @Nullable String machine,
+      @Nullable String listen,
+      @Nullable String dataDirectory,
+      @Nullable String requestLog,
+      @Nullable Long capacityMib,
+      @Nullable Long reserveMib,
+      @Nullable PostgresqlConnection postgresql,
+      @Nullable Boolean draining) {
+    String resolveOperator() {
+      return Objects.requireNonNullElse(operator, "provider-" + provider);
+    }
+  }
+
+  /** Reads and validates {@code file}; throws ConfigException on a mistake. */
+  public static Topology read(Path file) {
+    Topology topology = ConfigFiles.read(TOML.getFactory(), file, Topology.class);
+    new TopologyValidator(file, topology).validateTopology();
+    return topology;
+  }
+
+  /** Returns this topology as TOML, with one table for each node. */
+  public String toToml() throws IOException {
+    var text = new StringBuilder();
+    ObjectNode clusterKeys = TOML.valueToTree(this);
+    clusterKeys.remove(List.of("gateways", "nodes"));
+    text.append(clusterKeys.isEmpty() ? "" : TOML.writeValueAsString(clusterKeys));
+    for (Gateway gateway : gateways) {
+      text.append("\n[[gateways]]\n").append(TOML.writeValueAsString(gateway));
+    }
+    for (Node node : nodes) {
+      text.append("\n[[nodes]]\n").append(TOML.writeValueAsString(node));
+    }
+    return text.toString();
+  }
+
+  /** Returns a topology with the same settings and other members. */
+  public Topology withMembers(List<Gateway> newGateways, List<Node> newNodes) {
+    return new Topology(
+        shards, replicas, cacheMib, certificateDays, settings, keyring, newGateways, newNodes);
+  }
+
+  int resolveShardCount() {
+    return Objects.requireNonNullElse(shards, SHARDS_PER_GATEWAY * gateways.size());
+  }
+
+  int resolveReplicaCount() {
+    return Objects.requireNonNullElse(replicas, 3);
+  }
+
+  int resolveCacheMib() {
+    return Objects.requireNonNullElse(cacheMib, 256);
+  }
+
+  int resolveCertificateDays() {
+    return Objects.requireNonNullElse(certificateDays, 365);
+  }
+
+  SettingsOverrides resolveSettings() {
+    return Objects.requireNonNullElse(settings, SettingsOverrides.NONE);
+  }
+}

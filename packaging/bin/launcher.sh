@@ -1,0 +1,49 @@
+# Shell functions shared by the checkout's ./vadelma and the package's bin/vadelma.
+
+# Exports JAVA_HOME for the first JDK of version 25, or exits with installation advice.
+find_jdk() {
+  local candidate path_java
+  path_java=$(readlink -f "$(command -v java)" 2>/dev/null || true)
+  for candidate in "${JAVA_HOME:-}" "${path_java%/bin/java}" /usr/lib/jvm/* /usr/java/* /opt/*jdk* \
+    /opt/java/* "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
+    if [[ -x $candidate/bin/java ]] && grep -qs '^JAVA_VERSION="25[."]' "$candidate/release"; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  cat >&2 <<'ADVICE'
+vadelma: JDK 25 was not found in JAVA_HOME, on PATH or under /usr/lib/jvm. Install it:
+  Debian 13, Ubuntu:  sudo apt-get install openjdk-25-jdk-headless
+  Fedora, RHEL:       sudo dnf install java-25-openjdk-devel
+  other systems:      unpack Temurin 25 (https://adoptium.net) and set JAVA_HOME to its directory
+ADVICE
+  exit 2
+}
+
+# run_jar JAR OPTIONS_DIRECTORY ARGUMENT... replaces the shell with the vadelma command.
+run_jar() {
+  local jar=$1 options_directory=$2 options extra_options
+  shift 2
+  case ${1:-} in
+    gateway)
+      options=("@$options_directory/gateway.jvm")
+      read -ra extra_options <<<"${VADELMA_GATEWAY_OPTS:-}"
+      ;;
+    provider)
+      options=("@$options_directory/provider.jvm")
+      read -ra extra_options <<<"${VADELMA_PROVIDER_OPTS:-}"
+      ;;
+    bench | import | export | verify | recover | audit)
+      options=(-XX:+UseZGC)
+      read -ra extra_options <<<"${VADELMA_OPTS:-}"
+      ;;
+    *)
+      # These commands end before the optimizing compiler pays for itself.
+      options=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)
+      read -ra extra_options <<<"${VADELMA_OPTS:-}"
+      ;;
+  esac
+  # The JVM decodes arguments and file names in the locale's encoding, and ids are UTF-8.
+  LC_ALL=C.UTF-8 exec "$JAVA_HOME/bin/java" "@$options_directory/common.jvm" \
+    "${options[@]}" "${extra_options[@]}" -jar "$jar" "$@"
+}
