@@ -1,0 +1,196 @@
+package com.vadelma.vault.gateway;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.EventLoops;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.consensus.GroupStatus;
+import com.vadelma.vault.gateway.access.Authenticator;
+import com.vadelma.vault.gateway.audit.AuditLog;
+import com.vadelma.vault.gateway.documents.ClusterDocuments;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes;
+import com.vadelma.vault.gateway.endpoints.GatewayStatus;
+import com.vadelma.vault.gateway.endpoints.KeyRoutes;
+import com.vadelma.vault.gateway.endpoints.StatusRoutes;
+import com.vadelma.vault.gateway.http.ApiEnvironment;
+import com.vadelma.vault.gateway.http.ExportRoutes;
+import com.vadelma.vault.gateway.http.HttpServer;
+import com.vadelma.vault.gateway.http.RequestMetrics;
+import com.vadelma.vault.gateway.http.Route;
+import com.vadelma.vault.gateway.monitoring.GatewayMetrics;
+import com.vadelma.vault.gateway.routing.CallHandlers;
+import com.vadelma.vault.gateway.routing.MemoryBudget;
+import com.vadelma.vault.gateway.routing.PeerTls;
+import com.vadelma.vault.gateway.routing.Router;
+import com.vadelma.vault.gateway.routing.RoutingEnvironment;
+import com.vadelma.vault.gateway.routing.ShardTable;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Everything between the clients and the shards: the HTTP API, access control and routing. */
+final class FrontEnd {
+  private static final int ACCEPT_BACKLOG = 16_384;
+
+  private final GatewayConfig config;
+  private final ShardTable shards;
+  private final CallHandlers callHandlers = new CallHandlers();
+  private final ClusterDocuments documents;
+  private final GatewayMetrics metrics;
+  private final NodeTls tls;
+  private final MemoryBudget budget;
+  private final AuditLog auditLog;
+  private final EventLoopGroup eventLoops;
+  private final Map<EventLoop, Router> routers = new LinkedHashMap<>();
+  private final List<Channel> clientListeners = new ArrayList<>();
+  private final HttpServer httpServer;
+  private volatile Supplier<List<GroupStatus>> raftStatus = List::of;
+  private volatile boolean draining;
+
+  /** Registers with {@code resources} everything that must be closed. */
+  FrontEnd(GatewayConfig config, MemoryBudget budget, Resources resources) throws IOException {
+    this.config = config;
+    this.budget = budget;
+    tls = NodeTls.load(config.tlsDirectory());
+    shards = new ShardTable(config.name(), config.shardCount());
+    metrics = new GatewayMetrics(shards);
+    documents = new ClusterDocuments(config, callHandlers);
+    auditLog =
+        resources.add(
+            new AuditLog(
+                config.auditDirectory(),
+                documents.getKeyring().get(),
+                config.name(),
+                AuditLog.ROTATION_BYTES));
+    eventLoops = resources.addEventLoops("http", Resources.getThreadCount("http"));
+    resources.add(documents);
+    var routing =
+        new RoutingEnvironment(
+            shards,
+            documents.getMembership(),
+            new PeerTls(tls, documents.getMembership()),
+            budget,
+            callHandlers);
+    eventLoops.forEach(
+        loop -> routers.put((EventLoop) loop, new Router((EventLoop) loop, routing)));
+    var authenticator = new Authenticator();
+    documents.getCredentials().addListener(authenticator::setCredentials);
+    var environment =
+        new ApiEnvironment(
+            documents.getKeyring().get(),
+            authenticator,
+            documents::isCurrent,
+            auditLog,
+            budget,
+            new RequestMetrics(metrics.getRegistry()));
+    httpServer = new HttpServer(tls, routers, environment, createRoutes(environment));
+  }
+
+  private List<Route> createRoutes(ApiEnvironment environment) {
+    List<Router> routerList = List.copyOf(routers.values());
+    var status =
+        new StatusRoutes(
+            shards, routerList, documents, auditLog, tls, () -> raftStatus.get(), () -> draining);
+    callHandlers.addHandler(GatewayStatus.FETCH, _ -> status.collectStatus());
+    metrics.addGauge(
+        "ready", "1 if /readyz succeeds", () -> status.listProblems().isEmpty() ? 1 : 0);
+    var routes = new ArrayList<>(status.getRoutes());
+    routes.add(metrics.getRoute());
+    routes.addAll(new ExportRoutes(shards, routerList, callHandlers, environment).getRoutes());
+    routes.addAll(new CredentialRoutes(documents.getCredentials()).getRoutes());
+    routes.addAll(new KeyRoutes(documents, routerList.getFirst(), config.shardCount()).getRoutes());
+    return List.copyOf(routes);
+  }
+
+  /** Opens the ports. {@code raftStatusSource} feeds {@code /v1/status}. */
+  void startListening(Supplier<List<GroupStatus>> raftStatusSource) {
+    raftStatus = raftStatusSource;
+    addGauges();
+    documents.startReplication(routers.values().iterator().next());
+    bindPort(
+        "forward_port",
+        config.forwardPort(),
+        channel -> Objects.requireNonNull(routers.get(channel.eventLoop())).acceptPeer(channel));
+    clientListeners.add(bindPort("http_port", config.httpPort(), httpServer::acceptClient));
+  }
+
+  private void addGauges() {
+    metrics.addGauge("connections", "Open client connections", httpServer::getConnectionCount);
+    metrics.addGauge("active_requests", "Unanswered requests", httpServer::getActiveRequestCount);
+    metrics.addGauge("reserved_bytes", "Memory held for bodies", budget::getReservedBytes);
+    metrics.addGauge(
+        "audit_available", "1 if the audit log is writable", () -> auditLog.isAvailable() ? 1 : 0);
+    metrics.addGauge(
+        "key_generation",
+        "The key generation that seals new pages",
+        () -> documents.getKeyring().get().getCurrentGeneration());
+    metrics.addGauge(
+        "certificate_expiry_timestamp_seconds",
+        "When this gateway's certificate expires",
+        () -> (double) tls.getCertificateExpiry().getEpochSecond());
+  }
+
+  private Channel bindPort(String key, int port, Consumer<Channel> acceptor) {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(EventLoops.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptor.accept(channel);
+                  }
+                })
+            .bind(config.host(), port)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new ConfigException(
+          "cannot listen on %s:%d (%s); free the port, or change %s"
+              .formatted(config.host(), port, bound.cause().getMessage(), key),
+          bound.cause());
+    }
+    return bound.channel();
+  }
+
+  /** Fails the readiness check and asks clients to go elsewhere, but still serves them. */
+  void startDraining() {
+    draining = true;
+    httpServer.startDraining();
+    clientListeners.forEach(listener -> listener.close().awaitUninterruptibly());
+  }
+
+  HttpServer getHttpServer() {
+    return httpServer;
+  }
+
+  ShardTable getShards() {
+    return shards;
+  }
+
+  ClusterDocuments getDocuments() {
+    return documents;
+  }
+
+  GatewayMetrics getMetrics() {
+    return metrics;
+  }
+
+  NodeTls getTls() {
+    return tls;
+  }
+}

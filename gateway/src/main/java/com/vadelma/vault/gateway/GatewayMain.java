@@ -1,0 +1,43 @@
+package com.vadelma.vault.gateway;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.GatewayConfig;
+import io.netty.util.ResourceLeakDetector;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The gateway process. Its one argument is the bundle directory. */
+public final class GatewayMain {
+  private static final int EXIT_USAGE = 2;
+
+  private GatewayMain() {}
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    try {
+      if (arguments.length != 1) {
+        throw new ConfigException("pass one argument, the gateway's bundle directory");
+      }
+      runGateway(GatewayConfig.load(Path.of(arguments[0])), Instrumentation.NONE);
+    } catch (ConfigException e) {
+      System.err.println("error: " + e.getMessage());
+      System.exit(EXIT_USAGE);
+    }
+  }
+
+  /** Runs a gateway until the process ends. On SIGTERM the gateway drains first. */
+  public static void runGateway(GatewayConfig config, Instrumentation instrumentation)
+      throws IOException, InterruptedException {
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    GatewayNode node = GatewayNode.start(config, instrumentation);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGateway(node), "shutdown"));
+    Thread.currentThread().join();
+  }
+
+  private static void stopGateway(GatewayNode node) {
+    try (node) {
+      node.drainRequests();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package com.vadelma.vault.gateway;
+
+import com.vadelma.vault.common.DataDirectory;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.consensus.ConsensusConfig;
+import com.vadelma.vault.consensus.ConsensusServer;
+import com.vadelma.vault.gateway.http.HttpServer;
+import com.vadelma.vault.gateway.routing.HostedShard;
+import com.vadelma.vault.gateway.routing.MemoryBudget;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running gateway. */
+public final class GatewayNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
+  private static final Duration QUIESCE_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration DISCONNECT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Resources resources;
+  private final FrontEnd frontEnd;
+  private final ConsensusServer consensus;
+
+  private GatewayNode(GatewayConfig config, Instrumentation instrumentation, Resources resources)
+      throws IOException {
+    this.resources = resources;
+    resources.add(DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
+    frontEnd =
+        new FrontEnd(config, MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()), resources);
+    var storageLoops = resources.addEventLoops("storage", Resources.getThreadCount("storage"));
+    var host = resources.add(new ShardHost(config, instrumentation, frontEnd, storageLoops));
+    var consensusConfig =
+        instrumentation
+            .consensusDecorator()
+            .apply(
+                new ConsensusConfig(
+                    config, frontEnd.getDocuments().getMembership(), frontEnd.getTls()));
+    consensus = resources.add(ConsensusServer.start(consensusConfig, host));
+    frontEnd.startListening(consensus::getStatus);
+    LOG.info("Gateway {} listens on {}:{}", config.name(), config.host(), config.httpPort());
+  }
+
+  /** Opens the ports and returns. {@code /readyz} tells when every shard is served. */
+  public static GatewayNode start(GatewayConfig config, Instrumentation instrumentation)
+      throws IOException {
+    var resources = new Resources();
+    try {
+      return new GatewayNode(config, instrumentation, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /** Sends clients elsewhere, hands over each leadership and finishes the requests in progress. */
+  public void drainRequests() throws InterruptedException {
+    frontEnd.startDraining();
+    List<HostedShard> shards = frontEnd.getShards().getShards();
+    shards.forEach(shard -> shard.setSuspended(true));
+    waitUntil(
+        () -> shards.stream().allMatch(shard -> shard.getPendingCount() == 0), QUIESCE_TIMEOUT);
+    if (!consensus.drain(TRANSFER_TIMEOUT)) {
+      LOG.warn("No other gateway took over the leadership of every shard");
+    }
+    shards.forEach(shard -> shard.setSuspended(false));
+    HttpServer server = frontEnd.getHttpServer();
+    waitUntil(() -> server.getConnectionCount() == 0, DISCONNECT_TIMEOUT);
+    waitUntil(() -> server.getActiveRequestCount() == 0, REQUEST_TIMEOUT);
+  }
+
+  private static void waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(2);
+    }
+  }
+
+  /** Stops at once. Requests in progress lose their connections. */
+  @Override
+  public void close() {
+    resources.close();
+  }
+}

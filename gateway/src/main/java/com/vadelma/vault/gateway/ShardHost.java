@@ -1,0 +1,89 @@
+package com.vadelma.vault.gateway;
+
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.consensus.LogStateMachine;
+import com.vadelma.vault.consensus.ReplicaHost;
+import com.vadelma.vault.gateway.documents.ClusterDocuments;
+import com.vadelma.vault.gateway.monitoring.PrometheusShardMetrics;
+import com.vadelma.vault.gateway.routing.EventLoopScheduler;
+import com.vadelma.vault.protocol.NettyStorageTransport;
+import com.vadelma.vault.shard.RecordCache;
+import com.vadelma.vault.shard.ShardEnvironment;
+import com.vadelma.vault.shard.ShardMetrics;
+import com.vadelma.vault.shard.ShardReplica;
+import com.vadelma.vault.shard.TinyLfuCache;
+import io.netty.channel.EventLoopGroup;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Runs each shard replica on a thread of its own, with its own connections to the providers. */
+final class ShardHost implements ReplicaHost, AutoCloseable {
+  private final GatewayConfig config;
+  private final Instrumentation instrumentation;
+  private final FrontEnd frontEnd;
+  private final EventLoopGroup storageLoops;
+  private final RecordCache cache;
+  private final ShardMetrics metrics;
+  private final Map<Integer, Resources> replicas = new ConcurrentHashMap<>();
+
+  ShardHost(
+      GatewayConfig config,
+      Instrumentation instrumentation,
+      FrontEnd frontEnd,
+      EventLoopGroup storageLoops) {
+    this.config = config;
+    this.instrumentation = instrumentation;
+    this.frontEnd = frontEnd;
+    this.storageLoops = storageLoops;
+    cache = new TinyLfuCache((long) config.cacheMib() << 20);
+    metrics =
+        new PrometheusShardMetrics(
+            frontEnd.getMetrics().getRegistry(), frontEnd.getDocuments().getMembership().get());
+  }
+
+  @Override
+  public LogStateMachine openReplica(int shard) {
+    closeReplica(shard);
+    var resources = new Resources();
+    replicas.put(shard, resources);
+    var transport = resources.add(new NettyStorageTransport(storageLoops, frontEnd.getTls()));
+    var scheduler = new EventLoopScheduler(resources.addEventLoops("shard" + shard, 1).next());
+    ClusterDocuments documents = frontEnd.getDocuments();
+    var replica =
+        new ShardReplica(
+            new ShardEnvironment(
+                shard,
+                config.shardSettings(),
+                scheduler,
+                new SecureRandom(),
+                documents.getKeyring(),
+                documents.getMembership(),
+                instrumentation.transportDecorator().apply(transport),
+                cache,
+                metrics,
+                instrumentation.observer(),
+                instrumentation.disabledMechanisms()));
+    // A leader with an outdated keyring could meet pages that it cannot open.
+    return frontEnd.getShards().addShard(shard, replica, scheduler, documents::isCurrent);
+  }
+
+  @Override
+  public void closeReplica(int shard) {
+    Resources resources = replicas.remove(shard);
+    if (resources != null) {
+      frontEnd.getShards().removeShard(shard);
+      resources.close();
+    }
+  }
+
+  @Override
+  public void onFatalError(Throwable cause) {
+    EventLoopScheduler.haltProcess(cause);
+  }
+
+  @Override
+  public void close() {
+    replicas.keySet().forEach(this::closeReplica);
+  }
+}

@@ -1,0 +1,67 @@
+package com.vadelma.vault.gateway.access;
+
+import com.vadelma.vault.common.Credentials.Credential;
+import com.vadelma.vault.common.Credentials.Right;
+import io.github.bucket4j.Bucket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An authenticated credential and its rate limit at this gateway. Thread-safe. */
+public final class Caller {
+  private final Credential credential;
+  private final List<byte[]> idPrefixes;
+  private final @Nullable Bucket bucket;
+
+  Caller(Credential credential) {
+    this.credential = credential;
+    idPrefixes =
+        credential.idPrefixes().stream()
+            .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
+            .toList();
+    int rate = credential.requestsPerSecond();
+    bucket =
+        rate == 0
+            ? null
+            : Bucket.builder()
+                .withNanosecondPrecision()
+                .addLimit(limit -> limit.capacity(rate).refillGreedy(rate, Duration.ofSeconds(1)))
+                .build();
+  }
+
+  Credential getCredential() {
+    return credential;
+  }
+
+  public String getName() {
+    return credential.name();
+  }
+
+  public boolean hasRight(Right right) {
+    return credential.rights().contains(right);
+  }
+
+  public boolean mayUseId(byte[] id) {
+    for (byte[] prefix : idPrefixes) {
+      if (id.length >= prefix.length
+          && Arrays.equals(id, 0, prefix.length, prefix, 0, prefix.length)) {
+        return true;
+      }
+    }
+    return idPrefixes.isEmpty();
+  }
+
+  /** Counts one request, or returns false if it would exceed the rate limit. */
+  public boolean tryCountRequest() {
+    return bucket == null || bucket.tryConsume(1);
+  }
+
+  /** Counts one request, waiting until the rate limit allows it. */
+  public void awaitRateLimit() throws InterruptedException {
+    if (bucket != null) {
+      bucket.asBlocking().consume(1);
+    }
+  }
+}

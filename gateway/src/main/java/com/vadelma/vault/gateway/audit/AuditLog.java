@@ -1,0 +1,124 @@
+package com.vadelma.vault.gateway.audit;
+
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's audit log. Thread-safe.
+ *
+ * <p>Entries collect in memory, and one thread writes and syncs them as a block every 100 ms, so a
+ * crash loses the entries since the last block. While the disk fails or lags, the entries stay in
+ * memory and {@link #isAvailable} tells the gateway to refuse requests.
+ */
+public final class AuditLog implements AutoCloseable {
+  public static final long ROTATION_BYTES = 128 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+  private static final int FLUSH_INTERVAL_MILLIS = 100;
+
+  /** The other half of the buffer is for requests that were admitted before the refusals began. */
+  private static final int MAX_BACKLOG_BYTES = AuditChain.MAX_ENTRY_BYTES / 2;
+
+  private final AuditWriter writer;
+  private final ScheduledExecutorService flusher =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("audit").daemon().factory());
+  private final ByteBuffer backlog = ByteBuffer.allocate(AuditChain.MAX_ENTRY_BYTES);
+  private long lostCount;
+  private boolean failing;
+  private volatile boolean available = true;
+  private volatile AuditChain.Head head;
+
+  /** Opens the log in {@code directory} and starts a new file after {@code rotationBytes}. */
+  public AuditLog(Path directory, Keyring keyring, String gatewayName, long rotationBytes)
+      throws IOException {
+    writer = new AuditWriter(directory, new AuditChain(keyring, gatewayName), rotationBytes);
+    head = writer.getHead();
+    append(AuditEntry.createMarker(Action.START, 0));
+    flushBacklog();
+    flusher.scheduleWithFixedDelay(
+        this::flushBacklog, FLUSH_INTERVAL_MILLIS, FLUSH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns whether the gateway may admit requests that need an entry. */
+  public boolean isAvailable() {
+    return available;
+  }
+
+  /** Returns the number of blocks on disk and the last one's MAC, as {@code COUNT:HEX}. */
+  public String describeHead() {
+    return formatHead(head);
+  }
+
+  static String formatHead(AuditChain.Head head) {
+    return head.nextNumber() + ":" + HexFormat.of().formatHex(head.mac());
+  }
+
+  public synchronized void append(AuditEntry entry) {
+    if (backlog.remaining() < AuditEntry.MAX_BYTES) {
+      lostCount++;
+      return;
+    }
+    entry.writeTo(backlog);
+    if (backlog.position() > MAX_BACKLOG_BYTES) {
+      available = false;
+    }
+  }
+
+  private void flushBacklog() {
+    ByteBuffer entries = viewBacklog();
+    int length = entries.remaining();
+    if (length == 0) {
+      return;
+    }
+    try {
+      writer.appendDurably(entries);
+      head = writer.getHead();
+      removeFromBacklog(length);
+    } catch (IOException e) {
+      recordFailure(e);
+    }
+  }
+
+  /** Appends go behind the view, so the writer may read it without the lock. */
+  private synchronized ByteBuffer viewBacklog() {
+    return backlog.duplicate().flip();
+  }
+
+  private synchronized void removeFromBacklog(int length) {
+    backlog.flip().position(length).compact();
+    if (failing) {
+      LOG.info("The audit log is writable again");
+    }
+    failing = false;
+    available = backlog.position() <= MAX_BACKLOG_BYTES;
+    if (lostCount > 0 && backlog.remaining() >= AuditEntry.MAX_BYTES) {
+      append(AuditEntry.createMarker(Action.LOST, lostCount));
+      lostCount = 0;
+    }
+  }
+
+  private synchronized void recordFailure(IOException failure) {
+    if (!failing) {
+      LOG.error("Refusing requests until the audit log is writable: {}", failure.toString());
+    }
+    failing = true;
+    available = false;
+  }
+
+  @Override
+  public void close() {
+    flusher.close();
+    append(AuditEntry.createMarker(Action.STOP, 0));
+    flushBacklog();
+  }
+}

@@ -1,0 +1,115 @@
+package com.vadelma.vault.gateway.audit;
+
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.audit.AuditChain.Block;
+import com.vadelma.vault.gateway.audit.AuditChain.Head;
+import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and verifies one gateway's audit log, also while the gateway writes it. */
+public final class AuditReader {
+  /**
+   * The result of a verification.
+   *
+   * @param head in the form of {@link AuditLog#describeHead}
+   * @param errors evidence of modification or damage
+   * @param warnings gaps that the gateway's own operation or archiving explains
+   */
+  public record Report(long entryCount, String head, List<String> errors, List<String> warnings) {}
+
+  private final Consumer<AuditEntry> consumer;
+  private final List<String> errors = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
+  private @Nullable String unseenHead;
+  private @Nullable Head head;
+  private @Nullable AuditEntry previousEntry;
+  private long entryCount;
+
+  private AuditReader(@Nullable String knownHead, Consumer<AuditEntry> consumer) {
+    unseenHead = knownHead;
+    this.consumer = consumer;
+  }
+
+  /**
+   * Passes each authentic entry in {@code directory} to {@code consumer}, in order.
+   *
+   * @param knownHead a head noted earlier, which the log must still contain; or null
+   */
+  public static Report readLog(
+      Path directory,
+      Keyring keyring,
+      String gatewayName,
+      @Nullable String knownHead,
+      Consumer<AuditEntry> consumer)
+      throws IOException {
+    return new AuditReader(knownHead, consumer)
+        .readFiles(AuditFiles.listFiles(directory), new AuditChain(keyring, gatewayName));
+  }
+
+  private Report readFiles(List<Path> files, AuditChain chain) throws IOException {
+    for (Path file : files) {
+      long fileBytes = Files.size(file);
+      long validBytes = AuditFiles.readBlocks(file, chain, block -> readBlock(file, block));
+      if (validBytes >= fileBytes) {
+        continue;
+      }
+      if (AuditFiles.endsWithPartialBlock(file, validBytes)) {
+        warnings.add("%s ends with an incomplete block at byte %d".formatted(file, validBytes));
+      } else {
+        errors.add("%s: the block at byte %d is not authentic".formatted(file, validBytes));
+      }
+    }
+    if (head == null) {
+      errors.add("the directory holds no authentic block; check the path and the bundle");
+    }
+    if (unseenHead != null) {
+      errors.add("the log lacks the known head " + unseenHead + "; blocks were removed");
+    }
+    return new Report(
+        entryCount, AuditLog.formatHead(head == null ? Head.EMPTY : head), errors, warnings);
+  }
+
+  private void readBlock(Path file, Block block) {
+    Head before = block.getHeadBefore();
+    if (head == null && before.nextNumber() > 0) {
+      warnings.add(
+          "the log starts at block " + before.nextNumber() + "; older files are elsewhere");
+    } else if (head != null && !head.matches(before)) {
+      errors.add(
+          "%s: block %d does not continue block %d; blocks were removed or reordered"
+              .formatted(file, before.nextNumber(), head.nextNumber() - 1));
+    }
+    head = block.getHeadAfter();
+    if (unseenHead != null && unseenHead.equals(AuditLog.formatHead(head))) {
+      unseenHead = null;
+    }
+    for (ByteBuffer entries = block.getEntries(); entries.hasRemaining(); ) {
+      readEntry(AuditEntry.readFrom(entries));
+    }
+  }
+
+  private void readEntry(AuditEntry entry) {
+    if (entry.action() == Action.START
+        && previousEntry != null
+        && previousEntry.action() != Action.STOP) {
+      warnings.add(
+          "the gateway crashed; entries just after %s may be missing"
+              .formatted(Instant.ofEpochMilli(previousEntry.timeMillis())));
+    } else if (entry.action() == Action.LOST) {
+      warnings.add(
+          "%d entries before %s were lost while the disk failed"
+              .formatted(entry.version(), Instant.ofEpochMilli(entry.timeMillis())));
+    }
+    previousEntry = entry;
+    entryCount++;
+    consumer.accept(entry);
+  }
+}

@@ -1,0 +1,173 @@
+package com.vadelma.vault.gateway.documents;
+
+import com.vadelma.vault.common.Credentials;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.MembershipFile;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.routing.CallHandlers;
+import com.vadelma.vault.gateway.routing.PeerCaller;
+import com.vadelma.vault.gateway.routing.PeerMethod;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The documents that all gateways share. Each gateway keeps asking the others for newer versions,
+ * which brings up to date one that was down or cut off. Thread-safe.
+ */
+public final class ClusterDocuments implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterDocuments.class);
+  private static final int TICK_MILLIS = 50;
+  private static final long PULL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MAX_STALENESS_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record KnownVersions(Map<String, Long> versions) {}
+
+  private record NewerValues(Map<String, byte[]> values) {}
+
+  private static final PeerMethod<KnownVersions, NewerValues> PULL =
+      new PeerMethod<>("documents.pull", KnownVersions.class, NewerValues.class);
+
+  private final String gatewayName;
+  private final ReplicatedDocument<Membership> membership;
+  private final ReplicatedDocument<Credentials> credentials;
+  private final ReplicatedDocument<Keyring> keyring;
+  private final List<ReplicatedDocument<?>> documents;
+  private final Map<String, Long> lastPullNanos = new ConcurrentHashMap<>();
+  private final Set<String> pendingPulls = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("documents").daemon().factory());
+  private volatile @Nullable PeerCaller caller;
+  private volatile long currentUntilNanos = System.nanoTime();
+
+  /** Reads the documents from the bundle and serves them to other gateways. */
+  public ClusterDocuments(GatewayConfig config, CallHandlers handlers) throws IOException {
+    gatewayName = config.name();
+    var membershipFormat =
+        new JsonFormat<>(
+            "membership",
+            Membership.class,
+            Membership::version,
+            config.membershipFile(),
+            MembershipFile::read,
+            (value, file) -> MembershipFile.writeDurably(file, value));
+    var credentialsFormat =
+        new JsonFormat<>(
+            "credentials",
+            Credentials.class,
+            Credentials::version,
+            config.credentialsFile(),
+            Credentials::read,
+            Credentials::writeDurably);
+    var keyringFormat = new KeyringFormat(config.keyringFile(), config.keyWrapping());
+    membership = new ReplicatedDocument<>(membershipFormat, handlers, this::getQuorum);
+    credentials = new ReplicatedDocument<>(credentialsFormat, handlers, this::getQuorum);
+    keyring = new ReplicatedDocument<>(keyringFormat, handlers, this::getQuorum);
+    documents = List.of(membership, credentials, keyring);
+    handlers.addHandler(PULL, this::collectNewerValues);
+  }
+
+  public void startReplication(PeerCaller peerCaller) {
+    caller = peerCaller;
+    timer.scheduleWithFixedDelay(this::pullFromPeers, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Change at most one gateway at a time, so that consecutive majorities overlap. */
+  public ReplicatedDocument<Membership> getMembership() {
+    return membership;
+  }
+
+  public ReplicatedDocument<Credentials> getCredentials() {
+    return credentials;
+  }
+
+  public ReplicatedDocument<Keyring> getKeyring() {
+    return keyring;
+  }
+
+  /** Returns whether this gateway holds every change that was acknowledged over 5 s ago. */
+  public boolean isCurrent() {
+    return System.nanoTime() - currentUntilNanos < 0;
+  }
+
+  private GatewayQuorum getQuorum() {
+    return new GatewayQuorum(Objects.requireNonNull(caller), membership.get());
+  }
+
+  private NewerValues collectNewerValues(KnownVersions known) {
+    var values = new HashMap<String, byte[]>();
+    for (ReplicatedDocument<?> document : documents) {
+      if (document.getVersion() > known.versions().getOrDefault(document.getName(), -1L)) {
+        values.put(document.getName(), document.encodeValue());
+      }
+    }
+    return new NewerValues(values);
+  }
+
+  /** The call to this gateway itself makes it count towards the majority like any other. */
+  private void pullFromPeers() {
+    GatewayQuorum quorum = getQuorum();
+    for (GatewayMember member : quorum.membership().gateways()) {
+      String peer = member.name();
+      long startNanos = System.nanoTime();
+      Long lastNanos = lastPullNanos.get(peer);
+      if ((lastNanos == null || startNanos - lastNanos > PULL_INTERVAL_NANOS)
+          && pendingPulls.add(peer)) {
+        var versions = new HashMap<String, Long>();
+        documents.forEach(document -> versions.put(document.getName(), document.getVersion()));
+        quorum
+            .caller()
+            .callGateway(peer, PULL, new KnownVersions(versions))
+            .thenAccept(newer -> applyPull(peer, startNanos, newer))
+            .whenComplete((_, _) -> pendingPulls.remove(peer));
+      }
+    }
+  }
+
+  private synchronized void applyPull(String peer, long startNanos, NewerValues newer) {
+    if (timer.isShutdown()) {
+      return;
+    }
+    for (ReplicatedDocument<?> document : documents) {
+      byte[] value = newer.values().get(document.getName());
+      try {
+        if (value != null) {
+          document.commitValue(value);
+        }
+      } catch (IOException | RuntimeException e) {
+        LOG.error("{} cannot store the new {}: {}", gatewayName, document.getName(), e.toString());
+        lastPullNanos.remove(peer);
+        return;
+      }
+    }
+    lastPullNanos.put(peer, startNanos);
+    List<GatewayMember> members = membership.get().gateways();
+    // The majority's oldest pull is the (size / 2 + 1)-th most recent.
+    members.stream()
+        .map(member -> lastPullNanos.get(member.name()))
+        .filter(Objects::nonNull)
+        .sorted((left, right) -> Long.signum(right - left))
+        .skip(members.size() / 2)
+        .findFirst()
+        .ifPresent(oldestNanos -> currentUntilNanos = oldestNanos + MAX_STALENESS_NANOS);
+  }
+
+  @Override
+  public synchronized void close() {
+    timer.shutdownNow();
+  }
+}

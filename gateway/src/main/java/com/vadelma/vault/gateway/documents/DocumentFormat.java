@@ -1,0 +1,28 @@
+package com.vadelma.vault.gateway.documents;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** How one kind of replicated document is versioned, sent and stored. */
+interface DocumentFormat<T> {
+  String getName();
+
+  /** Every change must increase the version. */
+  long getVersion(T value);
+
+  byte[] encode(T value);
+
+  T decode(byte[] bytes);
+
+  /** Returns the file in the gateway's bundle that holds the committed value. */
+  Path getFile();
+
+  T readValue() throws IOException;
+
+  void writeValueDurably(T value) throws IOException;
+
+  /** Reads a file that may hold an encoded value, and so needs the same protection. */
+  byte[] readProtectedFile(Path file) throws IOException;
+
+  void writeProtectedFileDurably(Path file, byte[] content) throws IOException;
+}

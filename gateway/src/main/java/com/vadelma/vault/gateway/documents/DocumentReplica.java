@@ -1,0 +1,103 @@
+package com.vadelma.vault.gateway.documents;
+
+import com.vadelma.vault.common.ConfigFiles;
+import com.vadelma.vault.common.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One gateway's copy of a document: the committed value, and a Paxos acceptor for the next one. The
+ * acceptor's state is JSON in {@code FILE.ballot}. Each method returns once its effect is durable.
+ */
+final class DocumentReplica<T> {
+  private static final int FORMAT_VERSION = 1;
+
+  /** A ballot, with the value that it proposes in the accept phase. */
+  record Proposal(long ballot, byte[] value) {}
+
+  /**
+   * An acceptor's answer.
+   *
+   * @param promisedBallot equals the proposer's ballot if the acceptor agreed
+   */
+  record Vote(long promisedBallot, @Nullable Proposal accepted, byte[] committed) {}
+
+  private record AcceptorState(
+      int formatVersion, long promisedBallot, @Nullable Proposal accepted) {}
+
+  private final DocumentFormat<T> format;
+  private final Path stateFile;
+  private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
+  private volatile T committed;
+  private AcceptorState state = new AcceptorState(FORMAT_VERSION, 0, null);
+
+  DocumentReplica(DocumentFormat<T> format) throws IOException {
+    this.format = format;
+    committed = format.readValue();
+    stateFile = format.getFile().resolveSibling(format.getFile().getFileName() + ".ballot");
+    if (Files.exists(stateFile)) {
+      state = Json.fromBytes(format.readProtectedFile(stateFile), AcceptorState.class);
+      ConfigFiles.checkFormatVersion(stateFile, state.formatVersion(), FORMAT_VERSION);
+    }
+  }
+
+  T getCommitted() {
+    return committed;
+  }
+
+  synchronized long getPromisedBallot() {
+    return state.promisedBallot();
+  }
+
+  synchronized void addListener(Consumer<T> listener) {
+    listeners.add(listener);
+    listener.accept(committed);
+  }
+
+  synchronized Vote promiseBallot(long ballot) throws IOException {
+    if (ballot > state.promisedBallot()) {
+      saveState(ballot, state.accepted());
+    }
+    return createVote();
+  }
+
+  synchronized Vote acceptProposal(Proposal proposal) throws IOException {
+    if (proposal.ballot() >= state.promisedBallot()) {
+      saveState(proposal.ballot(), proposal);
+    }
+    return createVote();
+  }
+
+  /** Adopts a value that a majority has accepted, unless a newer one is already committed. */
+  synchronized boolean commitValue(byte[] encoded) throws IOException {
+    T value = format.decode(encoded);
+    if (format.getVersion(value) <= format.getVersion(committed)) {
+      return false;
+    }
+    format.writeValueDurably(value);
+    committed = value;
+    listeners.forEach(listener -> listener.accept(value));
+    Proposal accepted = state.accepted();
+    if (accepted != null
+        && format.getVersion(format.decode(accepted.value())) < format.getVersion(value)) {
+      // An outdated proposal must not keep a retired key on disk.
+      saveState(state.promisedBallot(), new Proposal(accepted.ballot(), encoded));
+    }
+    return true;
+  }
+
+  private Vote createVote() {
+    return new Vote(state.promisedBallot(), state.accepted(), format.encode(committed));
+  }
+
+  private void saveState(long promisedBallot, @Nullable Proposal accepted) throws IOException {
+    var next = new AcceptorState(FORMAT_VERSION, promisedBallot, accepted);
+    format.writeProtectedFileDurably(stateFile, Json.toBytes(next));
+    state = next;
+  }
+}

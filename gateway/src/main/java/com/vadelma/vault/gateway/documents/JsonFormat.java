@@ -1,0 +1,69 @@
+package com.vadelma.vault.gateway.documents;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** A document that holds no secret. */
+record JsonFormat<T>(
+    String name,
+    Class<T> type,
+    ToLongFunction<T> versionGetter,
+    Path file,
+    Function<Path, T> reader,
+    FileWriter<T> writer)
+    implements DocumentFormat<T> {
+  @FunctionalInterface
+  interface FileWriter<T> {
+    void writeDurably(T value, Path file) throws IOException;
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public long getVersion(T value) {
+    return versionGetter.applyAsLong(value);
+  }
+
+  @Override
+  public byte[] encode(T value) {
+    return Json.toBytes(value);
+  }
+
+  @Override
+  public T decode(byte[] bytes) {
+    return Json.fromBytes(bytes, type);
+  }
+
+  @Override
+  public Path getFile() {
+    return file;
+  }
+
+  @Override
+  public T readValue() {
+    return reader.apply(file);
+  }
+
+  @Override
+  public void writeValueDurably(T value) throws IOException {
+    writer.writeDurably(value, file);
+  }
+
+  @Override
+  public byte[] readProtectedFile(Path path) throws IOException {
+    return Files.readAllBytes(path);
+  }
+
+  @Override
+  public void writeProtectedFileDurably(Path path, byte[] content) throws IOException {
+    DurableFiles.writeAtomically(path, content);
+  }
+}

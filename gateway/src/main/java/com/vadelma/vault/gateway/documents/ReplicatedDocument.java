@@ -1,0 +1,156 @@
+package com.vadelma.vault.gateway.documents;
+
+import com.vadelma.vault.gateway.documents.DocumentReplica.Proposal;
+import com.vadelma.vault.gateway.documents.DocumentReplica.Vote;
+import com.vadelma.vault.gateway.http.Problem;
+import com.vadelma.vault.gateway.http.ProblemException;
+import com.vadelma.vault.gateway.routing.CallHandlers;
+import com.vadelma.vault.gateway.routing.PeerMethod;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * A small, rarely changed value that every gateway holds in its bundle. Thread-safe.
+ *
+ * <p>A change is one round of compare-and-swap Paxos among all gateways (promise, accept), followed
+ * by a commit. So concurrent changes at different gateways never overwrite each other, and {@link
+ * #get} returns only values that are durable on a majority.
+ */
+public final class ReplicatedDocument<T> implements Supplier<T> {
+  private static final int MAX_ATTEMPTS = 8;
+  private static final int BACKOFF_MILLIS = 100;
+
+  /** The random low bits of a ballot tell proposers apart. The high bits count rounds. */
+  private static final int BALLOT_RANDOM_BITS = 36;
+
+  private final DocumentFormat<T> format;
+  private final DocumentReplica<T> replica;
+  private final Supplier<GatewayQuorum> quorumSource;
+  private final PeerMethod<Long, Vote> promiseMethod;
+  private final PeerMethod<Proposal, Vote> acceptMethod;
+  private final PeerMethod<byte[], Boolean> commitMethod;
+
+  ReplicatedDocument(
+      DocumentFormat<T> format, CallHandlers handlers, Supplier<GatewayQuorum> quorumSource)
+      throws IOException {
+    this.format = format;
+    this.quorumSource = quorumSource;
+    replica = new DocumentReplica<>(format);
+    promiseMethod = new PeerMethod<>(format.getName() + ".promise", Long.class, Vote.class);
+    acceptMethod = new PeerMethod<>(format.getName() + ".accept", Proposal.class, Vote.class);
+    commitMethod = new PeerMethod<>(format.getName() + ".commit", byte[].class, Boolean.class);
+    handlers.addHandler(promiseMethod, replica::promiseBallot);
+    handlers.addHandler(acceptMethod, replica::acceptProposal);
+    handlers.addHandler(commitMethod, replica::commitValue);
+  }
+
+  /** Returns the newest committed value that this gateway knows. Never blocks. */
+  @Override
+  public T get() {
+    return replica.getCommitted();
+  }
+
+  /** Calls {@code listener} with the current value and with each later one. */
+  public void addListener(Consumer<T> listener) {
+    replica.addListener(listener);
+  }
+
+  /**
+   * Applies {@code change} once to the newest value in the cluster. When this returns, the result
+   * is durable on a majority of the gateways and in effect on all that are reachable.
+   *
+   * @param change returns its argument or a value with a higher version, or throws {@link
+   *     ProblemException} to refuse
+   * @throws ProblemException with status 503 if nothing changed, or 504 if that is unknown
+   */
+  public synchronized T updateValue(UnaryOperator<T> change) throws InterruptedException {
+    long highestBallot = replica.getPromisedBallot();
+    for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
+      long ballot = createBallotAbove(highestBallot);
+      GatewayQuorum quorum = quorumSource.get();
+      List<Vote> votes = quorum.callAll(promiseMethod, ballot);
+      List<Vote> promises = selectAgreeing(votes, ballot);
+      if (quorum.isMajority(promises.size())) {
+        return proposeChange(quorum, ballot, selectNewestValue(promises), change);
+      }
+      if (!quorum.isMajority(votes.size())) {
+        break;
+      }
+      highestBallot = votes.stream().mapToLong(Vote::promisedBallot).max().orElseThrow();
+      Thread.sleep(ThreadLocalRandom.current().nextInt(attempt * BACKOFF_MILLIS));
+    }
+    throw new ProblemException(Problem.NO_QUORUM);
+  }
+
+  private static long createBallotAbove(long ballot) {
+    return ((ballot >>> BALLOT_RANDOM_BITS) + 1) << BALLOT_RANDOM_BITS
+        | ThreadLocalRandom.current().nextLong(1L << BALLOT_RANDOM_BITS);
+  }
+
+  private static List<Vote> selectAgreeing(List<Vote> votes, long ballot) {
+    return votes.stream().filter(vote -> vote.promisedBallot() == ballot).toList();
+  }
+
+  /** A committed value counts too, since a gateway that joined later has accepted nothing. */
+  private T selectNewestValue(List<Vote> promises) {
+    Stream<byte[]> latestAccepted =
+        promises.stream()
+            .map(Vote::accepted)
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(Proposal::ballot))
+            .map(Proposal::value)
+            .stream();
+    return Stream.concat(promises.stream().map(Vote::committed), latestAccepted)
+        .map(format::decode)
+        .max(Comparator.comparingLong(format::getVersion))
+        .orElseThrow();
+  }
+
+  private T proposeChange(GatewayQuorum quorum, long ballot, T current, UnaryOperator<T> change) {
+    T next;
+    try {
+      next = change.apply(current);
+    } catch (ProblemException refusal) {
+      // The refusal may rest on an interrupted change, such as a revocation: complete that first.
+      replicateValue(quorum, ballot, current);
+      throw refusal;
+    }
+    replicateValue(quorum, ballot, next);
+    return next;
+  }
+
+  private void replicateValue(GatewayQuorum quorum, long ballot, T value) {
+    byte[] encoded = format.encode(value);
+    List<Vote> votes = quorum.callAll(acceptMethod, new Proposal(ballot, encoded));
+    if (!quorum.isMajority(selectAgreeing(votes, ballot).size())
+        || !quorum.isMajority(quorum.callAll(commitMethod, encoded).size())) {
+      throw new ProblemException(
+          Problem.OUTCOME_UNKNOWN,
+          "A gateway failed or another change interfered, so this change may or may not take"
+              + " effect. Repeat the command.");
+    }
+  }
+
+  String getName() {
+    return format.getName();
+  }
+
+  long getVersion() {
+    return format.getVersion(get());
+  }
+
+  byte[] encodeValue() {
+    return format.encode(get());
+  }
+
+  void commitValue(byte[] encoded) throws IOException {
+    replica.commitValue(encoded);
+  }
+}

@@ -1,0 +1,139 @@
+package com.vadelma.vault.gateway.endpoints;
+
+import com.vadelma.vault.common.Credentials;
+import com.vadelma.vault.common.Credentials.Credential;
+import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.documents.ReplicatedDocument;
+import com.vadelma.vault.gateway.http.Problem;
+import com.vadelma.vault.gateway.http.ProblemException;
+import com.vadelma.vault.gateway.http.Reply;
+import com.vadelma.vault.gateway.http.Route;
+import com.vadelma.vault.shard.Operation;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists, issues and revokes credentials. */
+public final class CredentialRoutes {
+  private static final int MAX_CREDENTIALS = 1000;
+  private static final int MAX_PREFIXES = 32;
+  private static final int MAX_REQUESTS_PER_SECOND = 100_000_000;
+
+  /** A credential without its secret. */
+  public record Grant(
+      String name, Set<Right> rights, @Nullable List<String> idPrefixes, int requestsPerSecond) {}
+
+  /** The only place where a token ever appears. */
+  public record IssuedToken(String name, String token) {}
+
+  /** The response to a listing. */
+  public record Listing(List<Grant> credentials) {}
+
+  private final ReplicatedDocument<Credentials> document;
+
+  public CredentialRoutes(ReplicatedDocument<Credentials> document) {
+    this.document = document;
+  }
+
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.ofAdmin("GET", "credentials", Action.INSPECT, _ -> listCredentials()),
+        Route.ofAdmin("POST", "credentials", Action.ISSUE_CREDENTIAL, this::issueCredential),
+        Route.ofAdmin("DELETE", "credentials/", Action.REVOKE_CREDENTIAL, this::revokeCredential));
+  }
+
+  private Reply listCredentials() {
+    List<Grant> grants =
+        document.get().credentials().stream()
+            .map(
+                each ->
+                    new Grant(
+                        each.name(), each.rights(), each.idPrefixes(), each.requestsPerSecond()))
+            .toList();
+    return Reply.ofJson(200, new Listing(grants));
+  }
+
+  private Reply issueCredential(Route.Request request) throws InterruptedException {
+    String token = Credentials.generateToken(new SecureRandom());
+    Credential credential = createCredential(request.parseBody(Grant.class), token);
+    document.updateValue(
+        current -> {
+          if (current.credentials().stream()
+              .anyMatch(each -> each.name().equals(credential.name()))) {
+            throw new ProblemException(
+                Problem.CONFLICT, "A credential has this name. Revoke it, or use another name.");
+          }
+          if (current.credentials().size() >= MAX_CREDENTIALS) {
+            throw new ProblemException(
+                Problem.CONFLICT, MAX_CREDENTIALS + " credentials exist. Revoke unused ones.");
+          }
+          return new Credentials(
+              current.version() + 1,
+              Stream.concat(current.credentials().stream(), Stream.of(credential)).toList());
+        });
+    return Reply.ofJson(201, new IssuedToken(credential.name(), token));
+  }
+
+  private static Credential createCredential(Grant grant, String token) {
+    List<String> prefixes = Objects.requireNonNullElse(grant.idPrefixes(), List.of());
+    checkArgument(
+        NodeIdentity.NAME_PATTERN.matcher(grant.name()).matches(),
+        "name must be 1 to 63 lowercase letters, digits and hyphens");
+    checkArgument(!grant.rights().isEmpty(), "rights must name at least one right");
+    checkArgument(
+        prefixes.size() <= MAX_PREFIXES
+            && prefixes.stream().allMatch(CredentialRoutes::isValidPrefix),
+        "id_prefixes must hold at most " + MAX_PREFIXES + " prefixes of 1 to 256 bytes");
+    checkArgument(
+        prefixes.isEmpty() || !grant.rights().contains(Right.ADMIN),
+        "id_prefixes cannot limit the admin right, which can issue any credential");
+    checkArgument(
+        grant.requestsPerSecond() >= 0 && grant.requestsPerSecond() <= MAX_REQUESTS_PER_SECOND,
+        "requests_per_second must be 0 (no limit) to " + MAX_REQUESTS_PER_SECOND);
+    return new Credential(
+        grant.name(),
+        Credentials.hashToken(token),
+        EnumSet.copyOf(grant.rights()),
+        prefixes,
+        grant.requestsPerSecond());
+  }
+
+  private static boolean isValidPrefix(String prefix) {
+    return !prefix.isEmpty()
+        && StandardCharsets.UTF_8.newEncoder().canEncode(prefix)
+        && prefix.getBytes(StandardCharsets.UTF_8).length <= Operation.MAX_ID_BYTES;
+  }
+
+  private static void checkArgument(boolean valid, String requirement) {
+    if (!valid) {
+      throw new ProblemException(Problem.INVALID_ARGUMENT, requirement + ". Correct the request.");
+    }
+  }
+
+  private Reply revokeCredential(Route.Request request) throws InterruptedException {
+    document.updateValue(
+        current -> {
+          List<Credential> remaining =
+              current.credentials().stream()
+                  .filter(each -> !each.name().equals(request.argument()))
+                  .toList();
+          if (remaining.size() == current.credentials().size()) {
+            throw new ProblemException(
+                Problem.UNKNOWN_PATH, "No credential has this name. List them to check it.");
+          }
+          if (remaining.stream().noneMatch(each -> each.rights().contains(Right.ADMIN))) {
+            throw new ProblemException(
+                Problem.CONFLICT, "This is the last admin credential. Issue another one first.");
+          }
+          return new Credentials(current.version() + 1, remaining);
+        });
+    return Reply.NO_CONTENT;
+  }
+}

@@ -1,0 +1,30 @@
+package com.vadelma.vault.gateway.endpoints;
+
+import com.vadelma.vault.consensus.GroupStatus;
+import com.vadelma.vault.gateway.routing.PeerMethod;
+import com.vadelma.vault.shard.ShardStatus;
+import java.util.List;
+
+/**
+ * The body of {@code GET /v1/status}: one gateway's view.
+ *
+ * @param problems what {@code /readyz} reports as missing; empty when the gateway is ready
+ * @param certificateExpiry in ISO 8601
+ * @param keyGenerations the generations in this gateway's keyring, oldest first
+ * @param auditHead the number of audit blocks on disk and the last one's MAC
+ */
+public record GatewayStatus(
+    String name,
+    List<String> problems,
+    String certificateExpiry,
+    int shardCount,
+    long membershipVersion,
+    long credentialsVersion,
+    List<Integer> keyGenerations,
+    String auditHead,
+    List<ShardStatus> shards,
+    List<GroupStatus> raft) {
+  /** Asks another gateway for its status. The request is ignored. */
+  public static final PeerMethod<Boolean, GatewayStatus> FETCH =
+      new PeerMethod<>("status", Boolean.class, GatewayStatus.class);
+}

@@ -1,0 +1,116 @@
+package com.vadelma.vault.gateway.endpoints;
+
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.consensus.GroupStatus;
+import com.vadelma.vault.gateway.audit.AuditLog;
+import com.vadelma.vault.gateway.documents.ClusterDocuments;
+import com.vadelma.vault.gateway.http.Problem;
+import com.vadelma.vault.gateway.http.ProblemException;
+import com.vadelma.vault.gateway.http.Reply;
+import com.vadelma.vault.gateway.http.Route;
+import com.vadelma.vault.gateway.routing.LeaderClaim;
+import com.vadelma.vault.gateway.routing.Router;
+import com.vadelma.vault.gateway.routing.ShardTable;
+import io.netty.util.NetUtil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Liveness, readiness, status and routing.
+ *
+ * @param routers one for each event loop
+ */
+public record StatusRoutes(
+    ShardTable shards,
+    List<Router> routers,
+    ClusterDocuments documents,
+    AuditLog auditLog,
+    NodeTls tls,
+    Supplier<List<GroupStatus>> raftStatus,
+    BooleanSupplier draining) {
+  private record Routing(int shardCount, List<@Nullable String> leaders) {}
+
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.ofPublic("/livez", _ -> Reply.ofJson(200, Map.of("status", "live"))),
+        Route.ofPublic("/readyz", _ -> checkReadiness()),
+        Route.ofAuthenticated("/v1/status", _ -> Reply.ofJson(200, collectStatus())),
+        Route.ofAuthenticated("/v1/routing", _ -> Reply.ofJson(200, collectRouting())));
+  }
+
+  private Reply checkReadiness() {
+    List<String> problems = listProblems();
+    if (!problems.isEmpty()) {
+      throw new ProblemException(
+          Problem.NOT_READY,
+          "Not ready: " + String.join("; ", problems) + ". Wait, or run 'vadelma status'.");
+    }
+    return Reply.ofJson(200, Map.of("status", "ready"));
+  }
+
+  /** Returns why some request to this gateway would be refused now. */
+  public List<String> listProblems() {
+    var problems = new ArrayList<String>();
+    if (draining.getAsBoolean()) {
+      problems.add("the gateway is shutting down");
+    }
+    if (!auditLog.isAvailable()) {
+      problems.add("the audit log is not writable");
+    }
+    if (!documents.isCurrent()) {
+      problems.add("a majority of the gateways is unreachable");
+    }
+    for (int shard = 0; shard < shards.getShardCount(); shard++) {
+      for (Router router : routers) {
+        LeaderClaim leader = router.getLeaders().get(shard);
+        if (leader == null || !leader.problem().isEmpty()) {
+          problems.add("shard " + shard + ": " + (leader == null ? "no leader" : leader.problem()));
+          break;
+        }
+      }
+    }
+    return problems;
+  }
+
+  /** Blocks until each shard thread has reported. */
+  public GatewayStatus collectStatus() {
+    var pendingStatuses =
+        shards.getShards().stream().map(hosted -> hosted.getShard().getStatus()).toList();
+    return new GatewayStatus(
+        shards.getGatewayName(),
+        listProblems(),
+        tls.getCertificateExpiry().toString(),
+        shards.getShardCount(),
+        documents.getMembership().get().version(),
+        documents.getCredentials().get().version(),
+        documents.getKeyring().get().getGenerations().stream().sorted().toList(),
+        auditLog.describeHead(),
+        pendingStatuses.stream().map(CompletableFuture::join).toList(),
+        raftStatus.get());
+  }
+
+  private Routing collectRouting() {
+    Map<Integer, LeaderClaim> claims = routers.getFirst().getLeaders();
+    var leaders = new ArrayList<@Nullable String>();
+    for (int shard = 0; shard < shards.getShardCount(); shard++) {
+      LeaderClaim claim = claims.get(shard);
+      leaders.add(claim == null ? null : findUrl(claim.gateway()));
+    }
+    return new Routing(shards.getShardCount(), leaders);
+  }
+
+  private @Nullable String findUrl(String gateway) {
+    for (GatewayMember member : documents.getMembership().get().gateways()) {
+      if (member.name().equals(gateway)) {
+        return "https://" + NetUtil.toSocketAddressString(member.host(), member.httpPort());
+      }
+    }
+    return null;
+  }
+}

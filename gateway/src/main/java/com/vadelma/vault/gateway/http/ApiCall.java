@@ -1,0 +1,73 @@
+package com.vadelma.vault.gateway.http;
+
+import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.audit.AuditEntry;
+import io.netty.util.AsciiString;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one request means. Its {@link Exchange} calls these methods in order, on the event loop. */
+abstract class ApiCall {
+  final LoopContext context;
+  final RequestHead head;
+  private @Nullable Caller caller;
+
+  ApiCall(LoopContext context, RequestHead head) {
+    this.context = context;
+    this.head = head;
+  }
+
+  /** Checks everything that the head decides; throws {@link ProblemException} to refuse. */
+  abstract void admitRequest();
+
+  /** Runs an admitted request and answers through {@code exchange}, exactly once. */
+  abstract void executeRequest(byte[] body, Exchange exchange);
+
+  /** Audits and counts the answer, before it is sent. */
+  abstract void recordReply(Reply reply);
+
+  abstract void addHeaders(BiConsumer<AsciiString, CharSequence> headers);
+
+  /** Authenticates the request and counts it against its caller's rate limit. */
+  final Caller authenticateCaller() {
+    Caller found = context.getEnvironment().authenticator().findCaller(head.authorization);
+    caller = found;
+    if (found == null) {
+      throw new ProblemException(Problem.UNAUTHENTICATED);
+    }
+    if (!found.tryCountRequest()) {
+      throw new ProblemException(Problem.RATE_LIMITED);
+    }
+    return found;
+  }
+
+  /** Refuses while a revocation could be unknown here, or the access could go unrecorded. */
+  final void checkAvailability() {
+    if (!context.getEnvironment().auditLog().isAvailable()) {
+      throw new ProblemException(Problem.AUDIT_UNAVAILABLE);
+    }
+    if (!context.getEnvironment().credentialsCurrent().getAsBoolean()) {
+      throw new ProblemException(Problem.NO_QUORUM);
+    }
+  }
+
+  static void checkRight(Caller caller, Right right) {
+    if (!caller.hasRight(right)) {
+      throw new ProblemException(Problem.FORBIDDEN);
+    }
+  }
+
+  final void appendAuditEntry(AuditEntry.Action action, @Nullable RecordTag tag, Reply reply) {
+    if (reply.problem() != Problem.AUDIT_UNAVAILABLE) {
+      String name = caller == null ? "" : caller.getName();
+      context
+          .getEnvironment()
+          .auditLog()
+          .append(
+              new AuditEntry(
+                  System.currentTimeMillis(), action, name, tag, reply.version(), reply.status()));
+    }
+  }
+}

@@ -1,0 +1,262 @@
+package com.vadelma.vault.gateway.http;
+
+import com.vadelma.vault.gateway.routing.MemoryBudget;
+import com.vadelma.vault.shard.Operation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.util.concurrent.Future;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One request and its response: their memory, their timeouts and their flow control. Confined to
+ * the connection's event loop.
+ *
+ * <pre>
+ * RECEIVING -> EXECUTING -> SENDING -> SENT
+ * RECEIVING -> SENDING   a refusal; the rest of the body is discarded
+ * RECEIVING -> SENT      the client went away
+ * </pre>
+ */
+final class Exchange {
+  private static final int CHUNK_BYTES = MemoryBudget.MAX_SMALL_BYTES;
+  private static final int NOT_RESERVED = -1;
+  private static final int UPLOAD_IDLE_SECONDS = 5;
+  private static final int UPLOAD_GRACE_SECONDS = 10;
+  private static final int MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10;
+  private static final int DOWNLOAD_IDLE_SECONDS = 30;
+
+  /** How long a refused body is discarded, so that a client that is still sending sees why. */
+  private static final int DISCARD_SECONDS = 5;
+
+  private enum State {
+    RECEIVING,
+    EXECUTING,
+    SENDING,
+    SENT
+  }
+
+  private final LoopContext context;
+  private final Responder responder;
+  private final RequestHead head;
+  private final ApiCall call;
+  private State state = State.RECEIVING;
+  private boolean requestComplete;
+  private byte[] body = Reply.NO_BODY;
+  private int bodyLength;
+  private int reservedBytes = NOT_RESERVED;
+  private int ageSeconds;
+  private int idleSeconds;
+  private boolean writePending;
+
+  Exchange(LoopContext context, Responder responder, RequestHead head) {
+    this.context = context;
+    this.responder = responder;
+    this.head = head;
+    call = context.createCall(head);
+  }
+
+  void startRequest() {
+    context.getActiveCount().increment();
+    try {
+      call.admitRequest();
+      reserveBody(Math.max(head.contentLength, 0));
+    } catch (ProblemException e) {
+      sendReply(e.getReply());
+      return;
+    }
+    if (head.expectsContinue && head.contentLength != 0) {
+      responder.sendContinue();
+    }
+  }
+
+  void addContent(ByteBuf content) {
+    int length = content.readableBytes();
+    if (state != State.RECEIVING || length == 0) {
+      return;
+    }
+    idleSeconds = 0;
+    int requiredBytes = bodyLength + length;
+    if (requiredBytes > body.length) {
+      try {
+        reserveBody(Math.max(requiredBytes, Math.min(2 * body.length, Operation.MAX_BODY_BYTES)));
+      } catch (ProblemException e) {
+        sendReply(e.getReply());
+        return;
+      }
+    }
+    content.getBytes(content.readerIndex(), body, bodyLength, length);
+    bodyLength = requiredBytes;
+  }
+
+  private void reserveBody(long capacity) {
+    if (capacity > Operation.MAX_BODY_BYTES) {
+      throw new ProblemException(Problem.BODY_TOO_LARGE);
+    }
+    if (!tryReserve((int) capacity)) {
+      throw new ProblemException(Problem.OVERLOADED);
+    }
+    if (capacity > 0) {
+      body = Arrays.copyOf(body, (int) capacity);
+    }
+  }
+
+  /** Replaces this exchange's reservation, which lasts until the response is sent. */
+  boolean tryReserve(int bytes) {
+    if (!context.getBudget().tryReserve(bytes)) {
+      return false;
+    }
+    releaseReservation();
+    reservedBytes = bytes;
+    return true;
+  }
+
+  private void releaseReservation() {
+    if (reservedBytes != NOT_RESERVED) {
+      context.getBudget().release(reservedBytes);
+      reservedBytes = NOT_RESERVED;
+    }
+  }
+
+  void finishRequest() {
+    requestComplete = true;
+    if (state == State.RECEIVING) {
+      state = State.EXECUTING;
+      call.executeRequest(bodyLength == body.length ? body : Arrays.copyOf(body, bodyLength), this);
+      body = Reply.NO_BODY;
+    } else if (state == State.SENT) {
+      responder.finishExchange();
+    }
+  }
+
+  /** Refuses a request whose body is still arriving. Otherwise does nothing. */
+  void refuseRequest(Problem problem) {
+    if (state == State.RECEIVING) {
+      sendReply(Reply.ofProblem(problem));
+    }
+  }
+
+  /** The stream or connection closed. An operation that has started runs to its end. */
+  void handleClose() {
+    if (state == State.RECEIVING) {
+      releaseResources();
+    }
+  }
+
+  void sendReply(Reply reply) {
+    byte[] content = head.method.equals("HEAD") ? Reply.NO_BODY : reply.body();
+    if (content.length <= CHUNK_BYTES) {
+      sendHead(reply, Unpooled.wrappedBuffer(content), true).addListener(this::finishResponse);
+    } else {
+      sendHead(reply, Unpooled.EMPTY_BUFFER, false);
+      sendChunks(content, 0);
+    }
+  }
+
+  /** Sends the head of a response whose body follows through {@link #sendStreamed}. */
+  void startStream(Reply reply) {
+    sendHead(reply, Unpooled.EMPTY_BUFFER, false);
+    writePending = false;
+  }
+
+  /** Completes {@code written} with whether the client took {@code chunk}. */
+  void sendStreamed(byte[] chunk, CompletableFuture<Boolean> written) {
+    sendContent(Unpooled.wrappedBuffer(chunk), false)
+        .addListener(
+            result -> {
+              writePending = false;
+              written.complete(result.isSuccess());
+            });
+  }
+
+  void finishStream(boolean complete) {
+    if (complete) {
+      sendContent(Unpooled.EMPTY_BUFFER, true).addListener(this::finishResponse);
+    } else {
+      releaseResources();
+      responder.cancelExchange(false);
+    }
+  }
+
+  private ChannelFuture sendHead(Reply reply, ByteBuf content, boolean last) {
+    state = State.SENDING;
+    body = Reply.NO_BODY;
+    idleSeconds = 0;
+    writePending = true;
+    call.recordReply(reply);
+    return responder.sendHead(
+        reply,
+        headers -> {
+          reply.addHeaders(headers);
+          call.addHeaders(headers);
+        },
+        content,
+        last);
+  }
+
+  private ChannelFuture sendContent(ByteBuf content, boolean last) {
+    idleSeconds = 0;
+    writePending = true;
+    return responder.sendContent(content, last);
+  }
+
+  /** Encrypts a chunk only when the socket took the one before, and lets other work run between. */
+  private void sendChunks(byte[] content, int offset) {
+    int length = Math.min(CHUNK_BYTES, content.length - offset);
+    boolean last = offset + length == content.length;
+    sendContent(Unpooled.wrappedBuffer(content, offset, length), last)
+        .addListener(
+            result -> {
+              if (last || !result.isSuccess()) {
+                finishResponse(result);
+              } else {
+                context.getLoop().execute(() -> sendChunks(content, offset + length));
+              }
+            });
+  }
+
+  private void finishResponse(Future<?> result) {
+    releaseResources();
+    if (!result.isSuccess()) {
+      responder.cancelExchange(false);
+    } else if (requestComplete) {
+      responder.finishExchange();
+    }
+  }
+
+  private void releaseResources() {
+    state = State.SENT;
+    idleSeconds = 0;
+    body = Reply.NO_BODY;
+    releaseReservation();
+    context.getActiveCount().decrement();
+  }
+
+  /** Called once a second, which replaces a timer per request. */
+  void checkTimeouts() {
+    ageSeconds++;
+    idleSeconds++;
+    switch (state) {
+      case RECEIVING -> {
+        if (idleSeconds > UPLOAD_IDLE_SECONDS
+            || ageSeconds > UPLOAD_GRACE_SECONDS + bodyLength / MIN_UPLOAD_BYTES_PER_SECOND) {
+          refuseRequest(Problem.UPLOAD_STALLED);
+          // A client that has stopped sending needs no time to finish its body.
+          idleSeconds = DISCARD_SECONDS;
+        }
+      }
+      case EXECUTING -> {}
+      case SENDING -> {
+        if (writePending && idleSeconds > DOWNLOAD_IDLE_SECONDS) {
+          responder.cancelExchange(false);
+        }
+      }
+      case SENT -> {
+        if (idleSeconds > DISCARD_SECONDS) {
+          responder.cancelExchange(true);
+        }
+      }
+    }
+  }
+}

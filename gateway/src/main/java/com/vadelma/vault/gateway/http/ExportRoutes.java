@@ -1,0 +1,127 @@
+package com.vadelma.vault.gateway.http;
+
+import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.gateway.audit.AuditEntry;
+import com.vadelma.vault.gateway.routing.CallHandlers;
+import com.vadelma.vault.gateway.routing.HostedShard;
+import com.vadelma.vault.gateway.routing.LeaderClaim;
+import com.vadelma.vault.gateway.routing.PeerMethod;
+import com.vadelma.vault.gateway.routing.Router;
+import com.vadelma.vault.gateway.routing.ShardTable;
+import com.vadelma.vault.shard.Shard;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+
+/** Streams the records of one partition of one shard as NDJSON. */
+public final class ExportRoutes {
+  private static final int MAX_RUNNING_EXPORTS = 64;
+  private static final int TAG_BYTES = Long.BYTES + Integer.BYTES;
+
+  /** Takes a partition number and returns its tags, packed. */
+  private static final PeerMethod<Integer, byte[]> LIST_TAGS =
+      new PeerMethod<>("export.tags", Integer.class, byte[].class);
+
+  private final ShardTable shards;
+  private final List<Router> routers;
+  private final ApiEnvironment environment;
+  private final Semaphore permits = new Semaphore(MAX_RUNNING_EXPORTS);
+
+  public ExportRoutes(
+      ShardTable shards, List<Router> routers, CallHandlers handlers, ApiEnvironment environment) {
+    this.shards = shards;
+    this.routers = routers;
+    this.environment = environment;
+    handlers.addHandler(LIST_TAGS, this::listLocalTags);
+  }
+
+  public List<Route> getRoutes() {
+    Route.Handler countHandler =
+        _ -> Reply.ofJson(200, Map.of("partition_count", getPartitionCount()));
+    return List.of(
+        new Route("GET", "/v1/export", true, Right.READ, null, countHandler),
+        new Route(
+            "GET",
+            "/v1/export/",
+            true,
+            Right.READ,
+            AuditEntry.Action.EXPORT,
+            this::exportPartition));
+  }
+
+  private int getPartitionCount() {
+    return shards.getShardCount() * Shard.PARTITION_COUNT;
+  }
+
+  /** Consecutive partitions belong to different shards, which spreads a parallel export. */
+  private int selectShard(int partition) {
+    return partition % shards.getShardCount();
+  }
+
+  private byte[] listLocalTags(int partition)
+      throws IOException, InterruptedException, ExecutionException {
+    HostedShard hosted = shards.getShard(selectShard(partition));
+    if (hosted == null) {
+      throw new IOException("shard " + selectShard(partition) + " is not hosted here");
+    }
+    List<RecordTag> tags = hosted.getShard().listTags(partition / shards.getShardCount()).get();
+    var packed = ByteBuffer.allocate(tags.size() * TAG_BYTES);
+    tags.forEach(tag -> packed.putLong(tag.high()).putInt(tag.low()));
+    return packed.array();
+  }
+
+  private Reply exportPartition(Route.Request request) throws InterruptedException {
+    int partition = parsePartition(request.argument());
+    Router router = routers.get(partition / shards.getShardCount() % routers.size());
+    List<RecordTag> tags = listTags(router, partition);
+    if (!permits.tryAcquire()) {
+      throw new ProblemException(Problem.OVERLOADED);
+    }
+    return Reply.ofStream(
+        "application/x-ndjson",
+        output -> {
+          try {
+            new ExportWriter(router, environment, request.requireCaller(), output)
+                .writeRecords(tags);
+          } finally {
+            permits.release();
+          }
+        });
+  }
+
+  private int parsePartition(String argument) {
+    if (!argument.matches("[0-9]{1,9}") || Integer.parseInt(argument) >= getPartitionCount()) {
+      throw new ProblemException(
+          Problem.INVALID_ARGUMENT,
+          "The partition must be 0 to " + (getPartitionCount() - 1) + ". Correct the path.");
+    }
+    return Integer.parseInt(argument);
+  }
+
+  private List<RecordTag> listTags(Router router, int partition) throws InterruptedException {
+    LeaderClaim leader = router.getLeaders().get(selectShard(partition));
+    if (leader == null) {
+      throw new ProblemException(Problem.NO_LEADER);
+    }
+    ByteBuffer packed;
+    try {
+      packed = ByteBuffer.wrap(router.callGateway(leader.gateway(), LIST_TAGS, partition).get());
+    } catch (ExecutionException e) {
+      throw new ProblemException(
+          Problem.NOT_READY,
+          "Shard "
+              + leader.shard()
+              + " cannot list its records now. Retry, or run 'vadelma status'.");
+    }
+    var tags = new ArrayList<RecordTag>();
+    while (packed.hasRemaining()) {
+      tags.add(new RecordTag(packed.getLong(), packed.getInt()));
+    }
+    return tags;
+  }
+}

@@ -1,0 +1,255 @@
+package com.vadelma.vault.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.AsciiString;
+import java.nio.channels.ClosedChannelException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * An HTTP/2 connection. It works on frames, without a channel per stream, and flushes the responses
+ * of one event loop task together.
+ */
+final class Http2Session extends Http2EventAdapter implements LoopContext.Connection {
+  private static final int MAX_STREAMS = 4096;
+  private static final int STREAM_WINDOW_BYTES = 1 << 20;
+  private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
+
+  /** A client may cancel all its streams twice in this time before it counts as a reset flood. */
+  private static final int RESET_WINDOW_SECONDS = 10;
+
+  private final LoopContext context;
+  private final Http2ConnectionHandler handler;
+  private final ChannelHandlerContext handlerContext;
+  private final Map<Integer, StreamResponder> streams = new HashMap<>();
+  private boolean flushScheduled;
+  private int idleSeconds;
+
+  @SuppressWarnings("this-escape") // Frames arrive only after the constructor has returned.
+  Http2Session(Channel channel, LoopContext context) throws Http2Exception {
+    this.context = context;
+    handler =
+        new Http2ConnectionHandlerBuilder()
+            .server(true)
+            .frameListener(this)
+            .initialSettings(
+                new Http2Settings()
+                    .maxConcurrentStreams(MAX_STREAMS)
+                    .initialWindowSize(STREAM_WINDOW_BYTES)
+                    .maxHeaderListSize(HttpServer.MAX_HEADER_BYTES))
+            .gracefulShutdownTimeoutMillis(0)
+            .decoderEnforceMaxRstFramesPerWindow(2 * MAX_STREAMS, RESET_WINDOW_SECONDS)
+            .build();
+    handler.connection().addListener(this);
+    channel.pipeline().addLast(handler, new FailureHandler());
+    handlerContext = channel.pipeline().context(handler);
+    handler
+        .decoder()
+        .flowController()
+        .incrementWindowSize(handler.connection().connectionStream(), CONNECTION_WINDOW_BYTES);
+    scheduleFlush();
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext unused,
+      int streamId,
+      Http2Headers headers,
+      int dependency,
+      short weight,
+      boolean exclusive,
+      int padding,
+      boolean endOfStream)
+      throws Http2Exception {
+    onHeadersRead(unused, streamId, headers, padding, endOfStream);
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext unused,
+      int streamId,
+      Http2Headers headers,
+      int padding,
+      boolean endOfStream)
+      throws Http2Exception {
+    StreamResponder stream = streams.get(streamId);
+    if (stream == null) {
+      if (headers.method() == null || headers.path() == null) {
+        throw Http2Exception.streamError(
+            streamId, Http2Error.PROTOCOL_ERROR, ":method or :path is missing");
+      }
+      long contentLength = endOfStream ? 0 : headers.getLong(HttpHeaderNames.CONTENT_LENGTH, -1);
+      stream =
+          new StreamResponder(
+              streamId,
+              new RequestHead(
+                  headers.method().toString(),
+                  headers.path().toString(),
+                  contentLength,
+                  headers.iterator()));
+      streams.put(streamId, stream);
+      idleSeconds = 0;
+      stream.exchange.startRequest();
+    }
+    if (endOfStream) {
+      stream.exchange.finishRequest();
+    }
+  }
+
+  /** Returns all bytes to the flow-control window, since the memory budget already bounds them. */
+  @Override
+  public int onDataRead(
+      ChannelHandlerContext unused, int streamId, ByteBuf data, int padding, boolean endOfStream) {
+    StreamResponder stream = streams.get(streamId);
+    if (stream != null) {
+      stream.exchange.addContent(data);
+      if (endOfStream) {
+        stream.exchange.finishRequest();
+      }
+    }
+    return data.readableBytes() + padding;
+  }
+
+  @Override
+  public void onStreamClosed(Http2Stream closed) {
+    StreamResponder stream = streams.remove(closed.id());
+    if (stream != null) {
+      stream.closed = true;
+      stream.exchange.handleClose();
+    }
+  }
+
+  @Override
+  public void checkTimeouts() {
+    if (!streams.isEmpty()) {
+      List.copyOf(streams.values()).forEach(stream -> stream.exchange.checkTimeouts());
+    } else if (++idleSeconds > LoopContext.IDLE_CONNECTION_SECONDS) {
+      handlerContext.channel().close();
+    }
+  }
+
+  /** The highest stream id lets requests that are already on their way be served. */
+  @Override
+  public void startDraining() {
+    handler.goAway(
+        handlerContext,
+        Integer.MAX_VALUE,
+        Http2Error.NO_ERROR.code(),
+        Unpooled.EMPTY_BUFFER,
+        handlerContext.newPromise());
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      context
+          .getLoop()
+          .execute(
+              () -> {
+                flushScheduled = false;
+                handlerContext.channel().flush();
+              });
+    }
+  }
+
+  private final class StreamResponder implements Responder {
+    private final int streamId;
+    private final Exchange exchange;
+    private boolean closed;
+
+    StreamResponder(int streamId, RequestHead head) {
+      this.streamId = streamId;
+      exchange = new Exchange(context, this, head);
+    }
+
+    @Override
+    public void sendContinue() {
+      writeHeaders(createHeaders(HttpResponseStatus.CONTINUE.code()), false);
+    }
+
+    @Override
+    public ChannelFuture sendHead(
+        Reply reply,
+        Consumer<BiConsumer<AsciiString, CharSequence>> headerSource,
+        ByteBuf content,
+        boolean last) {
+      Http2Headers headers =
+          createHeaders(reply.status()).add(HttpHeaderNames.DATE, context.getDate());
+      headerSource.accept(headers::add);
+      ChannelFuture written = writeHeaders(headers, last && !content.isReadable());
+      return content.isReadable() ? sendContent(content, last) : written;
+    }
+
+    private static Http2Headers createHeaders(int status) {
+      return new DefaultHttp2Headers(false).status(HttpResponseStatus.valueOf(status).codeAsText());
+    }
+
+    private ChannelFuture writeHeaders(Http2Headers headers, boolean last) {
+      if (closed) {
+        return handlerContext.newFailedFuture(new ClosedChannelException());
+      }
+      scheduleFlush();
+      return handler
+          .encoder()
+          .writeHeaders(handlerContext, streamId, headers, 0, last, handlerContext.newPromise());
+    }
+
+    @Override
+    public ChannelFuture sendContent(ByteBuf content, boolean last) {
+      if (closed) {
+        content.release();
+        return handlerContext.newFailedFuture(new ClosedChannelException());
+      }
+      scheduleFlush();
+      return handler
+          .encoder()
+          .writeData(handlerContext, streamId, content, 0, last, handlerContext.newPromise());
+    }
+
+    @Override
+    public void finishExchange() {}
+
+    @Override
+    public void cancelExchange(boolean responseComplete) {
+      if (closed) {
+        return;
+      }
+      if (handlerContext.channel().isWritable()) {
+        Http2Error error = responseComplete ? Http2Error.NO_ERROR : Http2Error.CANCEL;
+        handler.resetStream(handlerContext, streamId, error.code(), handlerContext.newPromise());
+        scheduleFlush();
+      } else {
+        // A client that does not read its socket would not see the reset either.
+        handlerContext.close();
+      }
+    }
+  }
+
+  private static final class FailureHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      HttpServer.logConnectionFailure(cause);
+      context.close();
+    }
+  }
+}

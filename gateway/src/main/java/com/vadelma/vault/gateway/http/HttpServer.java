@@ -1,0 +1,126 @@
+package com.vadelma.vault.gateway.http;
+
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.gateway.routing.Router;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2SecurityUtil;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the HTTP API on accepted connections: TLS, then HTTP/2 or HTTP/1.1. Thread-safe. */
+public final class HttpServer {
+  static final int MAX_HEADER_BYTES = 16 << 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+  private static final int MAX_CONNECTIONS = 30_000;
+
+  /** Long enough for the last of a storm of reconnecting clients. */
+  private static final int HANDSHAKE_TIMEOUT_SECONDS = 30;
+
+  private final SslContext sslContext;
+  private final Map<EventLoop, LoopContext> contexts = new HashMap<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final LongAdder activeCount = new LongAdder();
+  private volatile boolean draining;
+
+  public HttpServer(
+      NodeTls tls, Map<EventLoop, Router> routers, ApiEnvironment environment, List<Route> routes)
+      throws IOException {
+    sslContext =
+        tls.createHttpsServerBuilder()
+            .protocols("TLSv1.3", "TLSv1.2")
+            .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
+            .applicationProtocolConfig(
+                new ApplicationProtocolConfig(
+                    ApplicationProtocolConfig.Protocol.ALPN,
+                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                    ApplicationProtocolNames.HTTP_2,
+                    ApplicationProtocolNames.HTTP_1_1))
+            .build();
+    routers.forEach(
+        (loop, router) ->
+            contexts.put(loop, new LoopContext(environment, routes, router, activeCount)));
+  }
+
+  /** Must be called on the event loop of {@code channel}. */
+  public void acceptClient(Channel channel) {
+    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    if (connectionCount.incrementAndGet() > MAX_CONNECTIONS) {
+      channel.close();
+      return;
+    }
+    SslHandler tlsHandler = sslContext.newHandler(channel.alloc());
+    tlsHandler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    channel.pipeline().addLast(tlsHandler, new ProtocolSelector());
+  }
+
+  /** Asks every client to reconnect elsewhere. Requests are still served. */
+  public void startDraining() {
+    draining = true;
+    contexts.values().forEach(LoopContext::startDraining);
+  }
+
+  public int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  public long getActiveRequestCount() {
+    return activeCount.sum();
+  }
+
+  /** Logs bugs. A client's own failure is not logged, since its message may quote a record id. */
+  static void logConnectionFailure(Throwable cause) {
+    if (!(cause instanceof IOException
+        || cause instanceof DecoderException
+        || cause instanceof Http2Exception)) {
+      LOG.warn("Closing a client connection after an unexpected failure", cause);
+    }
+  }
+
+  private final class ProtocolSelector extends ApplicationProtocolNegotiationHandler {
+    ProtocolSelector() {
+      super(ApplicationProtocolNames.HTTP_1_1);
+    }
+
+    @Override
+    protected void configurePipeline(ChannelHandlerContext handlerContext, String protocol)
+        throws Http2Exception {
+      Channel channel = handlerContext.channel();
+      LoopContext context = Objects.requireNonNull(contexts.get(channel.eventLoop()));
+      LoopContext.Connection connection =
+          protocol.equals(ApplicationProtocolNames.HTTP_2)
+              ? new Http2Session(channel, context)
+              : Http1Connection.installOn(channel, context);
+      context.getConnections().add(connection);
+      channel.closeFuture().addListener(_ -> context.getConnections().remove(connection));
+      if (draining) {
+        connection.startDraining();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      logConnectionFailure(cause);
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package com.vadelma.vault.gateway.http;
+
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.crypto.KeyedHash;
+import com.vadelma.vault.gateway.routing.MemoryBudget;
+import com.vadelma.vault.gateway.routing.Router;
+import com.vadelma.vault.shard.RecordLocator;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.util.AsciiString;
+import java.time.Instant;
+import java.util.Date;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What the client connections of one event loop share. Confined to that loop unless noted. */
+final class LoopContext {
+  static final int IDLE_CONNECTION_SECONDS = 120;
+
+  private static final int MAX_RUNNING_HANDLERS = 128;
+
+  /** A client connection. */
+  interface Connection {
+    /** Called once a second. */
+    void checkTimeouts();
+
+    /** Tells the client to reconnect elsewhere once its current requests are answered. */
+    void startDraining();
+  }
+
+  private final ApiEnvironment environment;
+  private final List<Route> routes;
+  private final Router router;
+  private final RecordLocator locator;
+  private final KeyedHash idempotencyHash;
+  private final Set<Connection> connections = new HashSet<>();
+  private final Semaphore handlerPermits = new Semaphore(MAX_RUNNING_HANDLERS);
+  private final LongAdder activeCount;
+  private AsciiString date = formatDate();
+
+  LoopContext(
+      ApiEnvironment environment, List<Route> routes, Router router, LongAdder activeCount) {
+    this.environment = environment;
+    this.routes = routes;
+    this.router = router;
+    this.activeCount = activeCount;
+    locator = new RecordLocator(environment.keyring());
+    idempotencyHash = new KeyedHash(environment.keyring(), "idempotency");
+    getLoop().execute(this::checkTimeouts);
+  }
+
+  private void checkTimeouts() {
+    date = formatDate();
+    List.copyOf(connections).forEach(Connection::checkTimeouts);
+    getLoop().schedule(TimeUnit.SECONDS.toNanos(1), this::checkTimeouts);
+  }
+
+  private static AsciiString formatDate() {
+    return AsciiString.of(DateFormatter.format(Date.from(Instant.now())));
+  }
+
+  ApiCall createCall(RequestHead head) {
+    return head.target.startsWith(RecordCall.PATH_PREFIX)
+        ? new RecordCall(this, head)
+        : new RouteCall(this, head);
+  }
+
+  /** Thread-safe. */
+  void startDraining() {
+    getLoop().execute(() -> List.copyOf(connections).forEach(Connection::startDraining));
+  }
+
+  Set<Connection> getConnections() {
+    return connections;
+  }
+
+  AsciiString getDate() {
+    return date;
+  }
+
+  ApiEnvironment getEnvironment() {
+    return environment;
+  }
+
+  MemoryBudget getBudget() {
+    return environment.budget();
+  }
+
+  List<Route> getRoutes() {
+    return routes;
+  }
+
+  Router getRouter() {
+    return router;
+  }
+
+  /** Thread-safe. */
+  Scheduler getLoop() {
+    return router.getLoop();
+  }
+
+  RecordLocator getLocator() {
+    return locator;
+  }
+
+  KeyedHash getIdempotencyHash() {
+    return idempotencyHash;
+  }
+
+  Semaphore getHandlerPermits() {
+    return handlerPermits;
+  }
+
+  /** Returns the number of unanswered requests in the whole gateway. */
+  LongAdder getActiveCount() {
+    return activeCount;
+  }
+}

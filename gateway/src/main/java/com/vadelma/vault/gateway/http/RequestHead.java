@@ -1,0 +1,60 @@
+package com.vadelma.vault.gateway.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.util.AsciiString;
+import java.util.Iterator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The request line and the headers that the API uses. Repeated headers are joined by commas. */
+final class RequestHead {
+  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+
+  final String method;
+  final String target;
+
+  /** The length of the body, or -1 if it is not known in advance. */
+  final long contentLength;
+
+  @Nullable String authorization;
+  @Nullable String ifMatch;
+  @Nullable String ifNoneMatch;
+  @Nullable String idempotencyKey;
+  boolean expectsContinue;
+  boolean hasContentRange;
+
+  RequestHead(
+      String method,
+      String target,
+      long contentLength,
+      Iterator<Map.Entry<CharSequence, CharSequence>> headers) {
+    this.method = method;
+    this.target = target;
+    this.contentLength = contentLength;
+    while (headers.hasNext()) {
+      Map.Entry<CharSequence, CharSequence> header = headers.next();
+      readHeader(header.getKey(), header.getValue());
+    }
+  }
+
+  private void readHeader(CharSequence name, CharSequence value) {
+    if (HttpHeaderNames.AUTHORIZATION.contentEqualsIgnoreCase(name)) {
+      authorization = joinValues(authorization, value);
+    } else if (HttpHeaderNames.IF_MATCH.contentEqualsIgnoreCase(name)) {
+      ifMatch = joinValues(ifMatch, value);
+    } else if (HttpHeaderNames.IF_NONE_MATCH.contentEqualsIgnoreCase(name)) {
+      ifNoneMatch = joinValues(ifNoneMatch, value);
+    } else if (IDEMPOTENCY_KEY.contentEqualsIgnoreCase(name)) {
+      idempotencyKey = joinValues(idempotencyKey, value);
+    } else if (HttpHeaderNames.EXPECT.contentEqualsIgnoreCase(name)) {
+      expectsContinue = HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value);
+    } else if (HttpHeaderNames.CONTENT_RANGE.contentEqualsIgnoreCase(name)) {
+      hasContentRange = true;
+    }
+  }
+
+  private static String joinValues(@Nullable String earlier, CharSequence value) {
+    return earlier == null ? value.toString() : earlier + "," + value;
+  }
+}

@@ -1,0 +1,137 @@
+package com.vadelma.vault.gateway.monitoring;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.gateway.http.Reply;
+import com.vadelma.vault.gateway.http.Route;
+import com.vadelma.vault.gateway.routing.HostedShard;
+import com.vadelma.vault.gateway.routing.ShardTable;
+import com.vadelma.vault.shard.ShardStatus;
+import com.vadelma.vault.shard.ShardStatus.LeaderStatus;
+import com.vadelma.vault.shard.ShardStatus.NodeStatus;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/** A gateway's metric registry, and the gauges that are read at each scrape. Thread-safe. */
+public final class GatewayMetrics {
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final ShardTable shards;
+
+  public GatewayMetrics(ShardTable shards) {
+    this.shards = shards;
+    JvmMemoryMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    ProcessMetrics.builder().register(registry);
+    addGauge("led_shards", "Shards that this gateway leads", () -> listLedShards().size());
+    addShardGauge("records", "Live records", ShardStatus::recordCount);
+    addShardGauge("live_bytes", "Bytes of live records", ShardStatus::liveBytes);
+    addShardGauge("stored_slots", "Shares stored at each provider", ShardStatus::storedSlots);
+    addShardGauge("quarantined_pages", "Unreadable pages", ShardStatus::quarantinedPages);
+    addShardGauge("oldest_key_generation", "Oldest key in use", ShardStatus::oldestKeyGeneration);
+    addLeaderGauge("pad_pool_size", "Fewest unused pads at a provider", LeaderStatus::padPoolSize);
+    addLeaderGauge("relocation_pool_size", "Entries to relocate", LeaderStatus::relocationPoolSize);
+    addLeaderGauge(
+        "sweep_backlog_pages", "Pages beyond the space factor", LeaderStatus::sweepBacklogPages);
+    addLeaderGauge(
+        "repair_backlog_extents", "Extents that lack a copy", LeaderStatus::repairBacklogExtents);
+    addNodeGauge(
+        "node_unreachable", "1 if a storage node does not reply", node -> !node.reachable());
+    addNodeGauge("node_low_space", "1 if a storage node is nearly full", NodeStatus::lowSpace);
+    registerGauge(
+        "provider_unreachable",
+        "1 if no node of a provider replies",
+        this::reportUnreachableProviders,
+        "provider");
+  }
+
+  public PrometheusRegistry getRegistry() {
+    return registry;
+  }
+
+  public Route getRoute() {
+    return Route.ofPublic("/metrics", _ -> renderMetrics());
+  }
+
+  /** Adds the gauge {@code vadelma_NAME}. */
+  public void addGauge(String name, String help, DoubleSupplier value) {
+    registerGauge(name, help, gauge -> gauge.call(value.getAsDouble()));
+  }
+
+  private Reply renderMetrics() throws IOException {
+    var text = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+    writer.write(text, registry.scrape());
+    return Reply.ofContent(200, writer.getContentType(), text.toByteArray());
+  }
+
+  /** Only leaders report, so a sum over all gateways counts each shard once. */
+  private List<ShardStatus> listLedShards() {
+    return shards.getShards().stream()
+        .map(HostedShard::getRecentStatus)
+        .filter(status -> status != null && status.leader() != null)
+        .toList();
+  }
+
+  private static LeaderStatus getLeader(ShardStatus status) {
+    return Objects.requireNonNull(status.leader());
+  }
+
+  private void addShardGauge(String name, String help, ToDoubleFunction<ShardStatus> value) {
+    registerGauge(
+        name,
+        help,
+        gauge ->
+            listLedShards()
+                .forEach(
+                    shard -> gauge.call(value.applyAsDouble(shard), String.valueOf(shard.shard()))),
+        "shard");
+  }
+
+  private void addLeaderGauge(String name, String help, ToDoubleFunction<LeaderStatus> value) {
+    addShardGauge(name, help, status -> value.applyAsDouble(getLeader(status)));
+  }
+
+  private void addNodeGauge(String name, String help, Predicate<NodeStatus> condition) {
+    registerGauge(
+        name,
+        help,
+        gauge ->
+            listLedShards().stream()
+                .flatMap(status -> getLeader(status).nodes().stream())
+                .collect(Collectors.toMap(NodeStatus::name, condition::test, Boolean::logicalOr))
+                .forEach((node, holds) -> gauge.call(holds ? 1 : 0, node)),
+        "node");
+  }
+
+  private void reportUnreachableProviders(GaugeWithCallback.Callback gauge) {
+    List<Integer> unreachable =
+        listLedShards().stream()
+            .flatMap(status -> getLeader(status).unreachableProviders().stream())
+            .toList();
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      gauge.call(unreachable.contains(provider) ? 1 : 0, String.valueOf(provider));
+    }
+  }
+
+  private void registerGauge(
+      String name, String help, Consumer<GaugeWithCallback.Callback> reporter, String... labels) {
+    GaugeWithCallback.builder()
+        .name("vadelma_" + name)
+        .help(help)
+        .labelNames(labels)
+        .callback(reporter)
+        .register(registry);
+  }
+}

@@ -1,0 +1,312 @@
+package com.vadelma.vault.gateway.routing;
+
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.shard.Operation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One end of a connection between two gateways. Confined to its event loop.
+ *
+ * <p>Small messages are batched into one write. A large body is sent in chunks while the socket has
+ * room, so small messages overtake it. Both ends send heartbeats and close a silent connection,
+ * which detects a frozen peer without limiting how long an operation may take.
+ *
+ * <pre>
+ * frame:        length of the rest (4) | format version (1) | type (1) | payload
+ * HEARTBEAT:    see the subclasses
+ * CONTINUATION: the next chunk of the one large body in transit
+ * other types:  request number (4) | body length (4) | first chunk of the body | header
+ * </pre>
+ */
+abstract class Link extends ByteToMessageDecoder {
+  /** Sent by ordinal: append only. */
+  enum FrameType {
+    HEARTBEAT,
+    CONTINUATION,
+    OPERATION,
+    CALL
+  }
+
+  static final int MAX_MESSAGE_BYTES = Operation.MAX_BODY_BYTES;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+  private static final FrameType[] FRAME_TYPES = FrameType.values();
+  private static final int FORMAT_VERSION = 1;
+  private static final int CHUNK_BYTES = MemoryBudget.MAX_SMALL_BYTES;
+  private static final int MAX_FRAME_BYTES = 1 << 20;
+  private static final int MAX_CHUNKS_PER_FLUSH = 4;
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(2 * CHUNK_BYTES, MAX_CHUNKS_PER_FLUSH * CHUNK_BYTES);
+  private static final int BATCH_BYTES = 16 << 10;
+  private static final int MAX_UNSENT_BYTES = 16 << 20;
+  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Counting intervals, not time, keeps a pause of this process from condemning its peers. */
+  private static final int MAX_SILENT_INTERVALS = 11;
+
+  private record LargeMessage(
+      FrameType type, int number, Consumer<ByteBuf> headerWriter, byte[] body) {}
+
+  private record PartialMessage(
+      FrameType type, int number, byte[] header, int length, byte @Nullable [] body) {}
+
+  private final Channel channel;
+  private final Scheduler loop;
+  private final MemoryBudget budget;
+  private final PacedTask flushTask;
+  private final Queue<LargeMessage> largeMessages = new ArrayDeque<>();
+  private int sentBytes;
+  private @Nullable ByteBuf batch;
+  private @Nullable PartialMessage partialMessage;
+  private int receivedBytes;
+  private int silentIntervals;
+
+  Link(Channel channel, Scheduler loop, MemoryBudget budget) {
+    this.channel = channel;
+    this.loop = loop;
+    this.budget = budget;
+    flushTask = new PacedTask(loop, this::flushFrames);
+  }
+
+  abstract void writeHeartbeat(ByteBuf output);
+
+  abstract void handleHeartbeat(ByteBuf payload);
+
+  /** Receives a message; {@code body} is null if the memory budget had no room for it. */
+  abstract void handleMessage(FrameType type, int number, ByteBuf header, byte @Nullable [] body);
+
+  abstract void handleClose();
+
+  final boolean isOpen() {
+    return channel.isActive();
+  }
+
+  /** Queues a message, or returns false if memory is short and nothing will be sent. */
+  final boolean trySend(FrameType type, int number, Consumer<ByteBuf> headerWriter, byte[] body) {
+    if (!channel.isActive()) {
+      return false;
+    }
+    if (body.length > CHUNK_BYTES) {
+      if (!budget.tryReserve(body.length)) {
+        return false;
+      }
+      largeMessages.add(new LargeMessage(type, number, headerWriter, body));
+    } else if (body.length > 0 && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+      return false;
+    } else {
+      appendMessage(type, number, headerWriter, body);
+    }
+    flushTask.requestRun();
+    return true;
+  }
+
+  final void sendHeartbeat() {
+    if (channel.isActive()) {
+      appendFrame(FrameType.HEARTBEAT, 0, this::writeHeartbeat);
+      flushTask.requestRun();
+    }
+  }
+
+  private void appendMessage(
+      FrameType type, int number, Consumer<ByteBuf> headerWriter, byte[] body) {
+    int chunkLength = Math.min(body.length, CHUNK_BYTES);
+    appendFrame(
+        type,
+        chunkLength,
+        output ->
+            headerWriter.accept(
+                output.writeInt(number).writeInt(body.length).writeBytes(body, 0, chunkLength)));
+  }
+
+  private void appendFrame(FrameType type, int bodyBytes, Consumer<ByteBuf> payloadWriter) {
+    int expectedBytes = bodyBytes + 128;
+    if (batch != null && batch.writableBytes() < expectedBytes) {
+      writeBatch();
+    }
+    if (batch == null) {
+      batch = channel.alloc().ioBuffer(Math.max(BATCH_BYTES, expectedBytes));
+    }
+    ByteBuf output = batch;
+    int start = output.writerIndex();
+    OperationCodec.writeEnum(output.writeInt(0).writeByte(FORMAT_VERSION), type);
+    payloadWriter.accept(output);
+    output.setInt(start, output.writerIndex() - start - Integer.BYTES);
+  }
+
+  private void writeBatch() {
+    if (batch != null) {
+      ByteBuf frames = batch;
+      batch = null;
+      channel.write(frames);
+    }
+  }
+
+  private void flushFrames() {
+    for (int count = 0; count < MAX_CHUNKS_PER_FLUSH && canSendChunk(); count++) {
+      appendNextChunk(largeMessages.element());
+    }
+    writeBatch();
+    channel.flush();
+    if (canSendChunk()) {
+      flushTask.requestRun();
+    }
+  }
+
+  private boolean canSendChunk() {
+    return !largeMessages.isEmpty() && channel.isWritable();
+  }
+
+  private void appendNextChunk(LargeMessage message) {
+    byte[] body = message.body();
+    int offset = sentBytes;
+    int length = Math.min(CHUNK_BYTES, body.length - offset);
+    sentBytes += length;
+    if (sentBytes == body.length) {
+      sentBytes = 0;
+      largeMessages.remove();
+      budget.release(body.length);
+    }
+    if (offset == 0) {
+      appendMessage(message.type(), message.number(), message.headerWriter(), body);
+    } else {
+      appendFrame(FrameType.CONTINUATION, length, out -> out.writeBytes(body, offset, length));
+    }
+  }
+
+  @Override
+  protected final void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    silentIntervals = 0;
+    while (input.readableBytes() >= Integer.BYTES) {
+      int length = input.getInt(input.readerIndex());
+      if (length < 2 || length > MAX_FRAME_BYTES) {
+        throw new CorruptedFrameException("frame length " + length + " is out of range");
+      }
+      if (input.readableBytes() < Integer.BYTES + length) {
+        return;
+      }
+      decodeFrame(input.skipBytes(Integer.BYTES).readSlice(length));
+    }
+  }
+
+  private void decodeFrame(ByteBuf frame) {
+    int version = frame.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new CorruptedFrameException("unsupported forwarding format version " + version);
+    }
+    FrameType type = OperationCodec.readEnum(frame, FRAME_TYPES);
+    switch (type) {
+      case HEARTBEAT -> handleHeartbeat(frame);
+      case CONTINUATION -> receiveChunk(frame);
+      case OPERATION, CALL -> receiveMessage(type, frame);
+    }
+  }
+
+  private void receiveMessage(FrameType type, ByteBuf frame) {
+    int number = frame.readInt();
+    int length = frame.readInt();
+    if (length <= CHUNK_BYTES) {
+      byte[] body = new byte[length];
+      frame.readBytes(body);
+      handleMessage(type, number, frame, body);
+      return;
+    }
+    if (length > MAX_MESSAGE_BYTES || partialMessage != null) {
+      throw new CorruptedFrameException("unexpected large message of " + length + " bytes");
+    }
+    ByteBuf chunk = frame.readSlice(CHUNK_BYTES);
+    byte[] body = budget.tryReserve(length) ? new byte[length] : null;
+    partialMessage = new PartialMessage(type, number, ByteBufUtil.getBytes(frame), length, body);
+    receivedBytes = 0;
+    receiveChunk(chunk);
+  }
+
+  private void receiveChunk(ByteBuf chunk) {
+    PartialMessage message = partialMessage;
+    int length = chunk.readableBytes();
+    if (message == null || length > message.length() - receivedBytes) {
+      throw new CorruptedFrameException("a chunk of " + length + " bytes belongs to no message");
+    }
+    byte[] body = message.body();
+    if (body != null) {
+      chunk.readBytes(body, receivedBytes, length);
+    }
+    receivedBytes += length;
+    if (receivedBytes == message.length()) {
+      releasePartialMessage();
+      handleMessage(
+          message.type(), message.number(), Unpooled.wrappedBuffer(message.header()), body);
+    }
+  }
+
+  private void releasePartialMessage() {
+    if (partialMessage != null && partialMessage.body() != null) {
+      budget.release(partialMessage.length());
+    }
+    partialMessage = null;
+  }
+
+  private void checkLiveness() {
+    if (!channel.isActive()) {
+      return;
+    }
+    if (++silentIntervals > MAX_SILENT_INTERVALS) {
+      // Closing below the TLS handler does not wait for the peer to read a close_notify.
+      channel.pipeline().firstContext().close();
+    } else {
+      sendHeartbeat();
+      loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::checkLiveness);
+    }
+  }
+
+  @Override
+  public final void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws Exception {
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      channel.config().setWriteBufferWaterMark(WATER_MARK);
+      checkLiveness();
+    }
+    super.userEventTriggered(context, event);
+  }
+
+  @Override
+  public final void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (canSendChunk()) {
+      flushTask.requestRun();
+    }
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) throws Exception {
+    try {
+      super.channelInactive(context);
+    } finally {
+      releasePartialMessage();
+      largeMessages.forEach(message -> budget.release(message.body().length));
+      largeMessages.clear();
+      handleClose();
+    }
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.warn(
+        "Closing the gateway connection with {}: {}", channel.remoteAddress(), cause.toString());
+    context.close();
+  }
+}

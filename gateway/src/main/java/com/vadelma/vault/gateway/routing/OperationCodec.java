@@ -1,0 +1,188 @@
+package com.vadelma.vault.gateway.routing;
+
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.Outcome;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The message headers of forwarded operations and outcomes. Record bodies travel beside them.
+ *
+ * <pre>
+ * operation: kind (1) | tag (12) | If-Match | If-None-Match | key (writes) | id (stores)
+ * versions:  count (1; -1 if absent) | count x version (8)
+ * key:       present (1) | high (8) | low (4) | fingerprint (8)
+ * id:        length (2) | bytes
+ * outcome:   kind (1) | the fields of the record, in order
+ * </pre>
+ */
+final class OperationCodec {
+  static final byte[] NO_BODY = {};
+
+  private enum OperationKind {
+    FETCH,
+    FETCH_METADATA,
+    STORE,
+    DELETE
+  }
+
+  private enum OutcomeKind {
+    FOUND,
+    METADATA,
+    NOT_MODIFIED,
+    NOT_FOUND,
+    STORED,
+    DELETED,
+    PRECONDITION_FAILED,
+    IDEMPOTENCY_CONFLICT,
+    REFUSED,
+    UNKNOWN
+  }
+
+  private static final OperationKind[] OPERATION_KINDS = OperationKind.values();
+  private static final OutcomeKind[] OUTCOME_KINDS = OutcomeKind.values();
+
+  private OperationCodec() {}
+
+  static byte[] getBody(Operation operation) {
+    return operation instanceof Operation.Store store ? store.body() : NO_BODY;
+  }
+
+  static byte[] getBody(Outcome outcome) {
+    return outcome instanceof Outcome.Found found ? found.body() : NO_BODY;
+  }
+
+  static void writeOperation(ByteBuf output, Operation operation) {
+    switch (operation) {
+      case Operation.Fetch fetch ->
+          writePrefix(
+              output,
+              fetch.metadataOnly() ? OperationKind.FETCH_METADATA : OperationKind.FETCH,
+              fetch);
+      case Operation.Store store -> {
+        writePrefix(output, OperationKind.STORE, store);
+        writeKey(output, store.idempotencyKey());
+        writeBytes(output, store.id());
+      }
+      case Operation.Delete delete -> {
+        writePrefix(output, OperationKind.DELETE, delete);
+        writeKey(output, delete.idempotencyKey());
+      }
+    }
+  }
+
+  static Operation readOperation(ByteBuf input, byte[] body) {
+    OperationKind kind = readEnum(input, OPERATION_KINDS);
+    var tag = new RecordTag(input.readLong(), input.readInt());
+    var precondition = new Precondition(readVersions(input), readVersions(input));
+    return switch (kind) {
+      case FETCH -> new Operation.Fetch(tag, precondition, false);
+      case FETCH_METADATA -> new Operation.Fetch(tag, precondition, true);
+      case STORE -> new Operation.Store(tag, precondition, readKey(input), readBytes(input), body);
+      case DELETE -> new Operation.Delete(tag, precondition, readKey(input));
+    };
+  }
+
+  static void writeOutcome(ByteBuf output, Outcome outcome) {
+    switch (outcome) {
+      case Outcome.Found(long version, byte[] id, _) ->
+          writeBytes(writeEnum(output, OutcomeKind.FOUND).writeLong(version), id);
+      case Outcome.Metadata(long version, int size) ->
+          writeEnum(output, OutcomeKind.METADATA).writeLong(version).writeInt(size);
+      case Outcome.NotModified(long version) ->
+          writeEnum(output, OutcomeKind.NOT_MODIFIED).writeLong(version);
+      case Outcome.NotFound() -> writeEnum(output, OutcomeKind.NOT_FOUND);
+      case Outcome.Stored(long version, boolean created) ->
+          writeEnum(output, OutcomeKind.STORED).writeLong(version).writeBoolean(created);
+      case Outcome.Deleted() -> writeEnum(output, OutcomeKind.DELETED);
+      case Outcome.PreconditionFailed() -> writeEnum(output, OutcomeKind.PRECONDITION_FAILED);
+      case Outcome.IdempotencyConflict() -> writeEnum(output, OutcomeKind.IDEMPOTENCY_CONFLICT);
+      case Outcome.Refused(var cause) -> writeEnum(writeEnum(output, OutcomeKind.REFUSED), cause);
+      case Outcome.Unknown() -> writeEnum(output, OutcomeKind.UNKNOWN);
+    }
+  }
+
+  static Outcome readOutcome(ByteBuf input, byte[] body) {
+    return switch (readEnum(input, OUTCOME_KINDS)) {
+      case FOUND -> new Outcome.Found(input.readLong(), readBytes(input), body);
+      case METADATA -> new Outcome.Metadata(input.readLong(), input.readInt());
+      case NOT_MODIFIED -> new Outcome.NotModified(input.readLong());
+      case NOT_FOUND -> new Outcome.NotFound();
+      case STORED -> new Outcome.Stored(input.readLong(), input.readBoolean());
+      case DELETED -> new Outcome.Deleted();
+      case PRECONDITION_FAILED -> new Outcome.PreconditionFailed();
+      case IDEMPOTENCY_CONFLICT -> new Outcome.IdempotencyConflict();
+      case REFUSED -> new Outcome.Refused(readEnum(input, Outcome.RefusalCause.values()));
+      case UNKNOWN -> new Outcome.Unknown();
+    };
+  }
+
+  static void writeBytes(ByteBuf output, byte[] bytes) {
+    output.writeShort(bytes.length).writeBytes(bytes);
+  }
+
+  static byte[] readBytes(ByteBuf input) {
+    byte[] bytes = new byte[input.readUnsignedShort()];
+    input.readBytes(bytes);
+    return bytes;
+  }
+
+  static ByteBuf writeEnum(ByteBuf output, Enum<?> value) {
+    return output.writeByte(value.ordinal());
+  }
+
+  static <E extends Enum<E>> E readEnum(ByteBuf input, E[] values) {
+    int ordinal = input.readUnsignedByte();
+    if (ordinal >= values.length) {
+      throw new CorruptedFrameException(
+          "unknown " + values.getClass().getComponentType().getSimpleName() + " " + ordinal);
+    }
+    return values[ordinal];
+  }
+
+  private static void writePrefix(ByteBuf output, OperationKind kind, Operation operation) {
+    writeEnum(output, kind).writeLong(operation.tag().high()).writeInt(operation.tag().low());
+    writeVersions(output, operation.precondition().ifMatch());
+    writeVersions(output, operation.precondition().ifNoneMatch());
+  }
+
+  private static void writeVersions(ByteBuf output, long @Nullable [] versions) {
+    if (versions == null) {
+      output.writeByte(-1);
+      return;
+    }
+    output.writeByte(versions.length);
+    for (long version : versions) {
+      output.writeLong(version);
+    }
+  }
+
+  private static long @Nullable [] readVersions(ByteBuf input) {
+    int count = input.readByte();
+    if (count < 0) {
+      return null;
+    }
+    long[] versions = new long[count];
+    for (int index = 0; index < count; index++) {
+      versions[index] = input.readLong();
+    }
+    return versions;
+  }
+
+  private static void writeKey(ByteBuf output, @Nullable IdempotencyKey key) {
+    output.writeBoolean(key != null);
+    if (key != null) {
+      output.writeLong(key.high()).writeInt(key.low()).writeLong(key.fingerprint());
+    }
+  }
+
+  private static @Nullable IdempotencyKey readKey(ByteBuf input) {
+    return input.readBoolean()
+        ? new IdempotencyKey(input.readLong(), input.readInt(), input.readLong())
+        : null;
+  }
+}

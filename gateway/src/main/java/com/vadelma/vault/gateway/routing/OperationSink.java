@@ -1,0 +1,10 @@
+package com.vadelma.vault.gateway.routing;
+
+import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.Outcome;
+import java.util.function.Consumer;
+
+/** Runs operations for one event loop, and calls each callback exactly once on that loop. */
+interface OperationSink {
+  void submit(Operation operation, Consumer<Outcome> callback);
+}

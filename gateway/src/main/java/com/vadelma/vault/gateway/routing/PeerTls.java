@@ -1,0 +1,37 @@
+package com.vadelma.vault.gateway.routing;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.NodeTls;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Mutual TLS between gateways. Only current members may connect. Thread-safe. */
+public final class PeerTls {
+  private final NodeTls tls;
+  private final SslContext serverContext;
+  private final Map<String, SslContext> clientContexts = new ConcurrentHashMap<>();
+
+  public PeerTls(NodeTls tls, Supplier<Membership> membership) {
+    this.tls = tls;
+    serverContext =
+        tls.createServerContext(
+            peer ->
+                membership.get().gateways().stream()
+                    .anyMatch(member -> NodeIdentity.ofGateway(member.name()).equals(peer)));
+  }
+
+  SslHandler createServerHandler(Channel channel) {
+    return serverContext.newHandler(channel.alloc());
+  }
+
+  SslHandler createClientHandler(Channel channel, String gateway) {
+    return clientContexts
+        .computeIfAbsent(gateway, name -> tls.createClientContext(NodeIdentity.ofGateway(name)))
+        .newHandler(channel.alloc());
+  }
+}

@@ -1,0 +1,238 @@
+package com.vadelma.vault.gateway.routing;
+
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.Outcome.RefusalCause;
+import com.vadelma.vault.shard.RecordLocator;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each operation to its shard's leader. Each event loop has a router with its own connection
+ * to every other gateway, so forwarding crosses no thread. Confined to its loop unless noted.
+ *
+ * <p>An operation that certainly had no effect is routed again until the routing deadline. So is
+ * one whose outcome is unknown, if it is a fetch or has an idempotency key. Once an attempt of a
+ * write is unknown, its outcome is a result or unknown, never a refusal.
+ */
+public final class Router implements PeerCaller {
+  static final Outcome NOT_LEADER = new Outcome.Refused(RefusalCause.NOT_LEADER);
+  static final Outcome OVERLOADED = new Outcome.Refused(RefusalCause.OVERLOADED);
+  static final Outcome UNKNOWN = new Outcome.Unknown();
+
+  private static final long ROUTING_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1750);
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /**
+   * A shard gives up on an operation after 1.5 s. When it is the shard that reports an unknown
+   * outcome or a lost quorum later than this, a second such wait would exceed 2 s.
+   */
+  private static final long SHARD_RETRY_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private static final int CALL_TIMEOUT_SECONDS = 10;
+
+  private final Scheduler loop;
+  private final RoutingEnvironment environment;
+  private final PeerConnector peers;
+  private final Set<InboundLink> inboundLinks = new HashSet<>();
+  private final @Nullable LocalShardSink[] localSinks;
+  private final @Nullable OperationSink[] leaderSinks;
+  private volatile Map<Integer, LeaderClaim> leaders = Map.of();
+  private List<RoutedOperation> waitingOperations = new ArrayList<>();
+
+  public Router(EventLoop eventLoop, RoutingEnvironment environment) {
+    this.environment = environment;
+    loop = new EventLoopScheduler(eventLoop);
+    peers = new PeerConnector(eventLoop, loop, environment, this::updateLeaders);
+    localSinks = new LocalShardSink[environment.shards().getShardCount()];
+    leaderSinks = new OperationSink[localSinks.length];
+    environment.shards().addClaimListener(() -> loop.execute(this::publishLocalClaims));
+    loop.execute(peers::maintainConnections);
+    loop.execute(this::updateLeaders);
+  }
+
+  /** Runs {@code operation} and calls {@code callback} exactly once, on this router's loop. */
+  public void route(Operation operation, Consumer<Outcome> callback) {
+    new RoutedOperation(operation, callback).startAttempt();
+  }
+
+  /** Thread-safe. */
+  public int selectShard(Operation operation) {
+    return RecordLocator.selectShard(operation.tag(), leaderSinks.length);
+  }
+
+  /** Returns the known leaders by shard. Thread-safe. */
+  public Map<Integer, LeaderClaim> getLeaders() {
+    return leaders;
+  }
+
+  /** Thread-safe. */
+  public Scheduler getLoop() {
+    return loop;
+  }
+
+  /** Serves a connection that another gateway opened. */
+  public void acceptPeer(Channel channel) {
+    var link = new InboundLink(channel, this, environment, inboundLinks::remove);
+    inboundLinks.add(link);
+    channel.pipeline().addLast(environment.tls().createServerHandler(channel), link);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> callGateway(
+      String gateway, PeerMethod<Q, R> method, Q request) {
+    return sendCall(gateway, method.name(), Json.toBytes(request))
+        .orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .thenApplyAsync(
+            response -> Json.fromBytes(response, method.responseType()),
+            Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<byte[]> sendCall(String gateway, String method, byte[] request) {
+    if (gateway.equals(environment.shards().getGatewayName())) {
+      return environment.callHandlers().dispatchCall(method, request);
+    }
+    var response = new CompletableFuture<byte[]>();
+    loop.execute(
+        () -> {
+          OutboundLink link = peers.getReadyLink(gateway);
+          if (link == null) {
+            response.completeExceptionally(
+                new IOException("gateway " + gateway + " is unreachable"));
+          } else {
+            link.sendCall(method, request, response);
+          }
+        });
+    return response;
+  }
+
+  void submitLocally(Operation operation, Consumer<Outcome> callback) {
+    OperationSink sink = localSinks[selectShard(operation)];
+    if (sink == null) {
+      callback.accept(NOT_LEADER);
+    } else {
+      sink.submit(operation, callback);
+    }
+  }
+
+  private void publishLocalClaims() {
+    updateLeaders();
+    inboundLinks.forEach(Link::sendHeartbeat);
+  }
+
+  private void updateLeaders() {
+    var claims = new ArrayList<>(environment.shards().getClaims());
+    claims.addAll(peers.getClaims());
+    var newest = new HashMap<Integer, LeaderClaim>();
+    for (LeaderClaim claim : claims) {
+      newest.merge(
+          claim.shard(), claim, (left, right) -> left.term() >= right.term() ? left : right);
+    }
+    for (int shard = 0; shard < leaderSinks.length; shard++) {
+      updateLocalSink(shard);
+      LeaderClaim leader = newest.get(shard);
+      if (leader == null) {
+        leaderSinks[shard] = null;
+      } else if (leader.gateway().equals(environment.shards().getGatewayName())) {
+        leaderSinks[shard] = localSinks[shard];
+      } else {
+        leaderSinks[shard] = peers.getReadyLink(leader.gateway());
+      }
+    }
+    leaders = Map.copyOf(newest);
+  }
+
+  private void updateLocalSink(int shard) {
+    HostedShard hosted = environment.shards().getShard(shard);
+    LocalShardSink sink = localSinks[shard];
+    if (hosted == null) {
+      localSinks[shard] = null;
+    } else if (sink == null || !sink.leadsTo(hosted)) {
+      localSinks[shard] = new LocalShardSink(loop, hosted);
+    }
+  }
+
+  private void retryWaitingOperations() {
+    List<RoutedOperation> operations = waitingOperations;
+    waitingOperations = new ArrayList<>();
+    operations.forEach(RoutedOperation::startAttempt);
+  }
+
+  private final class RoutedOperation implements Consumer<Outcome> {
+    private final Operation operation;
+    private final Consumer<Outcome> callback;
+    private final long startNanos = loop.nanoTime();
+    private boolean mayHaveTakenEffect;
+
+    RoutedOperation(Operation operation, Consumer<Outcome> callback) {
+      this.operation = operation;
+      this.callback = callback;
+    }
+
+    void startAttempt() {
+      OperationSink sink = leaderSinks[selectShard(operation)];
+      if (sink == null) {
+        accept(NOT_LEADER);
+      } else {
+        sink.submit(operation, this);
+      }
+    }
+
+    @Override
+    public void accept(Outcome outcome) {
+      if (!(outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown)) {
+        callback.accept(outcome);
+        return;
+      }
+      boolean unknown = outcome instanceof Outcome.Unknown;
+      mayHaveTakenEffect |= unknown && !(operation instanceof Operation.Fetch);
+      if (loop.nanoTime() - startNanos < getRetryDeadline(outcome)) {
+        waitingOperations.add(this);
+        if (waitingOperations.size() == 1) {
+          loop.schedule(RETRY_INTERVAL_NANOS, Router.this::retryWaitingOperations);
+        }
+      } else if (mayHaveTakenEffect) {
+        callback.accept(UNKNOWN);
+      } else {
+        callback.accept(unknown ? NOT_LEADER : outcome);
+      }
+    }
+
+    /** Returns the age until which the operation is tried again after {@code failure}. */
+    @SuppressWarnings("ReferenceEquality") // UNKNOWN is a lost connection; a shard makes its own.
+    private long getRetryDeadline(Outcome failure) {
+      if (failure instanceof Outcome.Refused(RefusalCause cause)) {
+        return switch (cause) {
+          case NOT_LEADER -> ROUTING_DEADLINE_NANOS;
+          case NO_QUORUM -> SHARD_RETRY_DEADLINE_NANOS;
+          default -> 0;
+        };
+      }
+      if (!isRepeatable()) {
+        return 0;
+      }
+      return failure == UNKNOWN ? ROUTING_DEADLINE_NANOS : SHARD_RETRY_DEADLINE_NANOS;
+    }
+
+    private boolean isRepeatable() {
+      return switch (operation) {
+        case Operation.Fetch _ -> true;
+        case Operation.Store store -> store.idempotencyKey() != null;
+        case Operation.Delete delete -> delete.idempotencyKey() != null;
+      };
+    }
+  }
+}
