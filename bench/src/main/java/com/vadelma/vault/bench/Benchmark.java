@@ -9,7 +9,7 @@ import com.vadelma.vault.bench.Measurement.Second;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import java.io.IOException;
-import java.io.PrintWriter;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ public final class Benchmark {
   private final VaultClient client;
   private final VaultClient monitoringClient;
   private final ResourceMonitor resources;
-  private final PrintWriter progress;
+  private final PrintStream progress;
   private final CheckedOperations operations;
   private final SplittableRandom seeds;
   private final Queue<Integer> deletedIndexes = new ConcurrentLinkedQueue<>();
@@ -51,7 +51,7 @@ public final class Benchmark {
       VaultClient client,
       VaultClient monitoringClient,
       ResourceMonitor resources,
-      PrintWriter progress) {
+      PrintStream progress) {
     this.options = options;
     this.client = client;
     this.monitoringClient = monitoringClient;
@@ -68,7 +68,7 @@ public final class Benchmark {
    * @throws IOException if the cluster serves nothing for 30 s while records are loaded
    */
   public static BenchReport run(
-      BenchOptions options, ClientConfig config, @Nullable Path clusterFile, PrintWriter progress)
+      BenchOptions options, ClientConfig config, @Nullable Path clusterFile, PrintStream progress)
       throws IOException, InterruptedException {
     options.validate();
     // A client of its own, so that monitoring does not queue behind the load.

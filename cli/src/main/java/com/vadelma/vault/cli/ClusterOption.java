@@ -35,6 +35,10 @@ final class ClusterOption {
     return clusterFile;
   }
 
+  @Nullable Path getTokenFile() {
+    return tokenFile;
+  }
+
   ClientConfig readClientConfig() throws IOException {
     ClientConfig config = ClientConfig.readClusterFile(getClusterFile());
     return tokenFile == null ? config : config.setToken(ClientConfig.readToken(tokenFile));

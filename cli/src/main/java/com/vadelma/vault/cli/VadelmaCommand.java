@@ -24,6 +24,12 @@ public final class VadelmaCommand {
       List.of(
           // One command on each line, in the order of the help text.
           ClusterCommand.class, //
+          PutCommand.class, //
+          GetCommand.class, //
+          DeleteCommand.class, //
+          ImportCommand.class, //
+          ExportCommand.class, //
+          BenchCommand.class, //
           InitCommand.class //
           );
 

@@ -13,7 +13,7 @@ import java.util.List;
 public final class ClientConfig {
   static final ObjectMapper JSON = new ObjectMapper();
 
-  /** Gateways remember an idempotency key for at least this long. */
+  /** Well within the 5 minutes for which gateways remember an idempotency key. */
   private static final Duration MAX_RETRY_TIMEOUT = Duration.ofSeconds(60);
 
   private static final String BYTE_ORDER_MARK = "\uFEFF";

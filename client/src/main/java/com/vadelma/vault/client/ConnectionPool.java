@@ -34,6 +34,7 @@ final class ConnectionPool {
   private final Bootstrap bootstrap;
   private final SslContext sslContext;
   private final int maxConnections;
+  private final int maxOnDemandHandshakes;
   private final int maxQueuedRequests;
   private final long timeoutNanos;
   private final Map<Channel, Connection> connections = new HashMap<>();
@@ -57,6 +58,7 @@ final class ConnectionPool {
     bootstrap = template.clone(eventLoop).handler(new TlsInitializer());
     maxConnections = Math.ceilDiv(config.connectionsPerGateway, config.threadCount);
     maxQueuedRequests = Math.ceilDiv(config.maxQueuedRequests, config.threadCount);
+    maxOnDemandHandshakes = config.http2 ? 1 : MAX_ON_DEMAND_HANDSHAKES;
     timeoutNanos = config.attemptTimeout.toNanos();
   }
 
@@ -119,7 +121,7 @@ final class ConnectionPool {
         connection.send(queue.removeFirst());
       }
     }
-    if (connectingChannels.size() < Math.min(queue.size(), MAX_ON_DEMAND_HANDSHAKES)
+    if (connectingChannels.size() < Math.min(queue.size(), maxOnDemandHandshakes)
         && connections.size() + connectingChannels.size() < maxConnections) {
       connect();
     }

@@ -1,0 +1,8 @@
+package com.vadelma.vault.cli.transfer;
+
+/** A line that holds no valid record. The message never quotes the line. */
+final class BadLineException extends Exception {
+  BadLineException(String message) {
+    super(message);
+  }
+}

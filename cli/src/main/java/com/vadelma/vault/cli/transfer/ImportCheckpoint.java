@@ -1,0 +1,47 @@
+package com.vadelma.vault.cli.transfer;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A position in an import's input up to which every line is stored or reported. Saved as JSON.
+ *
+ * @param inputs each file's path, size and modification time
+ * @param lineNumber the last finished line of the file with {@code fileIndex}
+ */
+record ImportCheckpoint(
+    int formatVersion, List<String> inputs, int fileIndex, long lineNumber, long rejectedCount) {
+  static final int FORMAT_VERSION = 1;
+
+  /** Reads {@code checkpointFile}, or returns the start of {@code files} if it does not exist. */
+  static ImportCheckpoint load(Path checkpointFile, List<Path> files) throws IOException {
+    var inputs = new ArrayList<String>();
+    for (Path file : files) {
+      if (!Files.isRegularFile(file)) {
+        throw new ConfigException("--checkpoint needs regular files, which '" + file + "' is not");
+      }
+      inputs.add(
+          file.toRealPath() + " " + Files.size(file) + " " + Files.getLastModifiedTime(file));
+    }
+    if (!Files.exists(checkpointFile)) {
+      return new ImportCheckpoint(FORMAT_VERSION, inputs, 0, 0, 0);
+    }
+    ImportCheckpoint saved = Json.readFile(checkpointFile, ImportCheckpoint.class);
+    if (saved.formatVersion != FORMAT_VERSION || !saved.inputs.equals(inputs)) {
+      throw new ConfigException(
+          checkpointFile
+              + " belongs to other input files, or they have changed; delete it to start again");
+    }
+    return saved;
+  }
+
+  ImportCheckpoint advance(int newFileIndex, long newLineNumber, boolean rejected) {
+    return new ImportCheckpoint(
+        formatVersion, inputs, newFileIndex, newLineNumber, rejectedCount + (rejected ? 1 : 0));
+  }
+}

@@ -1,0 +1,178 @@
+package com.vadelma.vault.cli.transfer;
+
+import com.vadelma.vault.client.RefusedException;
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the lines of NDJSON files through a sliding window. Lines leave the window in input order,
+ * so its start is always a valid checkpoint. A line is sent only after earlier lines with the same
+ * id are acknowledged, so the last one wins. Confined to one thread; runs one import.
+ */
+public final class Importer {
+  private static final long MAX_WINDOW_BYTES = 48 << 20;
+
+  /** Refusals that concern one line; any other failure stops the import. */
+  private static final Set<Integer> LINE_REFUSAL_STATUSES = Set.of(400, 403, 413);
+
+  private final BiFunction<String, byte[], CompletableFuture<?>> store;
+  private final int concurrency;
+  private final PrintStream messages;
+  private final Progress progress;
+  private final ArrayDeque<PendingLine> window = new ArrayDeque<>();
+  private final Map<String, CompletableFuture<?>> latestStoreById = new HashMap<>();
+  private long windowBytes;
+  private List<Path> files = List.of();
+  private @Nullable Path checkpointFile;
+  private ImportCheckpoint position =
+      new ImportCheckpoint(ImportCheckpoint.FORMAT_VERSION, List.of(), 0, 0, 0);
+
+  private record PendingLine(
+      int fileIndex, long lineNumber, String id, int byteCount, CompletableFuture<?> result) {}
+
+  /** {@code store} takes an id and a body, and retries by itself. */
+  public Importer(
+      BiFunction<String, byte[], CompletableFuture<?>> store,
+      int concurrency,
+      PrintStream messages) {
+    if (concurrency < 1 || concurrency > 65_536) {
+      throw new ConfigException("--concurrency is " + concurrency + "; use 1 to 65536");
+    }
+    this.store = store;
+    this.concurrency = concurrency;
+    this.messages = messages;
+    progress = new Progress(messages, "imported");
+  }
+
+  /** Returns the number of rejected lines, including those before the checkpoint. */
+  public long importFiles(List<Path> inputFiles, @Nullable Path checkpoint) throws IOException {
+    files = inputFiles;
+    checkpointFile = checkpoint;
+    files.forEach(StandardStreams::checkInput);
+    if (checkpoint != null) {
+      position = ImportCheckpoint.load(checkpoint, files);
+      saveCheckpoint();
+    }
+    ImportCheckpoint start = position;
+    if (start.lineNumber() > 0) {
+      messages.println("resuming after " + files.get(start.fileIndex()) + ":" + start.lineNumber());
+    }
+    for (int index = start.fileIndex(); index < files.size(); index++) {
+      try (InputStream input = StandardStreams.openInput(files.get(index))) {
+        importFile(index, input, index == start.fileIndex() ? start.lineNumber() : 0);
+      }
+    }
+    while (!window.isEmpty()) {
+      finishOldestLine();
+    }
+    if (checkpoint != null) {
+      Files.delete(checkpoint);
+    }
+    progress.printLine(
+        position.rejectedCount() == 0 ? "" : "; rejected lines: " + position.rejectedCount());
+    return position.rejectedCount();
+  }
+
+  private void importFile(int fileIndex, InputStream input, long skippedLineCount)
+      throws IOException {
+    LineReader reader = null;
+    boolean readable = true;
+    for (long lineNumber = 1; readable; lineNumber++) {
+      PendingLine pending;
+      try {
+        reader = reader == null ? new LineReader(input) : reader;
+        byte[] line = reader.readLine();
+        if (line == null) {
+          return;
+        }
+        if (lineNumber <= skippedLineCount || RecordLine.isBlank(line)) {
+          continue;
+        }
+        pending = sendLine(fileIndex, lineNumber, RecordLine.parse(line));
+      } catch (BadLineException e) {
+        pending = new PendingLine(fileIndex, lineNumber, "", 0, CompletableFuture.failedFuture(e));
+      } catch (IOException e) {
+        readable = false;
+        var failure =
+            new BadLineException(
+                "the rest of the file is unreadable (" + e + "); replace it with an intact copy");
+        pending =
+            new PendingLine(fileIndex, lineNumber, "", 0, CompletableFuture.failedFuture(failure));
+      }
+      if (lineNumber > skippedLineCount) {
+        addToWindow(pending);
+      }
+    }
+  }
+
+  private PendingLine sendLine(int fileIndex, long lineNumber, RecordLine record) {
+    CompletableFuture<?> previous = latestStoreById.get(record.id());
+    CompletableFuture<?> result =
+        previous == null
+            ? store.apply(record.id(), record.body())
+            : previous.thenCompose(_ -> store.apply(record.id(), record.body()));
+    latestStoreById.put(record.id(), result);
+    return new PendingLine(fileIndex, lineNumber, record.id(), record.body().length, result);
+  }
+
+  private void addToWindow(PendingLine line) throws IOException {
+    window.add(line);
+    windowBytes += line.byteCount();
+    while (!window.isEmpty()
+        && (window.size() >= concurrency
+            || windowBytes > MAX_WINDOW_BYTES
+            || window.element().result().isDone())) {
+      finishOldestLine();
+    }
+  }
+
+  private void finishOldestLine() throws IOException {
+    PendingLine line = window.remove();
+    windowBytes -= line.byteCount();
+    try {
+      line.result().join();
+      position = position.advance(line.fileIndex(), line.lineNumber(), false);
+      if (progress.countRecord()) {
+        saveCheckpoint();
+      }
+    } catch (CompletionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      String location = files.get(line.fileIndex()) + ":" + line.lineNumber();
+      if (!concernsOneLine(cause)) {
+        saveCheckpoint();
+        progress.printLine("; stopped at " + location + "; run the same command again");
+        throw e;
+      }
+      messages.println(location + ": " + cause.getMessage());
+      position = position.advance(line.fileIndex(), line.lineNumber(), true);
+    }
+    latestStoreById.remove(line.id(), line.result());
+  }
+
+  private static boolean concernsOneLine(Throwable failure) {
+    return failure instanceof BadLineException
+        || (failure instanceof RefusedException refusal
+            && LINE_REFUSAL_STATUSES.contains(refusal.getStatus()));
+  }
+
+  private void saveCheckpoint() throws IOException {
+    if (checkpointFile != null) {
+      Json.writeFileDurably(checkpointFile, position);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package com.vadelma.vault.cli.transfer;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a stream into lines of bytes. It does not decode text, because a record is stored byte for
+ * byte.
+ */
+final class LineReader {
+  /** Holds the largest record in Base64. */
+  static final int MAX_LINE_BYTES = 23 << 20;
+
+  private static final int BUFFER_BYTES = 1 << 16;
+  private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+  private final InputStream input;
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private final ByteArrayOutputStream line = new ByteArrayOutputStream();
+  private int position;
+  private int limit;
+  private long lineNumber;
+
+  /** Reads {@code source}, which is decompressed if it is gzip. The caller closes it. */
+  LineReader(InputStream source) throws IOException {
+    var peekable = new PushbackInputStream(source, GZIP_MAGIC.length);
+    byte[] magic = peekable.readNBytes(GZIP_MAGIC.length);
+    peekable.unread(magic);
+    input =
+        Arrays.equals(magic, GZIP_MAGIC) ? new GZIPInputStream(peekable, BUFFER_BYTES) : peekable;
+  }
+
+  /** Returns the number of the line that was read last, from 1. */
+  long getLineNumber() {
+    return lineNumber;
+  }
+
+  /**
+   * Returns the next line without a byte order mark or line ending, or null at the end.
+   *
+   * @throws BadLineException if the line is too long; the next call reads the following line
+   */
+  byte @Nullable [] readLine() throws IOException, BadLineException {
+    line.reset();
+    boolean terminated = false;
+    while (!terminated && fillBuffer()) {
+      int end = position;
+      while (end < limit && buffer[end] != '\n') {
+        end++;
+      }
+      if (line.size() <= MAX_LINE_BYTES) {
+        line.write(buffer, position, end - position);
+      }
+      terminated = end < limit;
+      position = end + 1;
+    }
+    if (!terminated && line.size() == 0) {
+      return null;
+    }
+    lineNumber++;
+    if (line.size() > MAX_LINE_BYTES) {
+      throw new BadLineException(
+          "the line exceeds the record limit of 16 MiB; write one resource on each line");
+    }
+    return stripLine(line.toByteArray());
+  }
+
+  /** Any line may start with a byte order mark, since files get concatenated. */
+  private static byte[] stripLine(byte[] bytes) {
+    int markLength = BYTE_ORDER_MARK.length;
+    int start =
+        bytes.length >= markLength
+                && Arrays.equals(bytes, 0, markLength, BYTE_ORDER_MARK, 0, markLength)
+            ? markLength
+            : 0;
+    int end =
+        bytes.length > start && bytes[bytes.length - 1] == '\r' ? bytes.length - 1 : bytes.length;
+    return end - start == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, end);
+  }
+
+  private boolean fillBuffer() throws IOException {
+    if (position >= limit) {
+      position = 0;
+      limit = input.read(buffer);
+    }
+    return limit > 0;
+  }
+}

@@ -1,0 +1,133 @@
+package com.vadelma.vault.cli.transfer;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.vadelma.vault.client.RecordLimits;
+import com.vadelma.vault.common.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A record and its two forms as a line of NDJSON.
+ *
+ * <pre>
+ * resource: {"resourceType": "T", "id": "I", ...}   the id is T/I and the body is the line
+ * envelope: {"id": "I", "body_base64": "..."}       any id and any body
+ * </pre>
+ */
+record RecordLine(String id, byte[] body) {
+  private static final String TYPE_KEY = "resourceType";
+  private static final String ID_KEY = "id";
+  private static final String BODY_KEY = "body_base64";
+  private static final Set<String> KEYS = Set.of(TYPE_KEY, ID_KEY, BODY_KEY);
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(LineReader.MAX_LINE_BYTES).build())
+          .build();
+
+  private record Envelope(String id, byte[] bodyBase64) {}
+
+  static RecordLine parse(byte[] line) throws BadLineException {
+    Map<String, String> values = readValues(line);
+    try {
+      RecordLine record =
+          values.containsKey(BODY_KEY) && !values.containsKey(TYPE_KEY)
+              ? new RecordLine(requireValue(values, ID_KEY), decodeBase64(values.get(BODY_KEY)))
+              : new RecordLine(
+                  requireValue(values, TYPE_KEY) + "/" + requireValue(values, ID_KEY), line);
+      RecordLimits.checkId(record.id);
+      RecordLimits.checkBody(record.body);
+      return record;
+    } catch (IllegalArgumentException e) {
+      throw new BadLineException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns the line, without a line ending, that is read back as exactly this record. */
+  byte[] format() {
+    return isResource() ? body : Json.toBytes(new Envelope(id, body));
+  }
+
+  static boolean isBlank(byte[] line) {
+    for (byte value : line) {
+      if (value != ' ' && value != '\t' && value != '\r') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isResource() {
+    for (byte value : body) {
+      if (value == '\n' || value == '\r') {
+        return false;
+      }
+    }
+    if (body.length == 0 || body[0] != '{') {
+      return false;
+    }
+    try {
+      RecordLine parsed = parse(body);
+      return parsed.id.equals(id) && parsed.body.length == body.length;
+    } catch (BadLineException e) {
+      return false;
+    }
+  }
+
+  /** Checks the syntax of the whole line, and returns the top-level values of {@link #KEYS}. */
+  private static Map<String, String> readValues(byte[] line) throws BadLineException {
+    var values = new HashMap<String, String>();
+    try (JsonParser parser = FACTORY.createParser(line)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw new BadLineException(
+            "the line is not a JSON object; write one resource on each line");
+      }
+      for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+        JsonToken token = parser.nextToken();
+        if (!KEYS.contains(key)) {
+          parser.skipChildren();
+        } else if (token != JsonToken.VALUE_STRING || values.put(key, parser.getText()) != null) {
+          throw new BadLineException("the key '" + key + "' must occur once, with a string value");
+        }
+      }
+      if (parser.nextToken() != null) {
+        throw new BadLineException("the line holds several JSON values; end each with LF or CRLF");
+      }
+    } catch (JsonProcessingException e) {
+      // Jackson's message would quote patient data.
+      String location =
+          e.getLocation() == null ? "" : " near byte " + e.getLocation().getByteOffset();
+      throw new BadLineException(
+          "invalid JSON or UTF-8" + location + "; write one whole resource on each line, in UTF-8");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return values;
+  }
+
+  private static String requireValue(Map<String, String> values, String key)
+      throws BadLineException {
+    String value = values.getOrDefault(key, "");
+    if (value.isEmpty()) {
+      throw new BadLineException("the key '" + key + "' is missing or empty; add it");
+    }
+    return value;
+  }
+
+  private static byte[] decodeBase64(String text) throws BadLineException {
+    try {
+      return Base64.getDecoder().decode(text);
+    } catch (IllegalArgumentException e) {
+      throw new BadLineException("the value of '" + BODY_KEY + "' is not Base64 (RFC 4648)");
+    }
+  }
+}
