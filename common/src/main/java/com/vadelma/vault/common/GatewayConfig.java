@@ -1,7 +1,6 @@
 package com.vadelma.vault.common;
 
 import java.nio.file.Path;
-import java.util.List;
 
 /**
  * The file {@code gateway.json} in a gateway's bundle. The gateway rewrites the membership, keyring
@@ -9,8 +8,6 @@ import java.util.List;
  *
  * @param host the address to listen on
  * @param tlsDirectory the argument of {@link NodeTls#load}
- * @param initialPlacement for each shard, the gateways that held its replicas when the cluster was
- *     created, preferred leader first; a gateway added later is in none of the lists
  * @param cacheMib the size of the record cache of the whole gateway
  * @param keyringFile read and written through {@code keyWrapping}
  * @param postgresqlDirectory holds {@code NAME.json} for each POSTGRESQL member
@@ -28,7 +25,6 @@ public record GatewayConfig(
     Path auditDirectory,
     int shardCount,
     int replicaCount,
-    List<List<String>> initialPlacement,
     int cacheMib,
     ShardSettings shardSettings,
     Path membershipFile,

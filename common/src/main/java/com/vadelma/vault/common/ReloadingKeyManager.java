@@ -108,8 +108,7 @@ final class ReloadingKeyManager extends X509ExtendedKeyManager {
   @Override
   public @Nullable String chooseEngineServerAlias(
       String type, Principal[] issuers, SSLEngine engine) {
-    // Under TLS 1.3, Netty's BoringSSL engine asks for "RSA" whatever the client offers.
-    return ALIAS;
+    return chooseAlias(type);
   }
 
   private static @Nullable String chooseAlias(String... keyTypes) {

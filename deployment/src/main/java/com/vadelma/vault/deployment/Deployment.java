@@ -22,7 +22,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.IntStream;
 
 /**
  * The directory that {@code init} writes. It holds every secret of a cluster.
@@ -187,26 +186,16 @@ public final class Deployment {
             DeploymentState.FORMAT_VERSION,
             clusterId,
             topology.resolveSettings().toSettings().pageBytes(),
-            placeShards(topology),
+            topology.resolveShardCount(),
+            topology.resolveReplicaCount(),
             List.of(),
             new Membership(0, List.of(), List.of())));
   }
 
-  private static List<List<String>> placeShards(Topology topology) {
-    List<Topology.Gateway> gateways = topology.gateways();
-    return IntStream.range(0, topology.resolveShardCount())
-        .mapToObj(
-            shard ->
-                IntStream.range(shard, shard + topology.resolveReplicaCount())
-                    .mapToObj(index -> gateways.get(index % gateways.size()).name())
-                    .toList())
-        .toList();
-  }
-
   private void checkFixedKeys(Topology topology, DeploymentState state) {
-    int shardCount = Objects.requireNonNullElse(topology.shards(), state.countShards());
-    checkFixedKey("shards", shardCount, state.countShards());
-    checkFixedKey("replicas", topology.resolveReplicaCount(), state.countReplicas());
+    int shardCount = Objects.requireNonNullElse(topology.shards(), state.shardCount());
+    checkFixedKey("shards", shardCount, state.shardCount());
+    checkFixedKey("replicas", topology.resolveReplicaCount(), state.replicaCount());
     int pageBytes = topology.resolveSettings().toSettings().pageBytes();
     checkFixedKey("settings.page_bytes", pageBytes, state.pageBytes());
   }
@@ -258,7 +247,8 @@ public final class Deployment {
         state.formatVersion(),
         state.clusterId(),
         state.pageBytes(),
-        state.initialPlacement(),
+        state.shardCount(),
+        state.replicaCount(),
         names,
         isUnchanged ? previous : new Membership(previous.version() + 1, gateways, nodes));
   }

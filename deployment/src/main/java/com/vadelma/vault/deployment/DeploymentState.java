@@ -12,16 +12,9 @@ record DeploymentState(
     int formatVersion,
     String clusterId,
     int pageBytes,
-    List<List<String>> initialPlacement,
+    int shardCount,
+    int replicaCount,
     List<String> storageNodeNames,
     Membership membership) {
   static final int FORMAT_VERSION = 1;
-
-  int countShards() {
-    return initialPlacement.size();
-  }
-
-  int countReplicas() {
-    return initialPlacement.getFirst().size();
-  }
 }
