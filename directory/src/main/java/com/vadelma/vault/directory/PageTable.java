@@ -3,8 +3,8 @@ package com.vadelma.vault.directory;
 import com.vadelma.vault.directory.Command.AddSlot;
 import com.vadelma.vault.directory.Command.OpenExtent;
 import com.vadelma.vault.directory.Extent.State;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * anything refers to it, now or later.
  */
 public final class PageTable {
-  private final Long2ObjectSortedMap<Extent> extents = new Long2ObjectAVLTreeMap<>();
+  /** In order of insertion, which is the order of their numbers. */
+  private final Long2ObjectMap<Extent> extents = new Long2ObjectLinkedOpenHashMap<>();
 
   /** Retired pages in the order of reading, from the oldest one that still has a live entry. */
   private final LongLinkedOpenHashSet recentlyRetired = new LongLinkedOpenHashSet();
@@ -42,8 +43,12 @@ public final class PageTable {
 
   /** Returns the oldest extent whose number is at least {@code number}. */
   public @Nullable Extent findExtentFrom(long number) {
-    Long2ObjectSortedMap<Extent> tail = extents.tailMap(number);
-    return tail.isEmpty() ? null : extents.get(tail.firstLongKey());
+    for (Extent extent : extents.values()) {
+      if (extent.getNumber() >= number) {
+        return extent;
+      }
+    }
+    return null;
   }
 
   /** Returns the extents in write order. Do not modify the collection. */
