@@ -1,0 +1,207 @@
+package com.vadelma.vault.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class VaultClientTest {
+  private static final byte[] BODY = {1, 2, 3};
+
+  @TempDir Path directory;
+  private X509Bundle authority;
+  private MockGateway gateway;
+  private VaultClient client;
+
+  @BeforeEach
+  void startGateway() throws Exception {
+    authority = MockGateway.createAuthority();
+    Files.writeString(directory.resolve("ca.pem"), authority.getCertificatePEM());
+    gateway = new MockGateway(authority);
+  }
+
+  @AfterEach
+  void stopGateway() {
+    client.close();
+    gateway.close();
+  }
+
+  @Test
+  void retriesCarryOneIdempotencyKeyAndOtherStoresAnother() throws IOException {
+    openClient(config -> config, gateway);
+    gateway.respondInTurn(504, 0, 503, 201);
+    assertThat(client.put("a", BODY)).isEqualTo(new StoreResult("\"7\"", true));
+    client.put("a", BODY);
+
+    var keys = gateway.listHeaderValues("Idempotency-Key");
+    assertThat(keys).hasSize(5).doesNotContainNull();
+    assertThat(keys.subList(0, 4)).containsOnly(keys.getFirst()).doesNotContain(keys.getLast());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "403, RefusedException",
+    "429, RefusedException",
+    "503, RefusedException",
+    "412, PreconditionFailedException",
+    "500, OutcomeUnknownException",
+    "504, OutcomeUnknownException",
+    "0, OutcomeUnknownException"
+  })
+  void withoutRetriesEachAnswerIsReportedAsIs(int status, String expectedType) throws IOException {
+    openClient(ClientConfig::disableRetries, gateway);
+    gateway.respondInTurn(status, 201);
+    assertThatThrownBy(() -> client.put("a", BODY))
+        .isInstanceOfSatisfying(
+            VaultException.class,
+            failure -> {
+              assertThat(failure.getClass().getSimpleName()).isEqualTo(expectedType);
+              assertThat(failure.getStatus()).isEqualTo(status);
+            });
+    assertThat(gateway.listHeaderValues("Idempotency-Key")).hasSize(1).containsOnlyNulls();
+  }
+
+  @Test
+  void refusalAfterAnUnknownAttemptStaysUnknown() throws IOException {
+    openClient(config -> config, gateway);
+    gateway.respondInTurn(504, 503, 401);
+    assertThatThrownBy(() -> client.delete("a")).isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void failedFetchIsRefusedAndNeverAbsent() throws IOException {
+    openClient(config -> config.setRetryTimeout(Duration.ofMillis(300)), gateway);
+    gateway.respondInTurn(0, 503);
+    assertThatThrownBy(() -> client.get("a")).isInstanceOf(RefusedException.class);
+    gateway.respondInTurn(404);
+    assertThat(client.get("a")).isEmpty();
+  }
+
+  @Test
+  void unansweredStoreTimesOutAsUnknownAndTheClientRecovers() throws IOException {
+    openClient(config -> config.disableRetries().setAttemptTimeout(Duration.ofSeconds(3)), gateway);
+    gateway.handler = _ -> {};
+    assertThatThrownBy(() -> client.put("a", BODY))
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("timeout");
+    gateway.respondInTurn(200);
+    assertThat(client.put("a", BODY).created()).isFalse();
+  }
+
+  @Test
+  void untrustedGatewayReceivesNoRequest() throws Exception {
+    Files.writeString(
+        directory.resolve("ca.pem"), MockGateway.createAuthority().getCertificatePEM());
+    openClient(ClientConfig::disableRetries, gateway);
+    assertThatThrownBy(() -> client.put("a", BODY))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("CA file");
+    assertThat(gateway.recordRequests).isEmpty();
+  }
+
+  @Test
+  void failsOverFromAGatewayThatDropsConnections() throws Exception {
+    try (var broken = new MockGateway(authority)) {
+      broken.respondInTurn(0);
+      openClient(config -> config, broken, gateway);
+      for (int index = 0; index < 20; index++) {
+        client.put("record" + index, BODY);
+      }
+      assertThat(gateway.recordRequests).hasSize(20);
+    }
+  }
+
+  @Test
+  void routesAKnownIdToItsShardLeader() throws Exception {
+    try (var leader = new MockGateway(authority)) {
+      gateway.routing = "{\"leaders\": [null, \"" + leader.getUrl() + "\"]}";
+      leader.routing = gateway.routing;
+      openClient(config -> config, gateway, leader);
+      // Random choices reach 40 in a row once in a trillion times; the test's timeout bounds this.
+      while (leader.recordRequests.size() < 40) {
+        client.put("a", BODY);
+        if (!gateway.recordRequests.isEmpty()) {
+          gateway.recordRequests.clear();
+          leader.recordRequests.clear();
+        }
+      }
+      assertThat(gateway.recordRequests).isEmpty();
+    }
+  }
+
+  @Test
+  void fullQueueRefusesAndCloseEndsWaitingOperations() throws Exception {
+    openClient(
+        config ->
+            config
+                .disableRetries()
+                .setThreadCount(1)
+                .setConnectionsPerGateway(1)
+                .setMaxQueuedRequests(1),
+        gateway);
+    var arrivals = new Semaphore(0);
+    gateway.handler = _ -> arrivals.release();
+    CompletableFuture<?> sent = client.putAsync("a", BODY);
+    arrivals.acquire();
+    CompletableFuture<?> queued = client.putAsync("b", BODY);
+    assertThatThrownBy(() -> client.put("c", BODY)).hasMessageContaining("maxQueuedRequests");
+
+    client.close();
+    assertThatThrownBy(sent::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(queued::join).hasCauseInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> client.get("a")).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void invalidArgumentsAreRejectedBeforeSending() throws IOException {
+    openClient(config -> config, gateway);
+    for (String id : new String[] {"", "x".repeat(257), "ä".repeat(129), "\ud800"}) {
+      assertThatIllegalArgumentException().isThrownBy(() -> client.get(id));
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.put("a", new byte[RecordLimits.MAX_BODY_BYTES + 1]));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.delete("a", WriteOptions.ifMatch("\"1\"\r\nX: y")));
+    assertThat(gateway.recordRequests).isEmpty();
+  }
+
+  @Test
+  void randomIdsSurvivePercentEncoding() throws IOException {
+    openClient(config -> config, gateway);
+    var random = new Random(1);
+    for (int count = 0; count < 2000; count++) {
+      int[] codePoints =
+          random.ints(1 + random.nextInt(30), 0, count % 2 == 0 ? 128 : 0xd800).toArray();
+      String id = new String(codePoints, 0, codePoints.length);
+      assertThat(URI.create(ApiRequest.forRecord("GET", id).path()).getPath())
+          .isEqualTo("/v1/records/" + id);
+    }
+  }
+
+  private void openClient(UnaryOperator<ClientConfig> customizer, MockGateway... gateways)
+      throws IOException {
+    var urls = Arrays.stream(gateways).map(MockGateway::getUrl).toList();
+    client =
+        new VaultClient(
+            customizer.apply(new ClientConfig(urls, directory.resolve("ca.pem"), "token")));
+  }
+}
