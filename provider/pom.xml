@@ -14,5 +14,9 @@
       <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestLog where to log each request item, or null for no log
  * @param capacityBytes the most disk space that the node uses; 0 for the whole file system
  * @param reserveBytes the free space below which the node reports low space
+ * @param erasureTimeoutSeconds the time within which the bytes of a deleted extent are overwritten
  */
 public record ProviderConfig(
     int formatVersion,
@@ -24,9 +25,18 @@ public record ProviderConfig(
     Path dataDirectory,
     @Nullable Path requestLog,
     long capacityBytes,
-    long reserveBytes) {
+    long reserveBytes,
+    long erasureTimeoutSeconds) {
   public static final int FORMAT_VERSION = 1;
   public static final String FILE_NAME = "provider.json";
+
+  public ProviderConfig {
+    if (capacityBytes < 0 || reserveBytes < 0 || erasureTimeoutSeconds < 1) {
+      throw new IllegalArgumentException(
+          "set capacity_bytes and reserve_bytes to 0 or more, and erasure_timeout_seconds to 1 or"
+              + " more");
+    }
+  }
 
   /** Reads the configuration of a bundle. All paths in the result are absolute. */
   public static ProviderConfig load(Path bundleDirectory) {

@@ -32,6 +32,7 @@ final class BundleWriter {
   private static final Path POSTGRESQL_DIRECTORY = Path.of("postgresql");
   private static final String STATE_DIRECTORY = "/var/lib/vadelma/";
   private static final long DEFAULT_RESERVE_MIB = 256;
+  private static final long MAX_ERASURE_TIMEOUT_SECONDS = 600;
   private static final int MIB_SHIFT = 20;
 
   private final Deployment deployment;
@@ -121,6 +122,8 @@ final class BundleWriter {
   private ClusterFile.Node writeProviderBundle(Topology.Node node) throws IOException {
     Path bundle = deployment.getBundleDirectory(node.name());
     long capacityMib = requireNonNullElse(node.capacityMib(), 0L);
+    // The sweep starts at half of the deadline; the node gets at most a quarter.
+    long erasureDeadlineSeconds = topology.resolveSettings().toSettings().erasureDeadlineSeconds();
     long defaultReserveMib =
         capacityMib == 0 ? DEFAULT_RESERVE_MIB : Math.min(DEFAULT_RESERVE_MIB, capacityMib / 4);
     Json.writeFileDurably(
@@ -136,7 +139,8 @@ final class BundleWriter {
             resolveDirectory(node.dataDirectory(), node.name(), "data"),
             node.requestLog() == null ? null : Path.of(node.requestLog()),
             capacityMib << MIB_SHIFT,
-            requireNonNullElse(node.reserveMib(), defaultReserveMib) << MIB_SHIFT));
+            requireNonNullElse(node.reserveMib(), defaultReserveMib) << MIB_SHIFT,
+            Math.clamp(erasureDeadlineSeconds / 4, 1, MAX_ERASURE_TIMEOUT_SECONDS)));
     ProviderConfig config = ProviderConfig.load(bundle);
     return new ClusterFile.Node(
         node.name(),

@@ -1,11 +1,11 @@
 package com.vadelma.vault.gateway;
 
+import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.monitoring.PrometheusShardMetrics;
-import com.vadelma.vault.gateway.routing.EventLoopScheduler;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.shard.RecordCache;
 import com.vadelma.vault.shard.ShardEnvironment;

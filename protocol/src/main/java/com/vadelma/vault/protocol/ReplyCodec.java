@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * every body:  incarnation (8) | low space (1) | fields
  * 1 Done:      empty
  * 2 Shares:    list of [length (4), 0 if missing | share]
- * 3 Extents:   list of [extent (16) | share count (4)]
+ * 3 Extents:   list of [extent (16) | share count (4) | label digest (8)]
  * 4 Labels:    list of labels (16)
  * 5 Rejected:  reason (string)
  * </pre>
@@ -30,7 +30,7 @@ public final class ReplyCodec {
   private static final int REJECTED = 5;
 
   private static final int MIN_BUFFER_BYTES = 32;
-  private static final int SUMMARY_BYTES = Label.BYTES + Integer.BYTES;
+  private static final int SUMMARY_BYTES = Label.BYTES + Integer.BYTES + Long.BYTES;
 
   private ReplyCodec() {}
 
@@ -129,10 +129,10 @@ public final class ReplyCodec {
 
   private static void writeSummary(ByteBuf frame, ExtentSummary summary) {
     WireFormat.writeLabel(frame, summary.extent());
-    frame.writeInt(summary.shareCount());
+    frame.writeInt(summary.shareCount()).writeLong(summary.labelDigest());
   }
 
   private static ExtentSummary readSummary(ByteBuf frame) {
-    return new ExtentSummary(WireFormat.readLabel(frame), frame.readInt());
+    return new ExtentSummary(WireFormat.readLabel(frame), frame.readInt(), frame.readLong());
   }
 }

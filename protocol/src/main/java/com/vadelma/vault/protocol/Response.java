@@ -29,8 +29,13 @@ public sealed interface Response {
   /** The extents of one owner. */
   record Extents(NodeState state, List<ExtentSummary> extents) implements Reply {}
 
-  /** An extent and the number of distinct, durable, intact shares that the node holds of it. */
-  record ExtentSummary(Label extent, int shareCount) {}
+  /**
+   * The distinct, durable, intact shares that the node holds of one extent.
+   *
+   * @param labelDigest the XOR of the low halves of their labels, which tells two copies of equal
+   *     size but different contents apart
+   */
+  record ExtentSummary(Label extent, int shareCount, long labelDigest) {}
 
   /** The labels of the durable, intact shares that the node holds of one extent. */
   record Labels(NodeState state, List<Label> labels) implements Reply {}

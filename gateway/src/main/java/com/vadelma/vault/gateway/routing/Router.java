@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.routing;
 
+import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.shard.Operation;

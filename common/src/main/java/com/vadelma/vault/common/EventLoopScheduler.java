@@ -1,6 +1,5 @@
-package com.vadelma.vault.gateway.routing;
+package com.vadelma.vault.common;
 
-import com.vadelma.vault.common.Scheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;

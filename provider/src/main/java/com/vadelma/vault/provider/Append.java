@@ -1,0 +1,38 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Shares on their way into the log. Belongs to the writer thread once it is submitted. */
+final class Append {
+  final Request.Put put;
+
+  /** The chunk that compaction read the shares from, or null for new shares. */
+  final @Nullable Chunk movedFrom;
+
+  /** Called on the writer thread, with null once all shares are durable, or with the failure. */
+  final Consumer<@Nullable String> callback;
+
+  @Nullable String failure;
+
+  Append(Request.Put put, @Nullable Chunk movedFrom, Consumer<@Nullable String> callback) {
+    this.put = put;
+    this.movedFrom = movedFrom;
+    this.callback = callback;
+  }
+
+  /** Concatenates {@code shares}, which all have one size. */
+  static Request.Put createPut(long owner, Label extent, List<Label> labels, List<byte[]> shares) {
+    var bytes = ByteBuffer.allocate(shares.stream().mapToInt(share -> share.length).sum());
+    shares.forEach(bytes::put);
+    return new Request.Put(owner, extent, labels, bytes.array());
+  }
+
+  int getShareBytes() {
+    return put.shares().length / put.labels().size();
+  }
+}

@@ -1,0 +1,179 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Response.ExtentSummary;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable, live shares of a node, by label and by extent. Any thread may query it, and only the
+ * writer thread changes it. The lock is never held during I/O.
+ */
+final class Catalog {
+  private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
+  private final LongSupplier clock;
+  private final LabelIndex index = new LabelIndex();
+  private final Map<Label, StoredExtent> extents = new LinkedHashMap<>();
+
+  private static final class StoredExtent {
+    final List<Chunk> chunks = new ArrayList<>();
+    int shareCount;
+    long labelDigest;
+  }
+
+  Catalog(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  synchronized @Nullable ShareLocation find(Label label) {
+    return index.find(label);
+  }
+
+  synchronized @Nullable Chunk findChunkAfter(int chunkId) {
+    return index.findChunkAfter(chunkId);
+  }
+
+  /**
+   * Reads a share from disk.
+   *
+   * @param onCorrupt receives the location of a live share that fails its checksum
+   * @return null if the share is missing or corrupt
+   */
+  byte @Nullable [] readShare(Label label, Consumer<ShareLocation> onCorrupt) {
+    ShareLocation location = find(label);
+    while (location != null) {
+      byte[] share = location.readShare();
+      if (share != null) {
+        return share;
+      }
+      // Compaction may have moved the share, and its old segment may already be reused.
+      ShareLocation current = find(label);
+      if (location.equals(current)) {
+        onCorrupt.accept(location);
+        return null;
+      }
+      location = current;
+    }
+    return null;
+  }
+
+  synchronized List<ShareLocation> listLiveShares(Chunk chunk) {
+    var locations = new ArrayList<ShareLocation>(chunk.liveShareCount);
+    for (int position = 0; position < chunk.getShareCount(); position++) {
+      var location = new ShareLocation(chunk, position);
+      if (isLive(location)) {
+        locations.add(location);
+      }
+    }
+    return locations;
+  }
+
+  synchronized List<Label> listLabels(Label extent) {
+    StoredExtent stored = extents.get(extent);
+    return stored == null
+        ? List.of()
+        : stored.chunks.stream()
+            .flatMap(chunk -> listLiveShares(chunk).stream())
+            .map(ShareLocation::getLabel)
+            .toList();
+  }
+
+  synchronized List<ExtentSummary> listExtents(long owner) {
+    return extents.entrySet().stream()
+        .filter(entry -> entry.getValue().chunks.getFirst().owner == owner)
+        .map(
+            entry ->
+                new ExtentSummary(
+                    entry.getKey(), entry.getValue().shareCount, entry.getValue().labelDigest))
+        .toList();
+  }
+
+  /** Makes the shares of a durable chunk that pass {@code isAccepted} the copies that are read. */
+  synchronized void addChunk(Chunk chunk, Predicate<ShareLocation> isAccepted) {
+    StoredExtent extent = extents.computeIfAbsent(chunk.extent, _ -> new StoredExtent());
+    extent.chunks.add(chunk);
+    index.registerChunk(chunk);
+    chunk.segment.chunks.add(chunk);
+    chunk.segment.liveBytes += chunk.getLength();
+    for (int position = 0; position < chunk.getShareCount(); position++) {
+      var location = new ShareLocation(chunk, position);
+      if (isAccepted.test(location)) {
+        chunk.liveShareCount++;
+        extent.shareCount++;
+        extent.labelDigest ^= location.getLabel().low();
+        ShareLocation previous = index.find(location.getLabel());
+        if (previous != null) {
+          removeShare(previous);
+        }
+        index.add(location);
+      }
+    }
+    if (chunk.liveShareCount == 0) {
+      removeChunk(chunk, extent);
+    }
+  }
+
+  /** Takes the lock once per chunk, so that reads go on while a large extent is deleted. */
+  void deleteExtent(Label extent) {
+    for (Chunk chunk : listChunks(extent)) {
+      synchronized (this) {
+        listLiveShares(chunk).forEach(this::removeShare);
+      }
+    }
+  }
+
+  /** Forgets a share that failed its checksum, so that repair restores it. */
+  synchronized void dropCorruptShare(ShareLocation location) {
+    if (isLive(location)) {
+      Segment segment = location.chunk().segment;
+      if (!segment.isDamaged) {
+        LOG.warn(
+            "Segment {} has a corrupt share at offset {}; repair will restore it. Check the disk.",
+            segment.fileNumber,
+            location.chunk().getSharePosition(location.index()));
+      }
+      segment.isDamaged = true;
+      removeShare(location);
+    }
+  }
+
+  private synchronized List<Chunk> listChunks(Label extent) {
+    StoredExtent stored = extents.get(extent);
+    return stored == null ? List.of() : List.copyOf(stored.chunks);
+  }
+
+  private boolean isLive(ShareLocation location) {
+    return location.equals(index.find(location.getLabel()));
+  }
+
+  private void removeShare(ShareLocation location) {
+    Chunk chunk = location.chunk();
+    StoredExtent extent = Objects.requireNonNull(extents.get(chunk.extent));
+    index.remove(location.getLabel());
+    extent.shareCount--;
+    extent.labelDigest ^= location.getLabel().low();
+    if (--chunk.liveShareCount == 0) {
+      removeChunk(chunk, extent);
+    }
+  }
+
+  private void removeChunk(Chunk chunk, StoredExtent extent) {
+    index.unregisterChunk(chunk);
+    extent.chunks.remove(chunk);
+    if (extent.chunks.isEmpty()) {
+      extents.remove(chunk.extent);
+    }
+    chunk.segment.liveBytes -= chunk.getLength();
+    chunk.segment.addGarbage(chunk.offset, chunk.offset + chunk.getLength(), clock.getAsLong());
+  }
+}

@@ -1,0 +1,84 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.protocol.Label;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Up to 256 consecutive shares of one extent in a segment. The final fields never change, so any
+ * thread may read shares; the other fields belong to the {@link Catalog}.
+ */
+final class Chunk {
+  static final int INDEX_BITS = 8;
+  static final int MAX_SHARES = 1 << INDEX_BITS;
+
+  final Segment segment;
+  final int offset;
+  final long owner;
+  final Label extent;
+  final int shareBytes;
+  private final long[] labelWords;
+  private final int[] checksums;
+
+  int id;
+  int liveShareCount;
+
+  /** Creates a chunk whose entries the caller sets before it publishes the chunk. */
+  Chunk(Segment segment, int offset, long owner, Label extent, int shareBytes, int shareCount) {
+    this.segment = segment;
+    this.offset = offset;
+    this.owner = owner;
+    this.extent = extent;
+    this.shareBytes = shareBytes;
+    labelWords = new long[2 * shareCount];
+    checksums = new int[shareCount];
+  }
+
+  static int computeChecksum(ByteBuffer bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+
+  void setEntry(int index, Label label, int checksum) {
+    labelWords[2 * index] = label.high();
+    labelWords[2 * index + 1] = label.low();
+    checksums[index] = checksum;
+  }
+
+  int getShareCount() {
+    return checksums.length;
+  }
+
+  Label getLabel(int index) {
+    return new Label(labelWords[2 * index], labelWords[2 * index + 1]);
+  }
+
+  int getChecksum(int index) {
+    return checksums[index];
+  }
+
+  /** Returns the size on disk, header included. */
+  int getLength() {
+    return ChunkFormat.computeLength(getShareCount(), shareBytes);
+  }
+
+  int getSharePosition(int index) {
+    return offset + ChunkFormat.computeHeaderBytes(getShareCount()) + index * shareBytes;
+  }
+
+  /** Returns null if the share is unreadable or corrupt, or its segment has been reused. */
+  byte @Nullable [] readShare(int index) {
+    var share = ByteBuffer.allocate(shareBytes);
+    try {
+      segment.file.read(share, getSharePosition(index));
+    } catch (IOException e) {
+      return null;
+    }
+    return !share.hasRemaining() && computeChecksum(share.flip()) == checksums[index]
+        ? share.array()
+        : null;
+  }
+}

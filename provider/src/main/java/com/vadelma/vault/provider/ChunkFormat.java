@@ -1,0 +1,108 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.protocol.Label;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A chunk on disk. A segment file is a series of chunks, each aligned to 8 bytes, with zeros
+ * between them. Integers are big-endian and checksums are CRC-32C.
+ *
+ * <pre>
+ * magic "VDLC" (4) | checksum of the rest of the header (4) | version (2) | share count (2)
+ * | share bytes (4) | segment sequence (8) | owner (8) | extent (16)
+ * | share count x [label (16) | checksum of the share (4)]
+ * | shares
+ * </pre>
+ *
+ * <p>The sequence rises each time a file is taken into use. It tells a recycled file's current
+ * chunks from the stale ones behind them.
+ */
+final class ChunkFormat {
+  static final int ALIGNMENT = Long.BYTES;
+
+  private static final int MAGIC = 0x56444C43;
+  private static final short VERSION = 1;
+  private static final int CHECKSUM_OFFSET = 4;
+  private static final int VERSION_OFFSET = 8;
+  private static final int COUNT_OFFSET = 10;
+  private static final int FIXED_BYTES = 48;
+  private static final int ENTRY_BYTES = Label.BYTES + Integer.BYTES;
+
+  static final int MAX_HEADER_BYTES = computeHeaderBytes(Chunk.MAX_SHARES);
+
+  record Header(long sequence, Chunk chunk) {}
+
+  private ChunkFormat() {}
+
+  static int computeHeaderBytes(int shareCount) {
+    return FIXED_BYTES + shareCount * ENTRY_BYTES;
+  }
+
+  static int computeLength(int shareCount, int shareBytes) {
+    return alignUp(computeHeaderBytes(shareCount) + shareCount * shareBytes, ALIGNMENT);
+  }
+
+  /** Returns the most shares that one chunk can hold in {@code freeBytes}, a multiple of 8. */
+  static int countFittingShares(int freeBytes, int shareBytes) {
+    return Math.clamp((freeBytes - FIXED_BYTES) / (ENTRY_BYTES + shareBytes), 0, Chunk.MAX_SHARES);
+  }
+
+  static int alignUp(int value, int alignment) {
+    return Math.ceilDiv(value, alignment) * alignment;
+  }
+
+  static void writeHeader(ByteBuffer buffer, Chunk chunk) {
+    int start = buffer.position();
+    buffer.putInt(MAGIC).putInt(0).putShort(VERSION).putShort((short) chunk.getShareCount());
+    buffer.putInt(chunk.shareBytes).putLong(chunk.segment.sequence).putLong(chunk.owner);
+    buffer.putLong(chunk.extent.high()).putLong(chunk.extent.low());
+    for (int index = 0; index < chunk.getShareCount(); index++) {
+      Label label = chunk.getLabel(index);
+      buffer.putLong(label.high()).putLong(label.low()).putInt(chunk.getChecksum(index));
+    }
+    buffer.putInt(start + CHECKSUM_OFFSET, computeChecksum(buffer, start, chunk.getShareCount()));
+  }
+
+  /**
+   * Returns the header at index {@code start} of {@code buffer}, or null if no intact one is there.
+   *
+   * @param offset the position of {@code start} in the segment
+   */
+  static @Nullable Header parseHeader(ByteBuffer buffer, int start, Segment segment, int offset) {
+    if (buffer.limit() - start < FIXED_BYTES || buffer.getInt(start) != MAGIC) {
+      return null;
+    }
+    int shareCount = buffer.getChar(start + COUNT_OFFSET);
+    if (shareCount > Chunk.MAX_SHARES
+        || buffer.limit() - start < computeHeaderBytes(shareCount)
+        || buffer.getInt(start + CHECKSUM_OFFSET) != computeChecksum(buffer, start, shareCount)) {
+      return null;
+    }
+    ByteBuffer fields = buffer.duplicate().position(start + VERSION_OFFSET);
+    short version = fields.getShort();
+    if (version != VERSION) {
+      throw new ConfigException(
+          "segment %d has format version %d, but this release reads %d; use the release that wrote it"
+              .formatted(segment.fileNumber, version, VERSION));
+    }
+    int shareBytes = fields.position(fields.position() + Short.BYTES).getInt();
+    long sequence = fields.getLong();
+    long owner = fields.getLong();
+    var chunk = new Chunk(segment, offset, owner, readLabel(fields), shareBytes, shareCount);
+    for (int index = 0; index < shareCount; index++) {
+      chunk.setEntry(index, readLabel(fields), fields.getInt());
+    }
+    return new Header(sequence, chunk);
+  }
+
+  private static Label readLabel(ByteBuffer fields) {
+    return new Label(fields.getLong(), fields.getLong());
+  }
+
+  private static int computeChecksum(ByteBuffer buffer, int start, int shareCount) {
+    return Chunk.computeChecksum(
+        buffer.slice(start + VERSION_OFFSET, computeHeaderBytes(shareCount) - VERSION_OFFSET));
+  }
+}

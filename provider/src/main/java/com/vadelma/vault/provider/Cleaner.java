@@ -1,0 +1,210 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.protocol.Label;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Erases deleted shares that recycling has not overwritten in time, and bounds the space that they
+ * take. Runs one job at a time; decides on the writer thread and does I/O on the maintenance
+ * thread.
+ *
+ * <p>Under load, all extents of a segment die within a short time and the file is recycled, so
+ * there is nothing to do. Otherwise:
+ *
+ * <ul>
+ *   <li>At half of the erasure timeout, a segment that is mostly dead is compacted, and one that is
+ *       mostly live has its dead ranges zeroed in place, whichever writes less.
+ *   <li>At three quarters, a free file is zeroed and unlinked, and the active one is sealed.
+ *   <li>The emptiest segment is compacted while space is low or dead bytes exceed live bytes.
+ *   <li>A damaged segment is compacted at once.
+ * </ul>
+ */
+final class Cleaner {
+  private static final Logger LOG = LoggerFactory.getLogger(Cleaner.class);
+
+  private static final long IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int COMPACTION_STEP_BYTES = 1 << 20;
+  private static final double MAX_COMPACTED_UTILIZATION = 0.75;
+  private static final int TOLERATED_DEAD_SEGMENTS = 4;
+
+  private final StorageEnvironment environment;
+  private final Scheduler writer;
+  private final Catalog catalog;
+  private final SegmentPool pool;
+  private final LogWriter log;
+  private final int segmentBytes;
+  private boolean hasCompactionFailed;
+
+  Cleaner(StorageEnvironment environment, Catalog catalog, SegmentPool pool, LogWriter log) {
+    this.environment = environment;
+    this.writer = environment.writer();
+    this.catalog = catalog;
+    this.pool = pool;
+    this.log = log;
+    segmentBytes = environment.settings().segmentBytes();
+  }
+
+  /** Starts the next job or waits; either way it is called again. */
+  void startNextJob() {
+    long quarterNanos = environment.settings().erasureTimeout().toNanos() / 4;
+    long sealedCutoff = writer.nanoTime() - 2 * quarterNanos;
+    long freeCutoff = sealedCutoff - quarterNanos;
+    pool.sealIfGarbageBefore(freeCutoff);
+    pool.refreshSpace();
+    Optional<Segment> free =
+        findSegment(
+            Segment.State.FREE,
+            segment ->
+                !pool.isRecyclable(segment)
+                    || segment.garbage.isEmpty()
+                    || segment.hasGarbageBefore(freeCutoff));
+    Optional<Segment> due =
+        findSegment(Segment.State.SEALED, segment -> segment.hasGarbageBefore(sealedCutoff));
+    // After a compaction found no space, zeroing in place goes first, since it needs none.
+    Optional<Segment> victim =
+        hasCompactionFailed
+            ? Optional.empty()
+            : due.isPresent() ? due.filter(this::isMostlyDead) : findVictim();
+    hasCompactionFailed = false;
+    if (free.isPresent()) {
+      eraseGarbage(free.get(), true);
+    } else if (victim.isPresent()) {
+      victim.get().state = Segment.State.BUSY;
+      moveChunks(victim.get(), new ArrayDeque<>(victim.get().chunks));
+    } else if (due.isPresent()) {
+      eraseGarbage(due.get(), false);
+    } else {
+      writer.schedule(IDLE_DELAY_NANOS, this::startNextJob);
+    }
+  }
+
+  private Optional<Segment> findSegment(Segment.State state, Predicate<Segment> condition) {
+    return pool.streamSegments(state).filter(condition).findFirst();
+  }
+
+  private boolean isMostlyDead(Segment segment) {
+    return segment.liveBytes < segment.fileBytes / 2;
+  }
+
+  private Optional<Segment> findVictim() {
+    List<Segment> sealed = pool.streamSegments(Segment.State.SEALED).toList();
+    long liveBytes = sealed.stream().mapToLong(segment -> segment.liveBytes).sum();
+    long deadBytes = sealed.stream().mapToLong(segment -> segment.fileBytes).sum() - liveBytes;
+    boolean needsSpace =
+        pool.isLowOnSpace()
+            || deadBytes > liveBytes + (long) TOLERATED_DEAD_SEGMENTS * segmentBytes;
+    return sealed.stream()
+        .filter(
+            segment ->
+                segment.isDamaged
+                    || (needsSpace && computeUtilization(segment) < MAX_COMPACTED_UTILIZATION))
+        .min(Comparator.comparingDouble(Cleaner::computeUtilization));
+  }
+
+  /** Allows for the padding that the moved chunks will get, so that compaction always gains. */
+  private static double computeUtilization(Segment segment) {
+    return (double) (segment.liveBytes + LogWriter.BLOCK_BYTES) / segment.fileBytes;
+  }
+
+  private void eraseGarbage(Segment segment, boolean unlinksFile) {
+    segment.state = Segment.State.BUSY;
+    List<Segment.Range> ranges = List.copyOf(segment.garbage);
+    long sinceNanos = segment.garbageSinceNanos;
+    segment.garbage.clear();
+    segment.chunks.removeIf(chunk -> chunk.liveShareCount == 0);
+    environment
+        .maintenance()
+        .execute(
+            () -> {
+              try {
+                Zeros.overwriteDurably(segment.file, ranges);
+                if (unlinksFile) {
+                  environment.disk().deleteFile(segment.fileNumber);
+                  segment.file.close();
+                  writer.execute(() -> pool.removeSegment(segment));
+                }
+                writer.schedule(STEP_DELAY_NANOS, () -> finishJob(segment));
+              } catch (IOException e) {
+                LOG.warn("Cannot erase segment {}; check the disk", segment.fileNumber, e);
+                writer.schedule(
+                    IDLE_DELAY_NANOS,
+                    () -> {
+                      ranges.forEach(
+                          range -> segment.addGarbage(range.start(), range.end(), sinceNanos));
+                      finishJob(segment);
+                    });
+              }
+            });
+  }
+
+  private void finishJob(Segment segment) {
+    segment.state = Segment.State.SEALED;
+    startNextJob();
+  }
+
+  private void moveChunks(Segment segment, Deque<Chunk> remaining) {
+    var step = new ArrayList<Chunk>();
+    int stepBytes = 0;
+    while (!remaining.isEmpty() && stepBytes < COMPACTION_STEP_BYTES) {
+      Chunk chunk = remaining.removeFirst();
+      if (chunk.liveShareCount > 0) {
+        step.add(chunk);
+        stepBytes += chunk.getLength();
+      }
+    }
+    if (step.isEmpty() || hasCompactionFailed) {
+      writer.schedule(hasCompactionFailed ? IDLE_DELAY_NANOS : 0, () -> finishJob(segment));
+      return;
+    }
+    environment
+        .maintenance()
+        .execute(
+            () -> {
+              var appends = new ArrayList<Append>();
+              step.forEach(chunk -> readLiveShares(chunk, appends::add));
+              // Submitted from the writer thread, the appends share one commit.
+              writer.execute(
+                  () -> {
+                    appends.forEach(log::appendDurably);
+                    log.executeAfterAppends(
+                        () ->
+                            writer.schedule(
+                                STEP_DELAY_NANOS, () -> moveChunks(segment, remaining)));
+                  });
+            });
+  }
+
+  private void readLiveShares(Chunk chunk, Consumer<Append> output) {
+    var labels = new ArrayList<Label>();
+    var shares = new ArrayList<byte[]>();
+    for (ShareLocation location : catalog.listLiveShares(chunk)) {
+      byte[] share = location.readShare();
+      if (share == null) {
+        writer.execute(() -> catalog.dropCorruptShare(location));
+      } else {
+        labels.add(location.getLabel());
+        shares.add(share);
+      }
+    }
+    if (!labels.isEmpty()) {
+      output.accept(
+          new Append(
+              Append.createPut(chunk.owner, chunk.extent, labels, shares),
+              chunk,
+              failure -> hasCompactionFailed |= failure != null));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.protocol.ReplyCodec;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.RequestCodec;
+import com.vadelma.vault.protocol.Response.Reply;
+import com.vadelma.vault.protocol.WireFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Serves one connection: a gateway may do everything, and a node of this provider may only read.
+ */
+final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
+
+  private final StorageService service;
+  private final @Nullable RequestLog requestLog;
+  private @Nullable NodeIdentity peer;
+
+  ConnectionHandler(StorageService service, @Nullable RequestLog requestLog) {
+    this.service = service;
+    this.requestLog = requestLog;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
+      throws SSLPeerUnverifiedException {
+    if (peer == null) {
+      peer =
+          NodeIdentity.fromSession(context.pipeline().get(SslHandler.class).engine().getSession());
+    }
+    long requestId = WireFormat.readRequestId(frame);
+    Request request = RequestCodec.decode(frame);
+    if (requestLog != null) {
+      String address = String.valueOf(context.channel().remoteAddress());
+      requestLog.appendRequest(peer.name(), address, requestId, request);
+    }
+    if (peer.isGateway()
+        || request instanceof Request.Get
+        || request instanceof Request.ListLabels) {
+      service.handleRequest(request, reply -> sendReply(context, requestId, reply));
+    } else {
+      sendReply(context, requestId, service.createReply("only a gateway may send this request"));
+    }
+  }
+
+  /** Stops reading from a peer that does not read its replies. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(context.channel().isWritable());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
+        .log(
+            "Closing the connection from {}: {}",
+            context.channel().remoteAddress(),
+            cause.toString());
+    context.close();
+  }
+
+  private static void sendReply(ChannelHandlerContext context, long requestId, Reply reply) {
+    // Encoding on the event loop takes the buffer from that thread's own pool.
+    context
+        .executor()
+        .execute(() -> context.writeAndFlush(ReplyCodec.encode(context.alloc(), requestId, reply)));
+  }
+}

@@ -1,0 +1,42 @@
+package com.vadelma.vault.provider;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The numbered segment files of one node. Thread-safe. */
+public interface Disk {
+  /** Returns the numbers of the existing files in ascending order. */
+  List<Long> listFiles() throws IOException;
+
+  File openFile(long number) throws IOException;
+
+  /** Creates an empty file whose name survives a power loss. */
+  File createFileDurably(long number) throws IOException;
+
+  void deleteFile(long number) throws IOException;
+
+  /** Returns how many more bytes the file system can take. */
+  long getUsableBytes() throws IOException;
+
+  /** An open file. Reads and writes may run concurrently. */
+  interface File extends Closeable {
+    long getSize() throws IOException;
+
+    /** Fills {@code buffer} from {@code position}, or less of it at the end of the file. */
+    void read(ByteBuffer buffer, long position) throws IOException;
+
+    /** Writes all of {@code buffer}. On failure, any part of it may have been written. */
+    void write(ByteBuffer buffer, long position) throws IOException;
+
+    /**
+     * Makes all earlier writes durable.
+     *
+     * @throws java.io.UncheckedIOException on failure. Nobody catches it: the kernel may have
+     *     dropped the dirty pages, so a retry could succeed without the data, and the process must
+     *     stop.
+     */
+    void sync();
+  }
+}

@@ -1,0 +1,112 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.common.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Segment files in a directory, through the page cache, which then serves most reads. Callers must
+ * not be interrupted, because that closes the file.
+ */
+final class FileDisk implements Disk {
+  private static final Pattern FILE_NAME = Pattern.compile("segment-([0-9]{12})\\.log");
+
+  private final Path directory;
+  private final FileStore fileStore;
+
+  FileDisk(Path directory) throws IOException {
+    this.directory = directory;
+    fileStore = Files.getFileStore(directory);
+  }
+
+  Path getPath(long number) {
+    return directory.resolve(String.format(Locale.ROOT, "segment-%012d.log", number));
+  }
+
+  @Override
+  public List<Long> listFiles() throws IOException {
+    try (var paths = Files.list(directory)) {
+      return paths
+          .map(path -> FILE_NAME.matcher(path.getFileName().toString()))
+          .filter(Matcher::matches)
+          .map(name -> Long.parseLong(name.group(1)))
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public File openFile(long number) throws IOException {
+    return new ChannelFile(
+        FileChannel.open(getPath(number), StandardOpenOption.READ, StandardOpenOption.WRITE));
+  }
+
+  @Override
+  public File createFileDurably(long number) throws IOException {
+    Files.createFile(getPath(number));
+    try {
+      DurableFiles.syncDirectory(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("fsync of " + directory + " failed; check the disk", e);
+    }
+    return openFile(number);
+  }
+
+  @Override
+  public void deleteFile(long number) throws IOException {
+    Files.deleteIfExists(getPath(number));
+  }
+
+  @Override
+  public long getUsableBytes() throws IOException {
+    return fileStore.getUsableSpace();
+  }
+
+  private record ChannelFile(FileChannel channel) implements File {
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void read(ByteBuffer buffer, long position) throws IOException {
+      long origin = position - buffer.position();
+      int byteCount = 0;
+      while (buffer.hasRemaining() && byteCount >= 0) {
+        byteCount = channel.read(buffer, origin + buffer.position());
+      }
+    }
+
+    @Override
+    public void write(ByteBuffer buffer, long position) throws IOException {
+      long origin = position - buffer.position();
+      while (buffer.hasRemaining()) {
+        channel.write(buffer, origin + buffer.position());
+      }
+    }
+
+    @Override
+    public void sync() {
+      try {
+        channel.force(false);
+      } catch (IOException e) {
+        throw new UncheckedIOException("fdatasync of a segment failed; check the disk", e);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package com.vadelma.vault.provider;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** A disk with injectable faults, for simulations and tests. For use by one thread. */
+public final class MemoryDisk implements Disk {
+  private static final int SECTOR_BYTES = 512;
+
+  private final TreeMap<Long, MemoryFile> files = new TreeMap<>();
+  private long capacityBytes = Long.MAX_VALUE;
+  private long writtenBytes;
+  private boolean failsSync;
+
+  /** Makes writes fail that would take the files' total size above {@code bytes}. */
+  public void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  public void setSyncFailure(boolean enabled) {
+    failsSync = enabled;
+  }
+
+  public long getUsedBytes() {
+    return files.values().stream().mapToLong(file -> file.size).sum();
+  }
+
+  /** Returns the sum of all writes. */
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /** Keeps or drops each sector written since its file's last sync, independently. */
+  public void losePower(RandomGenerator random) {
+    for (MemoryFile file : files.values()) {
+      file.dirtySectors.stream().filter(_ -> random.nextBoolean()).forEach(file::persistSector);
+      file.dirtySectors.clear();
+      file.cached = file.durable.clone();
+      file.size = file.durableSize;
+    }
+  }
+
+  /** Inverts one random bit of a random file, if there is one. */
+  public void flipBit(RandomGenerator random) {
+    var candidates = new ArrayList<>(files.values());
+    candidates.removeIf(file -> file.size == 0);
+    if (!candidates.isEmpty()) {
+      MemoryFile file = candidates.get(random.nextInt(candidates.size()));
+      int position = random.nextInt(file.size);
+      file.cached[position] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      file.durable[position] = file.cached[position];
+    }
+  }
+
+  /** Returns a disk that holds what is durable on this one, to roll a node back to. */
+  public MemoryDisk copyDurableState() {
+    var copy = new MemoryDisk();
+    files.forEach(
+        (number, file) -> {
+          MemoryFile target = copy.new MemoryFile();
+          target.cached = file.durable.clone();
+          target.durable = file.durable.clone();
+          target.size = file.durableSize;
+          target.durableSize = file.durableSize;
+          copy.files.put(number, target);
+        });
+    return copy;
+  }
+
+  @Override
+  public List<Long> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public File openFile(long number) throws IOException {
+    MemoryFile file = files.get(number);
+    if (file == null) {
+      throw new NoSuchFileException("segment " + number);
+    }
+    return file;
+  }
+
+  @Override
+  public File createFileDurably(long number) {
+    return files.computeIfAbsent(number, _ -> new MemoryFile());
+  }
+
+  @Override
+  public void deleteFile(long number) {
+    files.remove(number);
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  private final class MemoryFile implements File {
+    private final BitSet dirtySectors = new BitSet();
+    private byte[] cached = new byte[0];
+    private byte[] durable = new byte[0];
+    private int size;
+    private int durableSize;
+
+    @Override
+    public long getSize() {
+      return size;
+    }
+
+    @Override
+    public void read(ByteBuffer buffer, long position) {
+      if (position < size) {
+        buffer.put(cached, (int) position, Math.min(buffer.remaining(), size - (int) position));
+      }
+    }
+
+    @Override
+    public void write(ByteBuffer buffer, long position) throws IOException {
+      int start = Math.toIntExact(position);
+      int end = start + buffer.remaining();
+      if (end - size > getUsableBytes()) {
+        throw new IOException("No space left on device");
+      }
+      if (end > cached.length) {
+        cached = Arrays.copyOf(cached, Math.max(end, 2 * cached.length));
+        durable = Arrays.copyOf(durable, cached.length);
+      }
+      buffer.get(cached, start, end - start);
+      dirtySectors.set(start / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES));
+      size = Math.max(size, end);
+      writtenBytes += end - start;
+    }
+
+    @Override
+    public void sync() {
+      if (failsSync) {
+        throw new UncheckedIOException(new IOException("Input/output error"));
+      }
+      dirtySectors.stream().forEach(this::persistSector);
+      dirtySectors.clear();
+    }
+
+    @Override
+    public void close() {}
+
+    private void persistSector(int sector) {
+      int start = sector * SECTOR_BYTES;
+      int end = Math.min(size, start + SECTOR_BYTES);
+      System.arraycopy(cached, start, durable, start, end - start);
+      durableSize = Math.max(durableSize, end);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.ProviderConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * Runs one storage node until the process is signalled. The node needs no shutdown step, because
+ * everything that it has acknowledged is durable.
+ */
+public final class ProviderMain {
+  private static final int EXIT_CONFIGURATION = 2;
+
+  private ProviderMain() {}
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    try {
+      if (arguments.length != 1) {
+        throw new ConfigException("expected one argument: the node's bundle directory");
+      }
+      runNode(Path.of(arguments[0]));
+    } catch (ConfigException e) {
+      System.err.println("error: " + e.getMessage());
+      System.exit(EXIT_CONFIGURATION);
+    }
+  }
+
+  /** Returns only by throwing. */
+  public static void runNode(Path bundleDirectory) throws IOException, InterruptedException {
+    try (var _ = ProviderNode.start(ProviderConfig.load(bundleDirectory))) {
+      Thread.currentThread().join();
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.DataDirectory;
+import com.vadelma.vault.common.EventLoopScheduler;
+import com.vadelma.vault.common.EventLoops;
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.ProviderConfig;
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.protocol.NettyStorageTransport;
+import com.vadelma.vault.protocol.WireFormat;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutorGroup;
+import java.io.Closeable;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running storage node: a {@link StorageService} with its files, threads and mutual-TLS listener.
+ * A failed fsync or a broken invariant halts the process.
+ */
+public final class ProviderNode implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ProviderNode.class);
+
+  private static final int NETWORK_THREAD_COUNT = 2;
+  private static final int READER_THREAD_COUNT = 8;
+  private static final int MAX_CONNECTIONS = 4096;
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
+  private static final WriteBufferWaterMark REPLY_BUFFER_LIMITS =
+      new WriteBufferWaterMark(4 << 20, 8 << 20);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** Closed from first to last. */
+  private final Deque<Closeable> resources = new ArrayDeque<>();
+
+  private ProviderNode() {}
+
+  /**
+   * Recovers the data directory and returns once the node listens.
+   *
+   * @throws ConfigException if the directory, the certificates or the port cannot be used
+   */
+  public static ProviderNode start(ProviderConfig config) throws IOException {
+    var node = new ProviderNode();
+    try {
+      node.startServices(config);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    while (!resources.isEmpty()) {
+      resources.removeFirst().close();
+    }
+  }
+
+  private void startServices(ProviderConfig config) throws IOException {
+    long startNanos = System.nanoTime();
+    NodeTls tls = NodeTls.load(config.tlsDirectory());
+    var directory = DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name());
+    resources.add(directory::close);
+    EventLoopGroup network = EventLoops.createGroup("network", NETWORK_THREAD_COUNT);
+    resources.addFirst(() -> stopThreads(network));
+    ExecutorService readers =
+        Executors.newFixedThreadPool(READER_THREAD_COUNT, new DefaultThreadFactory("reader", true));
+    resources.addFirst(readers::close);
+    StorageService service =
+        StorageService.open(
+            new StorageEnvironment(
+                config.provider(),
+                RANDOM.nextLong(),
+                StorageSettings.fromConfig(config),
+                new FileDisk(directory.getPath()),
+                startThread("writer"),
+                startThread("maintenance"),
+                readers,
+                new NettyStorageTransport(network, tls)));
+    resources.addLast(service);
+    RequestLog requestLog = null;
+    if (config.requestLog() != null) {
+      requestLog = new RequestLog(config.requestLog(), service::getShareBytes);
+      resources.addLast(requestLog);
+    }
+    startListener(config, network, tls, service, requestLog);
+    LOG.info(
+        "Node {} of provider {} listens on {}:{} after {} ms",
+        config.name(),
+        config.provider(),
+        config.host(),
+        config.port(),
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+
+  private void startListener(
+      ProviderConfig config,
+      EventLoopGroup network,
+      NodeTls tls,
+      StorageService service,
+      @Nullable RequestLog requestLog) {
+    SslContext context =
+        tls.createServerContext(peer -> peer.isGateway() || peer.provider() == config.provider());
+    ChannelGroup channels = new DefaultChannelGroup(network.next(), true);
+    resources.addFirst(() -> channels.close().awaitUninterruptibly());
+    ChannelFuture bind =
+        new ServerBootstrap()
+            .group(network)
+            .channel(EventLoops.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, REPLY_BUFFER_LIMITS)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (channels.size() > MAX_CONNECTIONS) {
+                      channel.close();
+                      return;
+                    }
+                    channels.add(channel);
+                    channel.pipeline().addLast(context.newHandler(channel.alloc()));
+                    WireFormat.addFraming(channel);
+                    channel.pipeline().addLast(new ConnectionHandler(service, requestLog));
+                  }
+                })
+            .bind(config.host(), config.port())
+            .awaitUninterruptibly();
+    if (!bind.isSuccess()) {
+      throw new ConfigException(
+          "cannot listen on %s:%d (%s); free the port, or change host or port in %s"
+              .formatted(config.host(), config.port(), bind.cause(), ProviderConfig.FILE_NAME));
+    }
+    channels.add(bind.channel());
+  }
+
+  private Scheduler startThread(String name) {
+    var loop = new DefaultEventLoop(new DefaultThreadFactory(name, true));
+    resources.addFirst(() -> stopThreads(loop));
+    return new EventLoopScheduler(loop);
+  }
+
+  private static void stopThreads(EventExecutorGroup threads) {
+    threads
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly();
+  }
+}

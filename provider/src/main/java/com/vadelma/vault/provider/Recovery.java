@@ -1,0 +1,68 @@
+package com.vadelma.vault.provider;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/**
+ * Rebuilds the catalog from the segment files, without changing them.
+ *
+ * <p>A segment is synced before the next one is used, so only the newest can be torn, and only its
+ * shares are verified. Deletions are not logged: an extent whose bytes had not been overwritten yet
+ * is listed again, and its shard's leader deletes it again.
+ */
+final class Recovery {
+  private record Scan(Segment segment, List<Chunk> chunks) {}
+
+  private Recovery() {}
+
+  /** Fills {@code catalog} and returns the open, sealed segments, oldest first. */
+  static List<Segment> recoverSegments(Disk disk, Catalog catalog, Executor readers, long nowNanos)
+      throws IOException {
+    var pendingScans = new ArrayList<CompletableFuture<Scan>>();
+    for (long number : disk.listFiles()) {
+      var segment = new Segment(number, disk.openFile(number));
+      pendingScans.add(
+          CompletableFuture.supplyAsync(
+              () -> new Scan(segment, SegmentScanner.scanSegment(segment, nowNanos)), readers));
+    }
+    List<Scan> scans =
+        pendingScans.stream()
+            .map(Recovery::awaitScan)
+            .sorted(Comparator.comparingLong(scan -> scan.segment().sequence))
+            .toList();
+    for (Scan scan : scans) {
+      boolean isNewest = scan.segment().sequence == scans.getLast().segment().sequence;
+      if (isNewest) {
+        // After a process crash, the last group commit may be in the page cache only.
+        scan.segment().file.sync();
+      }
+      for (Chunk chunk : scan.chunks()) {
+        catalog.addChunk(chunk, location -> isUsable(location, isNewest, catalog));
+      }
+    }
+    return scans.stream().map(Scan::segment).toList();
+  }
+
+  /** A copy that compaction or repair wrote replaces an older one only if it is intact. */
+  private static boolean isUsable(ShareLocation location, boolean isNewest, Catalog catalog) {
+    boolean needsCheck = isNewest || catalog.find(location.getLabel()) != null;
+    if (needsCheck && location.readShare() == null) {
+      location.chunk().segment.isDamaged = true;
+      return false;
+    }
+    return true;
+  }
+
+  private static Scan awaitScan(CompletableFuture<Scan> scan) {
+    try {
+      return scan.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

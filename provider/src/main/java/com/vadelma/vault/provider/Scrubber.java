@@ -1,0 +1,46 @@
+package com.vadelma.vault.provider;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reads all shares in turn at a limited rate and drops the corrupt ones. The extent's share count
+ * then falls, which makes its shard's leader order a repair. Runs on the maintenance thread.
+ */
+final class Scrubber {
+  private static final int STEPS_PER_SECOND = 4;
+  private static final long STEP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1) / STEPS_PER_SECOND;
+  private static final long PASS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final StorageEnvironment environment;
+  private final Catalog catalog;
+
+  Scrubber(StorageEnvironment environment, Catalog catalog) {
+    this.environment = environment;
+    this.catalog = catalog;
+  }
+
+  void start() {
+    environment.maintenance().schedule(STEP_DELAY_NANOS, () -> scrubChunksAfter(0));
+  }
+
+  private void scrubChunksAfter(int startId) {
+    long budgetBytes = environment.settings().scrubBytesPerSecond() / STEPS_PER_SECOND;
+    int chunkId = startId;
+    while (budgetBytes > 0) {
+      Chunk chunk = catalog.findChunkAfter(chunkId);
+      if (chunk == null) {
+        environment.maintenance().schedule(PASS_DELAY_NANOS, () -> scrubChunksAfter(0));
+        return;
+      }
+      for (ShareLocation location : catalog.listLiveShares(chunk)) {
+        if (location.readShare() == null) {
+          environment.writer().execute(() -> catalog.dropCorruptShare(location));
+        }
+      }
+      budgetBytes -= chunk.getLength();
+      chunkId = chunk.id;
+    }
+    int lastId = chunkId;
+    environment.maintenance().schedule(STEP_DELAY_NANOS, () -> scrubChunksAfter(lastId));
+  }
+}

@@ -1,0 +1,80 @@
+package com.vadelma.vault.provider;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the chunks of one segment by reading only their headers. After a torn, corrupt or erased
+ * chunk it searches for the next header, so damage costs only the chunks that it touches.
+ */
+final class SegmentScanner {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentScanner.class);
+
+  // Holds the padding of a group commit and the header after it.
+  private static final int WINDOW_BYTES = 3 * LogWriter.BLOCK_BYTES;
+
+  private final Segment segment;
+  private final long nowNanos;
+  private final ByteBuffer window = ByteBuffer.allocate(WINDOW_BYTES).limit(0);
+  private final List<Chunk> chunks = new ArrayList<>();
+  private int windowOffset;
+
+  private SegmentScanner(Segment segment, long nowNanos) {
+    this.segment = segment;
+    this.nowNanos = nowNanos;
+  }
+
+  /** Returns the chunks of {@code segment}, and sets its size, sequence and garbage. */
+  static List<Chunk> scanSegment(Segment segment, long nowNanos) {
+    try {
+      segment.fileBytes = Math.toIntExact(segment.file.getSize());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new SegmentScanner(segment, nowNanos).findChunks();
+  }
+
+  private List<Chunk> findChunks() {
+    int gapStart = 0;
+    boolean gapHasData = false;
+    int offset = 0;
+    while (offset + ChunkFormat.ALIGNMENT <= segment.fileBytes) {
+      int start = moveWindow(offset);
+      ChunkFormat.Header header = ChunkFormat.parseHeader(window, start, segment, offset);
+      if (header != null && (chunks.isEmpty() || header.sequence() == segment.sequence)) {
+        segment.sequence = header.sequence();
+        chunks.add(header.chunk());
+        segment.addGarbage(gapStart, gapHasData ? offset : gapStart, nowNanos);
+        offset += header.chunk().getLength();
+        gapStart = offset;
+        gapHasData = false;
+      } else {
+        gapHasData |= window.getLong(start) != 0;
+        offset += ChunkFormat.ALIGNMENT;
+      }
+    }
+    segment.addGarbage(gapStart, gapHasData ? segment.fileBytes : gapStart, nowNanos);
+    return chunks;
+  }
+
+  /** Makes the window cover any header at {@code offset}, and returns the index of that offset. */
+  private int moveWindow(int offset) {
+    int neededEnd = Math.min(segment.fileBytes, offset + ChunkFormat.MAX_HEADER_BYTES);
+    if (neededEnd > windowOffset + window.limit()) {
+      windowOffset = offset;
+      try {
+        segment.file.read(window.clear(), offset);
+      } catch (IOException e) {
+        LOG.warn("Cannot read segment {} at {}; check the disk", segment.fileNumber, offset, e);
+        segment.isDamaged = true;
+      }
+      Zeros.fill(window, window.remaining());
+    }
+    return offset - windowOffset;
+  }
+}

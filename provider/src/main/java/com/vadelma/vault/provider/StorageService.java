@@ -1,0 +1,140 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.Response.Reply;
+import com.vadelma.vault.protocol.WireFormat;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the requests of one storage node. Has no threads or sockets of its own. Thread-safe.
+ *
+ * <p>Reads never wait for the writer thread. Deletions and listings take effect after all writes
+ * that arrived before them, so a listing does not make a merely slower replica look incomplete.
+ */
+public final class StorageService implements Closeable {
+  static final int MAX_PENDING_REQUESTS = 8192;
+
+  private static final int MAX_REPLY_BYTES = WireFormat.MAX_FRAME_BYTES / 2;
+
+  private final StorageEnvironment environment;
+  private final Catalog catalog;
+  private final SegmentPool pool;
+  private final LogWriter log;
+  private final PeerCopier copier;
+  private final AtomicInteger pendingCount = new AtomicInteger();
+
+  private StorageService(StorageEnvironment environment, Catalog catalog, SegmentPool pool) {
+    this.environment = environment;
+    this.catalog = catalog;
+    this.pool = pool;
+    log = new LogWriter(environment.writer(), catalog, pool, environment.settings().segmentBytes());
+    copier = new PeerCopier(environment, catalog, log);
+  }
+
+  /** Recovers the shares on the disk, and schedules the background work. */
+  public static StorageService open(StorageEnvironment environment) throws IOException {
+    var catalog = new Catalog(environment.writer()::nanoTime);
+    List<Segment> segments =
+        Recovery.recoverSegments(
+            environment.disk(), catalog, environment.readers(), environment.writer().nanoTime());
+    var pool = new SegmentPool(environment.disk(), environment.settings(), segments);
+    var service = new StorageService(environment, catalog, pool);
+    environment
+        .writer()
+        .execute(new Cleaner(environment, catalog, pool, service.log)::startNextJob);
+    new Scrubber(environment, catalog).start();
+    return service;
+  }
+
+  /** Calls {@code callback} once, on any thread. Does not block. */
+  public void handleRequest(Request request, Consumer<Reply> callback) {
+    if (pendingCount.incrementAndGet() > MAX_PENDING_REQUESTS) {
+      pendingCount.decrementAndGet();
+      callback.accept(createReply("too many requests are pending; the node is overloaded"));
+      return;
+    }
+    Consumer<Reply> reply =
+        response -> {
+          pendingCount.decrementAndGet();
+          callback.accept(response);
+        };
+    Consumer<@Nullable String> complete = failure -> reply.accept(createReply(failure));
+    switch (request) {
+      case Request.Probe _ -> complete.accept(null);
+      case Request.Put put -> log.appendDurably(new Append(put, null, complete));
+      case Request.Get get ->
+          environment.readers().execute(() -> reply.accept(readShares(get.labels())));
+      case Request.Delete delete -> replyAfterAppends(reply, () -> deleteExtents(delete.extents()));
+      case Request.ListExtents list ->
+          replyAfterAppends(
+              reply, () -> new Response.Extents(getState(), catalog.listExtents(list.owner())));
+      case Request.ListLabels list ->
+          replyAfterAppends(
+              reply, () -> new Response.Labels(getState(), catalog.listLabels(list.extent())));
+      case Request.Repair repair ->
+          log.executeAfterAppends(() -> copier.repairExtent(repair, complete));
+    }
+  }
+
+  /** Closes the files. The environment's threads must have stopped. */
+  @Override
+  public void close() throws IOException {
+    pool.close();
+  }
+
+  /** Returns the size of the share under {@code label}, or 0 if there is none. */
+  int getShareBytes(Label label) {
+    ShareLocation location = catalog.find(label);
+    return location == null ? 0 : location.chunk().shareBytes;
+  }
+
+  Reply createReply(@Nullable String failure) {
+    return failure == null
+        ? new Response.Done(getState())
+        : new Response.Rejected(getState(), failure);
+  }
+
+  private void replyAfterAppends(Consumer<Reply> reply, Supplier<Reply> action) {
+    log.executeAfterAppends(() -> reply.accept(action.get()));
+  }
+
+  private Reply readShares(List<Label> labels) {
+    List<byte @Nullable []> shares = new ArrayList<>(labels.size());
+    int replyBytes = 0;
+    for (Label label : labels) {
+      byte[] share = catalog.readShare(label, this::dropCorruptShare);
+      shares.add(share);
+      replyBytes += Integer.BYTES + (share == null ? 0 : share.length);
+      if (replyBytes > MAX_REPLY_BYTES) {
+        return createReply("the reply exceeds " + MAX_REPLY_BYTES + " bytes; ask for fewer labels");
+      }
+    }
+    return new Response.Shares(getState(), shares);
+  }
+
+  private void dropCorruptShare(ShareLocation location) {
+    environment.writer().execute(() -> catalog.dropCorruptShare(location));
+  }
+
+  private Reply deleteExtents(List<Label> extents) {
+    for (Label extent : extents) {
+      copier.cancelRepairs(extent);
+      catalog.deleteExtent(extent);
+    }
+    pool.refreshSpace();
+    return createReply(null);
+  }
+
+  private Response.NodeState getState() {
+    return new Response.NodeState(environment.incarnation(), pool.isLowOnSpace());
+  }
+}

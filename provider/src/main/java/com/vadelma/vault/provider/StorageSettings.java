@@ -1,0 +1,47 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.common.ProviderConfig;
+import java.time.Duration;
+
+/**
+ * The limits of a storage engine.
+ *
+ * @param segmentBytes the size of a segment file; a multiple of 4,096
+ * @param capacityBytes the limit on the total size of the segment files
+ * @param reserveBytes the free space below which the node reports low space
+ * @param erasureTimeout the time within which a deleted share's bytes are overwritten
+ * @param scrubBytesPerSecond the rate at which stored shares are checked
+ * @param repairBytesPerSecond the limit on the rate at which shares are copied from peers
+ */
+public record StorageSettings(
+    int segmentBytes,
+    long capacityBytes,
+    long reserveBytes,
+    Duration erasureTimeout,
+    long scrubBytesPerSecond,
+    long repairBytesPerSecond) {
+  private static final int MIN_SEGMENT_BYTES = 256 << 10;
+  private static final int MAX_SEGMENT_BYTES = 16 << 20;
+  private static final int MIN_SEGMENTS_PER_CAPACITY = 64;
+  private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
+  private static final long REPAIR_BYTES_PER_SECOND = 64 << 20;
+
+  public StorageSettings {
+    if (segmentBytes <= 0 || segmentBytes % LogWriter.BLOCK_BYTES != 0) {
+      throw new IllegalArgumentException(
+          "segmentBytes is " + segmentBytes + ", not a positive multiple of 4096");
+    }
+  }
+
+  static StorageSettings fromConfig(ProviderConfig config) {
+    long capacityBytes = config.capacityBytes() == 0 ? Long.MAX_VALUE : config.capacityBytes();
+    long segmentBytes = Long.highestOneBit(capacityBytes / MIN_SEGMENTS_PER_CAPACITY);
+    return new StorageSettings(
+        Math.clamp(segmentBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
+        capacityBytes,
+        config.reserveBytes(),
+        Duration.ofSeconds(config.erasureTimeoutSeconds()),
+        SCRUB_BYTES_PER_SECOND,
+        REPAIR_BYTES_PER_SECOND);
+  }
+}
