@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.verification.VerifyCommand;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,7 @@ public final class VadelmaCommand {
           ImportCommand.class, //
           ExportCommand.class, //
           BenchCommand.class, //
+          VerifyCommand.class, //
           InitCommand.class //
           );
 

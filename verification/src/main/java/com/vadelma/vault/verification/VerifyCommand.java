@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification;
 
+import com.vadelma.vault.verification.faults.FaultsCommand;
 import com.vadelma.vault.verification.faults.HistoryCommand;
 import picocli.CommandLine.Command;
 
@@ -8,5 +9,5 @@ import picocli.CommandLine.Command;
     name = "verify",
     mixinStandardHelpOptions = true,
     description = "Check the promises on a running cluster.",
-    subcommands = {HistoryCommand.class})
+    subcommands = {FaultsCommand.class, HistoryCommand.class})
 public final class VerifyCommand {}

@@ -4,27 +4,27 @@ import com.vadelma.vault.history.Answer;
 import com.vadelma.vault.history.Workload;
 import com.vadelma.vault.history.Workload.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Runs a {@link Workload} from closed-loop clients. Each client sends first attempts to one
  * gateway, so that a frozen gateway blocks only its own clients, and repeats to the following ones.
  */
-final class LoadGenerator implements AutoCloseable {
+final class LoadGenerator {
   private static final long FAILURE_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int SCAN_WORKER_COUNT = 48;
 
   private final RecordingClient client;
   private final Workload workload;
   private final int clientCount;
-  private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
-  private final LongAdder answeredCount = new LongAdder();
-  private final LongAdder failedCount = new LongAdder();
+  private final List<CompletableFuture<Void>> clients = new ArrayList<>();
   private volatile boolean stopped;
 
   LoadGenerator(RecordingClient client, Workload workload, int clientCount) {
@@ -33,42 +33,30 @@ final class LoadGenerator implements AutoCloseable {
     this.clientCount = clientCount;
   }
 
-  /** Stores every record once, and returns whether all stores were acknowledged in time. */
-  boolean storeAllRecords(Duration timeout) {
-    return sendToAllRecords(workload::createStore, timeout);
+  /** Stores the {@code count} most popular records, and returns whether all succeeded in time. */
+  boolean storeRecords(int count, Duration timeout) {
+    return sendToRecords(workload.getRecordIds().subList(0, count), workload::createStore, timeout);
   }
 
   /** Fetches every record once, and returns whether all fetches were answered in time. */
   boolean fetchAllRecords(Duration timeout) {
-    return sendToAllRecords(Request::createFetch, timeout);
+    return sendToRecords(workload.getRecordIds(), Request::createFetch, timeout);
   }
 
   void startClients() {
+    stopped = false;
     for (int index = 0; index < clientCount; index++) {
       int clientIndex = index;
-      clients.execute(() -> runClient(clientIndex));
+      clients.add(
+          CompletableFuture.runAsync(() -> runClient(clientIndex), Thread::startVirtualThread));
     }
-  }
-
-  /** Returns the number of calls with a definite answer. */
-  long getAnsweredCount() {
-    return answeredCount.sum();
-  }
-
-  /** Returns the number of calls that were refused or whose outcome is unknown. */
-  long getFailedCount() {
-    return failedCount.sum();
   }
 
   /** Stops the clients and waits for their calls to end. */
   void stopClients() {
     stopped = true;
-    clients.close();
-  }
-
-  @Override
-  public void close() {
-    stopClients();
+    clients.forEach(CompletableFuture::join);
+    clients.clear();
   }
 
   private void runClient(int clientIndex) {
@@ -82,37 +70,35 @@ final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  private boolean sendToAllRecords(Function<String, Request> createRequest, Duration timeout) {
+  private boolean sendToRecords(
+      List<String> recordIds, Function<String, Request> createRequest, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    List<String> recordIds = workload.getRecordIds();
     var pendingIds = new ConcurrentLinkedQueue<>(recordIds);
-    try (var workers = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (int index = 0; index < clientCount; index++) {
-        int clientIndex = index;
-        workers.execute(
-            () -> {
-              for (int count = 0; System.nanoTime() - deadlineNanos < 0; count++) {
-                String recordId = pendingIds.poll();
-                if (recordId == null) {
-                  return;
-                }
-                Answer answer = sendRequest(clientIndex + count, createRequest.apply(recordId));
-                if (!answer.status().isDefinite()) {
-                  pendingIds.add(recordId);
-                }
-              }
-            });
-      }
-    }
+    IntConsumer runWorker =
+        workerIndex -> {
+          int failureCount = 0;
+          String recordId;
+          while (System.nanoTime() - deadlineNanos < 0 && (recordId = pendingIds.poll()) != null) {
+            Request request = createRequest.apply(recordId);
+            if (!sendRequest(workerIndex + failureCount, request).status().isDefinite()) {
+              failureCount++;
+              pendingIds.add(recordId);
+            }
+          }
+        };
+    IntStream.range(0, SCAN_WORKER_COUNT)
+        .mapToObj(
+            index ->
+                CompletableFuture.runAsync(
+                    () -> runWorker.accept(index), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
     return pendingIds.isEmpty();
   }
 
   private Answer sendRequest(int gatewayCounter, Request request) {
     Answer answer = client.sendRequest(gatewayCounter % client.getGatewayCount(), request);
-    if (answer.status().isDefinite()) {
-      answeredCount.increment();
-    } else {
-      failedCount.increment();
+    if (!answer.status().isDefinite()) {
       LockSupport.parkNanos(FAILURE_BACKOFF_NANOS);
     }
     return answer;

@@ -1,0 +1,39 @@
+package com.vadelma.vault.verification.faults;
+
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.consensus.ConsensusConfig;
+import com.vadelma.vault.gateway.GatewayMain;
+import com.vadelma.vault.gateway.Instrumentation;
+import com.vadelma.vault.shard.ShardObserver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** The production gateway with a checkpoint every few seconds, so that faults hit checkpoints. */
+public final class CheckpointingGatewayMain {
+  private static final long CHECKPOINT_INTERVAL_BYTES = 512 << 10;
+
+  private CheckpointingGatewayMain() {}
+
+  /** Takes the bundle directory. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    GatewayMain.runGateway(
+        GatewayConfig.load(Path.of(arguments[0])),
+        new Instrumentation(
+            ShardObserver.NONE,
+            Set.of(),
+            UnaryOperator.identity(),
+            config ->
+                new ConsensusConfig(
+                    config.gatewayName(),
+                    config.listenAddress(),
+                    config.directory(),
+                    config.shardCount(),
+                    config.replicaCount(),
+                    config.membership(),
+                    config.tls(),
+                    CHECKPOINT_INTERVAL_BYTES,
+                    config.isVoteFloorEnabled())));
+  }
+}

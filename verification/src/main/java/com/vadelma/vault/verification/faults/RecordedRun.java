@@ -1,0 +1,121 @@
+package com.vadelma.vault.verification.faults;
+
+import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.history.Call;
+import com.vadelma.vault.history.History;
+import com.vadelma.vault.history.HistoryChecker;
+import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.history.Violation;
+import com.vadelma.vault.history.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** The recorded load on one cluster, and the checks on it. Each check throws if it fails. */
+final class RecordedRun implements AutoCloseable {
+  /** Bounds every wait. It allows for 15 JVMs that start on two busy cores. */
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  /** Enough to reach every shard, and few enough that lost records are not overwritten. */
+  private static final int PROBE_RECORD_COUNT = 32;
+
+  private static final int REPORTED_VIOLATION_COUNT = 3;
+
+  private final HistoryRecorder recorder;
+  private final VaultClient client;
+  private final LoadGenerator load;
+  private final int recordCount;
+
+  /** The size of the load. */
+  record LoadSettings(long seed, int recordCount, int clientCount, int pageBytes) {}
+
+  RecordedRun(Path clusterFile, LoadSettings settings, HistoryRecorder recorder)
+      throws IOException {
+    this.recorder = recorder;
+    recordCount = settings.recordCount();
+    client =
+        new VaultClient(
+            ClientConfig.readClusterFile(clusterFile)
+                .disableRetries()
+                .setThreadCount(2)
+                .setRouteCacheSize(0)
+                .setAttemptTimeout(Duration.ofSeconds(4)));
+    String idPrefix = "verify-faults/" + UUID.randomUUID().toString().substring(0, 8) + "/";
+    var workload = new Workload(settings.seed(), idPrefix, recordCount, settings.pageBytes());
+    load =
+        new LoadGenerator(new RecordingClient(client, recorder), workload, settings.clientCount());
+  }
+
+  void storeAllRecords() {
+    checkCompleted(load.storeRecords(recordCount, TIMEOUT), "storing every record");
+  }
+
+  void startLoad() {
+    load.startClients();
+  }
+
+  /** Waits until stores on all shards and a fetch of every record have succeeded. */
+  void checkService() {
+    int probeCount = Math.min(recordCount, PROBE_RECORD_COUNT);
+    checkCompleted(load.storeRecords(probeCount, TIMEOUT), "storing records");
+    checkCompleted(load.fetchAllRecords(TIMEOUT), "fetching every record");
+  }
+
+  /** Waits until the gateways report every node reachable and nothing left to repair. */
+  void checkRedundancy() throws IOException {
+    if (!Polling.waitUntil(TIMEOUT, () -> ClusterHealth.findProblems(client).isEmpty())) {
+      throw new CheckFailedException(
+          "REDUNDANCY_RETURNS: after %d s: %s"
+              .formatted(TIMEOUT.toSeconds(), ClusterHealth.findProblems(client)));
+    }
+  }
+
+  /** Stops the load, reads every record back and checks the whole history so far. */
+  void checkHistory() {
+    load.stopClients();
+    load.fetchAllRecords(TIMEOUT);
+    List<Violation> violations = HistoryChecker.findViolations(recorder.getHistory());
+    if (!violations.isEmpty()) {
+      throw new CheckFailedException(
+          violations.stream()
+              .limit(REPORTED_VIOLATION_COUNT)
+              .map(Violation::formatReport)
+              .collect(Collectors.joining("\n", violations.size() + " violations\n", "")));
+    }
+  }
+
+  /** Returns the counts of the calls that started after {@code startNanos}. */
+  String summarizeCalls(long startNanos) {
+    History history = recorder.getHistory();
+    List<Call> calls =
+        history.calls().stream().filter(call -> call.startNanos() >= startNanos).toList();
+    return "%,d calls, %,d refused or unknown"
+        .formatted(calls.size(), calls.stream().filter(call -> !call.hasDefiniteAnswer()).count());
+  }
+
+  private void checkCompleted(boolean completed, String activity) {
+    if (!completed) {
+      throw new CheckFailedException(
+          "SERVICE_RETURNS: %s did not finish within %d s; status: %s; last failure: %s"
+              .formatted(
+                  activity,
+                  TIMEOUT.toSeconds(),
+                  ClusterHealth.findProblems(client),
+                  recorder.getHistory().calls().reversed().stream()
+                      .filter(call -> !call.hasDefiniteAnswer())
+                      .findFirst()));
+    }
+  }
+
+  @Override
+  public void close() {
+    try (client) {
+      load.stopClients();
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package com.vadelma.vault.verification.faults;
+
+import java.io.IOException;
+import java.util.Locale;
+
+/** The scenarios of the fault suite, in the order in which they run. */
+public enum Scenario {
+  NO_FAULTS(ScenarioSteps::runWithoutFaults),
+  KILL_REPLICAS(ScenarioSteps::killReplicas),
+  PAUSE_REPLICAS(ScenarioSteps::pauseReplicas),
+  PAUSED_LEADER(ScenarioSteps::pauseLeader),
+  ISOLATED_LEADER(ScenarioSteps::isolateLeader),
+  ONE_WAY_PARTITIONS(ScenarioSteps::partitionOneWay),
+  PROVIDER_OUTAGE(ScenarioSteps::interruptProvider),
+  CLOCK_JUMPS(ScenarioSteps::jumpClocks),
+  WIPED_DISKS(steps -> steps.damageReplicas(DiskDamage.WIPE)),
+  ROLLED_BACK_DISKS(steps -> steps.damageReplicas(DiskDamage.ROLL_BACK)),
+  FLIPPED_BITS(steps -> steps.damageReplicas(DiskDamage.FLIP_BITS)),
+  TORN_TAILS(steps -> steps.damageReplicas(DiskDamage.TEAR_TAILS)),
+  EVERY_DISK_IN_TURN(ScenarioSteps::wipeEveryDiskInTurn),
+  OLD_DISK_ELECTION(ScenarioSteps::offerElectionToOldDisk),
+  FULL_PROVIDER_DISKS(ScenarioSteps::fillProviderDisks),
+  FULL_GATEWAY_DISKS(ScenarioSteps::fillGatewayDisks),
+  CLUSTER_RESTART(ScenarioSteps::killEverything),
+  MIXED(ScenarioSteps::mixFaults);
+
+  @SuppressWarnings("ImmutableEnumChecker") // The scripts capture no state.
+  private final Script script;
+
+  private interface Script {
+    void injectFaults(ScenarioSteps steps) throws IOException, InterruptedException;
+  }
+
+  Scenario(Script script) {
+    this.script = script;
+  }
+
+  /** Injects the faults. The suite ends those that remain. */
+  void injectFaults(ScenarioSteps steps) throws IOException, InterruptedException {
+    script.injectFaults(steps);
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

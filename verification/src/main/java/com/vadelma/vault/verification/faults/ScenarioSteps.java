@@ -1,0 +1,236 @@
+package com.vadelma.vault.verification.faults;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.history.HistoryRecorder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The script of each {@link Scenario}. Load runs throughout, and the seed draws every victim. */
+final class ScenarioSteps {
+  /** Longer than the election timeout and than an operation's timeout. */
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(4);
+
+  /** A signal is delivered, and so an outage has begun, within this time. */
+  private static final Duration SIGNAL_DELAY = Duration.ofMillis(500);
+
+  private static final int MIXED_FAULT_COUNT = 24;
+
+  private final FaultyCluster cluster;
+  private final RecordedRun run;
+  private final HistoryRecorder recorder;
+  private final RandomGenerator random;
+
+  ScenarioSteps(
+      FaultyCluster cluster, RecordedRun run, HistoryRecorder recorder, RandomGenerator random) {
+    this.cluster = cluster;
+    this.run = run;
+    this.recorder = recorder;
+    this.random = random;
+  }
+
+  void runWithoutFaults() throws InterruptedException {
+    Thread.sleep(FAULT_DURATION);
+  }
+
+  void killReplicas() throws IOException {
+    cluster.killNodes(drawReplicas());
+    run.checkService();
+  }
+
+  void pauseReplicas() throws IOException {
+    List<String> names = drawReplicas();
+    names.removeAll(cluster.getGatewayNames());
+    cluster.pauseNodes(names);
+    run.checkService();
+  }
+
+  /** The leader wakes, with requests in its sockets, after its successor has written. */
+  void pauseLeader() throws IOException, InterruptedException {
+    cluster.pauseNodes(drawGateway());
+    run.checkService();
+    cluster.resumeAllNodes();
+    Thread.sleep(FAULT_DURATION.dividedBy(2));
+  }
+
+  /** The leader keeps its clients and providers, so only the log can stop stale answers. */
+  void isolateLeader() throws InterruptedException {
+    List<String> gateway = drawGateway();
+    cluster.blockBothWays(gateway, listOthers(cluster.getGatewayNames(), gateway));
+    Thread.sleep(FAULT_DURATION);
+    run.checkService();
+  }
+
+  void partitionOneWay() throws InterruptedException {
+    List<String> gateway = drawGateway();
+    List<String> others = listOthers(cluster.getGatewayNames(), gateway);
+    cluster.blockOneWay(gateway, others);
+    Thread.sleep(FAULT_DURATION);
+    cluster.unblockAllTraffic();
+    cluster.blockOneWay(others, gateway);
+    Thread.sleep(FAULT_DURATION);
+    cluster.unblockAllTraffic();
+    cluster.blockOneWay(drawProvider(), drawGateway());
+    Thread.sleep(FAULT_DURATION);
+  }
+
+  /** Freezes, cuts off and kills a whole provider in turn. Nothing may be answered meanwhile. */
+  void interruptProvider() throws IOException, InterruptedException {
+    cluster.pauseNodes(drawProvider());
+    observeOutage();
+    cluster.resumeAllNodes();
+    run.checkService();
+    cluster.blockBothWays(cluster.getGatewayNames(), drawProvider());
+    observeOutage();
+    cluster.unblockAllTraffic();
+    run.checkService();
+    cluster.killNodes(drawProvider());
+    observeOutage();
+  }
+
+  private void observeOutage() throws InterruptedException {
+    Thread.sleep(SIGNAL_DELAY);
+    long startNanos = recorder.getElapsedNanos();
+    Thread.sleep(FAULT_DURATION);
+    recorder.recordOutage(startNanos);
+  }
+
+  void jumpClocks() throws IOException, InterruptedException {
+    List<String> names = new ArrayList<>(cluster.getGatewayNames());
+    names.addAll(drawProvider());
+    for (String name : names) {
+      cluster.getClocks().setOffset(name, Duration.ZERO);
+    }
+    cluster.killNodes(names);
+    cluster.startNodes(names);
+    run.checkService();
+    for (int jump = 0; jump < 6; jump++) {
+      for (String name : names) {
+        Duration offset = Duration.ofMinutes(random.nextLong(-3000, 3000) >> random.nextInt(10));
+        recorder.recordEvent("set the clock of " + name + " to " + offset);
+        cluster.getClocks().setOffset(name, offset);
+      }
+      Thread.sleep(FAULT_DURATION.dividedBy(2));
+    }
+    run.checkService();
+    cluster.killNodes(names);
+  }
+
+  void damageReplicas(DiskDamage damage) throws IOException, InterruptedException {
+    List<String> names = drawReplicas();
+    if (damage == DiskDamage.ROLL_BACK) {
+      cluster.saveDiskImages(names);
+      Thread.sleep(FAULT_DURATION);
+    }
+    cluster.damageDisks(names, damage, random);
+  }
+
+  /** No original disk is left, so the records survive only if each repair was complete. */
+  void wipeEveryDiskInTurn() throws IOException {
+    for (int index = 0; index < cluster.getGatewayNames().size(); index++) {
+      List<String> names = new ArrayList<>(List.of(cluster.getGatewayNames().get(index)));
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        names.add(cluster.getProviderNodeNames(provider).get(index));
+      }
+      cluster.damageDisks(names, DiskDamage.WIPE, random);
+      cluster.startNodes(names);
+      run.checkRedundancy();
+    }
+  }
+
+  /**
+   * Two gateways commit writes that the third misses. One of the two returns with an old disk while
+   * the other is down. If it votes for the third, the writes are lost.
+   */
+  void offerElectionToOldDisk() throws IOException, InterruptedException {
+    List<String> gateways = new ArrayList<>(cluster.getGatewayNames());
+    Collections.shuffle(gateways, random);
+    List<String> lagging = gateways.subList(0, 1);
+    List<String> rolledBack = gateways.subList(1, 2);
+    List<String> others = listOthers(gateways, lagging);
+    cluster.saveDiskImages(rolledBack);
+    cluster.blockBothWays(lagging, others);
+    run.checkService();
+    cluster.killNodes(others);
+    cluster.damageDisks(rolledBack, DiskDamage.ROLL_BACK, random);
+    cluster.unblockAllTraffic();
+    cluster.startNodes(rolledBack);
+    cluster.waitUntilListening(rolledBack);
+    Thread.sleep(FAULT_DURATION.multipliedBy(2));
+  }
+
+  void fillProviderDisks() throws IOException, InterruptedException {
+    List<String> names = drawProvider();
+    cluster.fillDisks(names.subList(0, 1));
+    run.checkService();
+    cluster.fillDisks(names);
+    Thread.sleep(FAULT_DURATION);
+  }
+
+  void fillGatewayDisks() throws IOException, InterruptedException {
+    cluster.fillDisks(drawGateway());
+    run.checkService();
+    cluster.fillDisks(cluster.getGatewayNames());
+    Thread.sleep(FAULT_DURATION);
+  }
+
+  void killEverything() throws IOException {
+    cluster.killNodes(cluster.getAllNames());
+  }
+
+  /** Overlaps faults of every kind. Only one gateway, and one node per provider, loses data. */
+  void mixFaults() throws IOException, InterruptedException {
+    List<String> unreliableNames = drawReplicas();
+    cluster.saveDiskImages(unreliableNames);
+    for (int count = 0; count < MIXED_FAULT_COUNT; count++) {
+      List<String> node =
+          random.nextBoolean() ? drawGateway() : List.of(drawElement(cluster.getAllNames()));
+      switch (random.nextInt(9)) {
+        case 0 -> cluster.killNodes(node);
+        case 1 -> cluster.pauseNodes(random.nextInt(4) == 0 ? drawProvider() : node);
+        case 2 -> cluster.blockBothWays(node, drawSubset(cluster.getAllNames()));
+        case 3 -> cluster.blockOneWay(node, drawSubset(cluster.getAllNames()));
+        case 4 -> cluster.blockOneWay(drawSubset(cluster.getAllNames()), node);
+        case 5 -> cluster.fillDisks(node);
+        case 6 ->
+            cluster.damageDisks(
+                drawSubset(unreliableNames), drawElement(List.of(DiskDamage.values())), random);
+        default -> cluster.endAllFaults();
+      }
+      Thread.sleep(random.nextLong(FAULT_DURATION.toMillis() * 3 / 4));
+    }
+  }
+
+  /** Returns one gateway and one node of each provider. */
+  private List<String> drawReplicas() {
+    List<String> names = new ArrayList<>(drawGateway());
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      names.add(drawElement(cluster.getProviderNodeNames(provider)));
+    }
+    return names;
+  }
+
+  /** Every gateway is the preferred leader of one shard. */
+  private List<String> drawGateway() {
+    return List.of(drawElement(cluster.getGatewayNames()));
+  }
+
+  private List<String> drawProvider() {
+    return cluster.getProviderNodeNames(random.nextInt(Membership.PROVIDER_COUNT));
+  }
+
+  private List<String> drawSubset(List<String> names) {
+    return names.stream().filter(_ -> random.nextBoolean()).toList();
+  }
+
+  private <T> T drawElement(List<T> list) {
+    return list.get(random.nextInt(list.size()));
+  }
+
+  private static List<String> listOthers(List<String> names, List<String> excludedNames) {
+    return names.stream().filter(name -> !excludedNames.contains(name)).toList();
+  }
+}
