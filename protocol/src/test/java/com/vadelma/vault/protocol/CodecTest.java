@@ -1,0 +1,117 @@
+package com.vadelma.vault.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.vadelma.vault.protocol.Response.Reply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+  private static final ByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false, true);
+  private static final Response.NodeState STATE = new Response.NodeState(-5, true);
+
+  private final Random random = new Random(3);
+
+  @Test
+  void randomMessagesRoundTrip() {
+    for (int count = 0; count < 50; count++) {
+      for (Map.Entry<Request, Reply> exchange : createExchanges()) {
+        Request request = exchange.getKey();
+        long id = random.nextLong();
+        ByteBuf frame = RequestCodec.encode(ALLOCATOR, id, request);
+        assertThat(frame.readableBytes()).isLessThanOrEqualTo(RequestCodec.estimateFrameBytes(request));
+        assertThat(RequestCodec.decode(skipHeader(frame, id))).usingRecursiveComparison().isEqualTo(request);
+        assertThat(ReplyCodec.decode(encodeBody(exchange.getValue()), request))
+            .usingRecursiveComparison()
+            .isEqualTo(exchange.getValue());
+      }
+    }
+  }
+
+  @Test
+  void truncatedOrExtendedRepliesAreRefused() {
+    for (Map.Entry<Request, Reply> exchange : createExchanges()) {
+      ByteBuf body = encodeBody(exchange.getValue());
+      for (int length = 0; length < body.readableBytes(); length++) {
+        ByteBuf truncated = body.slice(body.readerIndex(), length);
+        assertThatThrownBy(() -> ReplyCodec.decode(truncated, exchange.getKey()))
+            .isInstanceOfAny(CorruptedFrameException.class, IndexOutOfBoundsException.class);
+      }
+      assertThatThrownBy(() -> ReplyCodec.decode(body.writeByte(0), exchange.getKey()))
+          .hasMessageContaining("follow the message");
+    }
+  }
+
+  @Test
+  void hugeCountIsRefusedBeforeAllocation() {
+    ByteBuf body = encodeBody(new Response.Labels(STATE, List.of()));
+    body.setInt(body.writerIndex() - Integer.BYTES, Integer.MAX_VALUE);
+    assertThatThrownBy(() -> ReplyCodec.decode(body, new Request.ListLabels(createLabel())))
+        .hasMessageContaining("exceeds");
+  }
+
+  @Test
+  void replyOfAnotherTypeOrShareCountIsRefused() {
+    var get = new Request.Get(List.of(createLabel()));
+    assertThatThrownBy(() -> ReplyCodec.decode(encodeBody(new Response.Done(STATE)), get))
+        .hasMessageContaining("does not answer Get");
+    assertThatThrownBy(() -> ReplyCodec.decode(encodeBody(new Response.Shares(STATE, List.of())), get))
+        .hasMessageContaining("0 shares for 1 labels");
+  }
+
+  @Test
+  void otherVersionIsRefused() {
+    ByteBuf frame = RequestCodec.encode(ALLOCATOR, 1, new Request.Probe()).setByte(4, 2);
+    assertThatThrownBy(() -> skipHeader(frame, 1)).hasMessageContaining("protocol version 2");
+  }
+
+  @Test
+  void reasonCannotInjectLogLines() {
+    ByteBuf body = encodeBody(new Response.Rejected(STATE, "a\nb"));
+    assertThat(ReplyCodec.decode(body, new Request.Probe())).isEqualTo(new Response.Rejected(STATE, "a?b"));
+  }
+
+  private List<Map.Entry<Request, Reply>> createExchanges() {
+    List<Label> labels = Stream.generate(this::createLabel).limit(random.nextInt(9)).toList();
+    byte[] bytes = new byte[1 + random.nextInt(100)];
+    random.nextBytes(bytes);
+    byte[][] shares = new byte[labels.size()][];
+    Arrays.setAll(shares, _ -> random.nextBoolean() ? bytes : null);
+    long owner = random.nextLong();
+    Label extent = createLabel();
+    var done = new Response.Done(STATE);
+    var summary = new Response.ExtentSummary(extent, random.nextInt(), random.nextLong());
+    var source = new Request.Source("p0-n1", "väinö.example", 65_535);
+    return List.of(
+        Map.entry(new Request.Put(owner, extent, labels, bytes), done),
+        Map.entry(new Request.Get(labels), new Response.Shares(STATE, Arrays.asList(shares))),
+        Map.entry(new Request.Probe(), done),
+        Map.entry(new Request.Delete(labels), new Response.Rejected(STATE, "full")),
+        Map.entry(new Request.ListExtents(owner), new Response.Extents(STATE, List.of(summary))),
+        Map.entry(new Request.ListLabels(extent), new Response.Labels(STATE, labels)),
+        Map.entry(new Request.Repair(owner, extent, List.of(source, source)), done));
+  }
+
+  private Label createLabel() {
+    return new Label(random.nextLong(), random.nextLong());
+  }
+
+  private static ByteBuf encodeBody(Reply reply) {
+    return skipHeader(ReplyCodec.encode(ALLOCATOR, 1, reply), 1);
+  }
+
+  private static ByteBuf skipHeader(ByteBuf frame, long expectedId) {
+    assertThat(frame.readInt()).isEqualTo(frame.readableBytes());
+    assertThat(WireFormat.readRequestId(frame)).isEqualTo(expectedId);
+    return frame;
+  }
+}

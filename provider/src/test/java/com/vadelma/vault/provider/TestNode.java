@@ -1,0 +1,157 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.Response.ExtentSummary;
+import com.vadelma.vault.protocol.Response.Reply;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** A storage service on a {@link MemoryDisk}, in simulated time. */
+final class TestNode {
+  static final long OWNER = 7;
+  static final int SHARE_BYTES = 700;
+  static final int SEGMENT_BYTES = 64 << 10;
+  static final Duration ERASURE_TIMEOUT = Duration.ofMinutes(1);
+  static final StorageSettings SETTINGS = createSettings(SEGMENT_BYTES, Long.MAX_VALUE);
+
+  final MemoryDisk disk = new MemoryDisk();
+  final Map<String, TestNode> peers = new HashMap<>();
+  private final StorageSettings settings;
+  private ManualScheduler scheduler;
+  private StorageService service;
+
+  TestNode(StorageSettings settings) {
+    this.settings = settings;
+    restart();
+  }
+
+  static StorageSettings createSettings(int segmentBytes, long capacityBytes) {
+    return new StorageSettings(
+        segmentBytes, capacityBytes, 4L * segmentBytes, ERASURE_TIMEOUT, 1 << 20, 1 << 20);
+  }
+
+  static Label createLabel(Random random) {
+    return new Label(random.nextLong(), random.nextLong());
+  }
+
+  static Request.Put createPut(Random random, Label extent, int shareCount) {
+    return createPut(random, extent, shareCount, SHARE_BYTES);
+  }
+
+  static Request.Put createPut(Random random, Label extent, int shareCount, int shareBytes) {
+    byte[] shares = new byte[shareCount * shareBytes];
+    random.nextBytes(shares);
+    List<Label> labels = Stream.generate(() -> createLabel(random)).limit(shareCount).toList();
+    return new Request.Put(OWNER, extent, labels, shares);
+  }
+
+  static byte[] getShare(Request.Put put, int index) {
+    int shareBytes = put.shares().length / put.labels().size();
+    return Arrays.copyOfRange(put.shares(), index * shareBytes, (index + 1) * shareBytes);
+  }
+
+  /** Drops all pending tasks and recovers from the disk. */
+  void restart() {
+    scheduler = new ManualScheduler();
+    try {
+      service =
+          StorageService.open(
+              new StorageEnvironment(
+                  0,
+                  0,
+                  settings,
+                  disk,
+                  scheduler,
+                  scheduler,
+                  Runnable::run,
+                  (node, request, _, callback) ->
+                      callback.accept(
+                          peers.containsKey(node.name())
+                              ? peers.get(node.name()).call(request)
+                              : new Response.Unreachable("down"))));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void advanceTime(Duration duration) {
+    scheduler.advanceTime(duration);
+  }
+
+  CompletableFuture<Reply> submit(Request request) {
+    var reply = new CompletableFuture<Reply>();
+    service.handleRequest(request, reply::complete);
+    return reply;
+  }
+
+  Reply call(Request request) {
+    CompletableFuture<Reply> reply = submit(request);
+    while (!reply.isDone()) {
+      advanceTime(Duration.ofMillis(1));
+    }
+    return reply.join();
+  }
+
+  void deleteExtent(Label extent) {
+    call(new Request.Delete(List.of(extent)));
+  }
+
+  List<ExtentSummary> listExtents() {
+    return ((Response.Extents) call(new Request.ListExtents(OWNER))).extents();
+  }
+
+  int countListedShares() {
+    return listExtents().stream().mapToInt(ExtentSummary::shareCount).sum();
+  }
+
+  /** Returns how many shares of {@code put} are served; throws if one has other bytes. */
+  int countServedShares(Request.Put put) {
+    List<byte[]> shares = ((Response.Shares) call(new Request.Get(put.labels()))).shares();
+    int servedCount = 0;
+    for (int index = 0; index < shares.size(); index++) {
+      if (shares.get(index) != null) {
+        if (!Arrays.equals(shares.get(index), getShare(put, index))) {
+          throw new AssertionError("share " + index + " was served with other bytes");
+        }
+        servedCount++;
+      }
+    }
+    return servedCount;
+  }
+
+  /** Returns whether the first 16 bytes of any share of {@code put} are in any file. */
+  boolean hasBytesOnDisk(Request.Put put) throws IOException {
+    for (long number : disk.listFiles()) {
+      Disk.File file = disk.openFile(number);
+      var content = ByteBuffer.allocate((int) file.getSize());
+      file.read(content, 0);
+      String text = new String(content.array(), StandardCharsets.ISO_8859_1);
+      for (int index = 0; index < put.labels().size(); index++) {
+        if (text.contains(new String(getShare(put, index), 0, 16, StandardCharsets.ISO_8859_1))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  void corruptByte(long fileNumber, int position) throws IOException {
+    Disk.File file = disk.openFile(fileNumber);
+    var content = ByteBuffer.allocate(1);
+    file.read(content, position);
+    file.write(content.put(0, (byte) ~content.get(0)).flip(), position);
+    file.sync();
+  }
+}
