@@ -12,6 +12,7 @@
     <module>crypto</module>
     <module>protocol</module>
     <module>provider</module>
+    <module>postgresql</module>
     <module>consensus</module>
     <module>directory</module>
     <module>shard</module>
@@ -73,6 +74,11 @@
       <dependency>
         <groupId>com.vadelma.vault</groupId>
         <artifactId>vadelma-provider</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.vadelma.vault</groupId>
+        <artifactId>vadelma-postgresql</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-postgresql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-shard</artifactId>
     </dependency>
     <dependency>

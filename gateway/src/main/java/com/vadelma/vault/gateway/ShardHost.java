@@ -6,6 +6,7 @@ import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.monitoring.PrometheusShardMetrics;
+import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.shard.RecordCache;
 import com.vadelma.vault.shard.ShardEnvironment;
@@ -23,6 +24,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   private final Instrumentation instrumentation;
   private final FrontEnd frontEnd;
   private final EventLoopGroup storageLoops;
+  private final PostgresqlStorageTransport postgresql;
   private final RecordCache cache;
   private final ShardMetrics metrics;
   private final Map<Integer, Resources> replicas = new ConcurrentHashMap<>();
@@ -36,6 +38,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     this.instrumentation = instrumentation;
     this.frontEnd = frontEnd;
     this.storageLoops = storageLoops;
+    postgresql = new PostgresqlStorageTransport(config::readPostgresqlConnection);
     cache = new TinyLfuCache((long) config.cacheMib() << 20);
     metrics =
         new PrometheusShardMetrics(
@@ -59,7 +62,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
                 new SecureRandom(),
                 documents.getKeyring(),
                 documents.getMembership(),
-                instrumentation.transportDecorator().apply(transport),
+                instrumentation.transportDecorator().apply(postgresql.combineWith(transport)),
                 cache,
                 metrics,
                 instrumentation.observer(),
@@ -85,5 +88,6 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   @Override
   public void close() {
     replicas.keySet().forEach(this::closeReplica);
+    postgresql.close();
   }
 }

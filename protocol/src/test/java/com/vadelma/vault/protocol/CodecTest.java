@@ -28,8 +28,11 @@ class CodecTest {
         Request request = exchange.getKey();
         long id = random.nextLong();
         ByteBuf frame = RequestCodec.encode(ALLOCATOR, id, request);
-        assertThat(frame.readableBytes()).isLessThanOrEqualTo(RequestCodec.estimateFrameBytes(request));
-        assertThat(RequestCodec.decode(skipHeader(frame, id))).usingRecursiveComparison().isEqualTo(request);
+        assertThat(frame.readableBytes())
+            .isLessThanOrEqualTo(RequestCodec.estimateFrameBytes(request));
+        assertThat(RequestCodec.decode(skipHeader(frame, id)))
+            .usingRecursiveComparison()
+            .isEqualTo(request);
         assertThat(ReplyCodec.decode(encodeBody(exchange.getValue()), request))
             .usingRecursiveComparison()
             .isEqualTo(exchange.getValue());
@@ -64,7 +67,8 @@ class CodecTest {
     var get = new Request.Get(List.of(createLabel()));
     assertThatThrownBy(() -> ReplyCodec.decode(encodeBody(new Response.Done(STATE)), get))
         .hasMessageContaining("does not answer Get");
-    assertThatThrownBy(() -> ReplyCodec.decode(encodeBody(new Response.Shares(STATE, List.of())), get))
+    assertThatThrownBy(
+            () -> ReplyCodec.decode(encodeBody(new Response.Shares(STATE, List.of())), get))
         .hasMessageContaining("0 shares for 1 labels");
   }
 
@@ -77,7 +81,8 @@ class CodecTest {
   @Test
   void reasonCannotInjectLogLines() {
     ByteBuf body = encodeBody(new Response.Rejected(STATE, "a\nb"));
-    assertThat(ReplyCodec.decode(body, new Request.Probe())).isEqualTo(new Response.Rejected(STATE, "a?b"));
+    assertThat(ReplyCodec.decode(body, new Request.Probe()))
+        .isEqualTo(new Response.Rejected(STATE, "a?b"));
   }
 
   private List<Map.Entry<Request, Reply>> createExchanges() {

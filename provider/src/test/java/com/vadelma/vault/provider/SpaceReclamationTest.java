@@ -73,7 +73,8 @@ class SpaceReclamationTest {
     long liveBytes = 4608L * node.countListedShares();
     assertThat(node.disk.getWrittenBytes()).isLessThan((long) (1.05 * receivedBytes));
     assertThat(node.disk.getUsedBytes()).isLessThan(2 * liveBytes + 6 * segmentBytes);
-    stragglers.forEach(put -> assertThat(node.countServedShares(put)).isEqualTo(put.labels().size()));
+    stragglers.forEach(
+        put -> assertThat(node.countServedShares(put)).isEqualTo(put.labels().size()));
   }
 
   @ParameterizedTest
@@ -82,7 +83,8 @@ class SpaceReclamationTest {
     long limitBytes = 20L * SEGMENT_BYTES;
     var node =
         new TestNode(
-            TestNode.createSettings(SEGMENT_BYTES, isConfiguredCapacity ? limitBytes : Long.MAX_VALUE));
+            TestNode.createSettings(
+                SEGMENT_BYTES, isConfiguredCapacity ? limitBytes : Long.MAX_VALUE));
     node.disk.setCapacityBytes(isConfiguredCapacity ? Long.MAX_VALUE : limitBytes);
     List<Request.Put> stored = new ArrayList<>();
     int lowSpaceCount = 0;

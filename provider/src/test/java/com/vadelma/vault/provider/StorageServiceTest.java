@@ -28,8 +28,10 @@ class StorageServiceTest {
     node.disk.losePower(random);
     node.restart();
     assertThat(node.countServedShares(put)).isEqualTo(1000);
-    long digest = put.labels().stream().mapToLong(Label::low).reduce(0, (left, right) -> left ^ right);
-    assertThat(node.listExtents()).containsExactly(new Response.ExtentSummary(extent, 1000, digest));
+    long digest =
+        put.labels().stream().mapToLong(Label::low).reduce(0, (left, right) -> left ^ right);
+    assertThat(node.listExtents())
+        .containsExactly(new Response.ExtentSummary(extent, 1000, digest));
   }
 
   @Test
@@ -37,7 +39,8 @@ class StorageServiceTest {
     Request.Put put = createPut(random, extent, 8);
     node.call(put);
     long writtenBytes = node.disk.getWrittenBytes();
-    var repeated = new Request.Put(put.owner(), extent, put.labels(), new byte[put.shares().length]);
+    var repeated =
+        new Request.Put(put.owner(), extent, put.labels(), new byte[put.shares().length]);
     assertThat(node.call(repeated)).isInstanceOf(Response.Done.class);
     assertThat(node.countServedShares(put)).isEqualTo(8);
     assertThat(node.disk.getWrittenBytes()).isEqualTo(writtenBytes);
@@ -88,7 +91,8 @@ class StorageServiceTest {
   void failedSyncThrowsAndAcknowledgesNothing() {
     node.disk.setSyncFailure(true);
     var acknowledgement = node.submit(createPut(random, extent, 8));
-    assertThatThrownBy(() -> node.advanceTime(Duration.ZERO)).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> node.advanceTime(Duration.ZERO))
+        .isInstanceOf(UncheckedIOException.class);
     assertThat(acknowledgement).isNotDone();
   }
 

@@ -48,6 +48,14 @@ final class Inventory {
   private Runnable degradationListener = () -> {};
   private boolean recoveryRequired;
 
+  /** What one node holds of one extent. */
+  record Content(int shareCount, long labelDigest) {
+    /** Returns whether {@code other} proves that a share is missing here. */
+    boolean lacksShareOf(Content other) {
+      return other.shareCount >= shareCount && !equals(other);
+    }
+  }
+
   private record Copy(long extentNumber, int nodeId) {}
 
   private record ExtentPart(long extentNumber, int provider) {}
@@ -55,9 +63,11 @@ final class Inventory {
   /**
    * The extents of this shard, of every kind, that a node holds.
    *
+   * @param labelDigests see {@link Response.ExtentSummary}
    * @param closedExtents the node's data extents that took no more writes when it was asked
    */
-  record Listing(Map<ItemId, Integer> shareCounts, LongSet closedExtents) {}
+  record Listing(
+      Map<ItemId, Integer> shareCounts, Map<ItemId, Long> labelDigests, LongSet closedExtents) {}
 
   Inventory(LeaderContext context, StorageNodes nodes, ShardKeys keys, Proposer proposer) {
     this.context = context;
@@ -160,8 +170,7 @@ final class Inventory {
         response -> {
           nodesBeingListed.remove(node.getId());
           if (response instanceof Response.Extents extents) {
-            checkListing(
-                node, new Listing(decodeExtents(node, extents), closedExtents), expectedCounts);
+            checkListing(node, decodeListing(node, extents, closedExtents), expectedCounts);
           }
           var deferred = List.copyOf(node.deferredAcknowledgements);
           node.deferredAcknowledgements.clear();
@@ -169,15 +178,17 @@ final class Inventory {
         });
   }
 
-  private Map<ItemId, Integer> decodeExtents(StorageNode node, Response.Extents extents) {
+  private Listing decodeListing(StorageNode node, Response.Extents extents, LongSet closedExtents) {
+    var labelDigests = new LinkedHashMap<ItemId, Long>();
     var shareCounts = new LinkedHashMap<ItemId, Integer>();
     for (Response.ExtentSummary summary : extents.extents()) {
       ItemId id = keys.decodeExtentLabel(node.getProvider(), summary.extent());
       if (id.shard() == context.environment.shard()) {
         shareCounts.put(id, summary.shareCount());
+        labelDigests.put(id, summary.labelDigest());
       }
     }
-    return shareCounts;
+    return new Listing(shareCounts, labelDigests, closedExtents);
   }
 
   private void checkListing(StorageNode node, Listing listing, Long2IntMap expectedCounts) {
@@ -198,7 +209,7 @@ final class Inventory {
       if (!expectedCounts.containsKey(number)) {
         continue;
       }
-      if (getShareCount(listing, extent) < expectedCounts.get(number)) {
+      if (getContent(listing, extent).shareCount() < expectedCounts.get(number)) {
         markIncomplete(extent, node);
       } else if (listing.closedExtents().contains(number)) {
         incompleteCopies.remove(new Copy(number, node.getId()));
@@ -208,11 +219,12 @@ final class Inventory {
     listeners.forEach(listener -> listener.accept(node, listing));
   }
 
-  int getShareCount(Listing listing, Extent extent) {
+  Content getContent(Listing listing, Extent extent) {
     var id =
         new ItemId(
             ItemId.KIND_DATA, context.environment.shard(), extent.getEpoch(), extent.getNumber());
-    return listing.shareCounts().getOrDefault(id, 0);
+    return new Content(
+        listing.shareCounts().getOrDefault(id, 0), listing.labelDigests().getOrDefault(id, 0L));
   }
 
   private boolean isUnknownExtent(ItemId id) {

@@ -5,10 +5,11 @@ import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.shard.Inventory.Content;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -17,20 +18,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings each extent back to a full set of copies. Nodes copy shares from their peers; the leader
  * only says which, so repair cannot bring back an extent that the directory has released.
  *
- * <p>A replica that holds fewer shares than were committed, or than a peer, is refilled. One that
- * drains, has left or stays away is replaced by a spare node of the same operator, which receives
- * its copy before the directory names it.
+ * <p>A replica that holds fewer shares than were committed, or lacks one of a peer, is refilled.
+ * One that drains, has left or stays away is replaced by a spare node of the same operator, which
+ * receives its copy before the directory names it.
  */
 final class Repairer {
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
   private static final int MAX_REPAIRS = 16;
   private static final int MAX_REPAIRS_PER_NODE = 2;
-  private static final int NOT_LISTED = -1;
 
   private final LeaderContext context;
   private final StorageNodes nodes;
@@ -38,8 +39,9 @@ final class Repairer {
   private final Inventory inventory;
   private final Proposer proposer;
 
-  /** By node id, the share counts of its closed extents in its latest listing. */
-  private final Int2ObjectMap<Long2IntMap> listedCounts = new Int2ObjectOpenHashMap<>();
+  /** By node id, the contents of its closed extents in its latest listing. */
+  private final Int2ObjectMap<Long2ObjectMap<Content>> listedContents =
+      new Int2ObjectOpenHashMap<>();
 
   private final Set<Task> running = new HashSet<>();
 
@@ -62,14 +64,14 @@ final class Repairer {
   }
 
   void onNodeListed(StorageNode node, Inventory.Listing listing) {
-    var counts = new Long2IntOpenHashMap();
+    var contents = new Long2ObjectOpenHashMap<Content>();
     for (long number : listing.closedExtents()) {
       Extent extent = context.pages.findExtent(number);
       if (extent != null) {
-        counts.put(number, inventory.getShareCount(listing, extent));
+        contents.put(number, inventory.getContent(listing, extent));
       }
     }
-    listedCounts.put(node.getId(), counts);
+    listedContents.put(node.getId(), contents);
     attempted.removeIf(task -> task.target().equals(node));
   }
 
@@ -90,7 +92,7 @@ final class Repairer {
     return !lacksCopy(extent, provider)
         && !isUnderRepair(extent, provider)
         && Arrays.stream(extent.getReplicas(provider))
-            .allMatch(id -> getListedCount(extent, id) != NOT_LISTED);
+            .allMatch(id -> findContent(extent, id) != null);
   }
 
   private boolean lacksCopy(Extent extent, int provider) {
@@ -213,23 +215,24 @@ final class Repairer {
   }
 
   /**
-   * Shares of failed rounds can hide a gap from the committed count, but not from a peer's count.
+   * Shares of failed rounds can hide a gap from the committed count, but not from a peer's listing.
    */
   private boolean needsRefill(Extent extent, StorageNode node) {
-    int count = getListedCount(extent, node.getId());
+    Content content = findContent(extent, node.getId());
     if (inventory.isIncomplete(extent.getNumber(), node.getId())) {
       return true;
     }
     for (int peerId : extent.getReplicas(node.getProvider())) {
-      if (count != NOT_LISTED && getListedCount(extent, peerId) > count) {
+      Content peerContent = findContent(extent, peerId);
+      if (content != null && peerContent != null && content.lacksShareOf(peerContent)) {
         return true;
       }
     }
     return false;
   }
 
-  private int getListedCount(Extent extent, int nodeId) {
-    Long2IntMap counts = listedCounts.get(nodeId);
-    return counts == null ? NOT_LISTED : counts.getOrDefault(extent.getNumber(), NOT_LISTED);
+  private @Nullable Content findContent(Extent extent, int nodeId) {
+    Long2ObjectMap<Content> contents = listedContents.get(nodeId);
+    return contents == null ? null : contents.get(extent.getNumber());
   }
 }

@@ -1,0 +1,197 @@
+package com.vadelma.vault.postgresql;
+
+import com.vadelma.vault.common.PostgresqlConnection;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.Response.ExtentSummary;
+import com.vadelma.vault.protocol.Response.NodeState;
+import com.vadelma.vault.protocol.Response.Reply;
+import java.sql.Array;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One database connection. Each request is one transaction and one round trip, which also checks
+ * the server's durability settings and reads its incarnation. Not thread-safe.
+ */
+final class Session {
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+  /** Parameters in the URL override these. */
+  private static final Map<String, String> DEFAULT_PROPERTIES =
+      Map.of(
+          "ApplicationName", "vadelma",
+          "sslmode", "verify-full",
+          "connectTimeout", "2",
+          "socketTimeout", "3",
+          "maxResultBuffer", "64M",
+          "prepareThreshold", "1",
+          "logServerErrorDetail", "false");
+
+  private static final String DISK_FULL = "53100";
+  private static final String PRELUDE =
+      "SELECT (%s), (%s);"
+          .formatted(Statements.FIND_DURABILITY_PROBLEM, Statements.GET_INCARNATION);
+
+  private final Connection connection;
+  private NodeState state = new NodeState(0, false);
+
+  private interface RowReader<T> {
+    T readRow(ResultSet row) throws SQLException;
+  }
+
+  private Session(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** Connects, refuses a server whose commits are not durable, and creates missing tables. */
+  static Session open(PostgresqlConnection settings) throws SQLException {
+    var properties = new Properties();
+    properties.putAll(DEFAULT_PROPERTIES);
+    properties.setProperty("user", settings.user());
+    properties.setProperty("password", settings.password());
+    var session = new Session(DriverManager.getConnection(settings.url(), properties));
+    try (Statement statement = session.connection.createStatement()) {
+      checkDurability(statement.executeQuery(Statements.FIND_DURABILITY_PROBLEM));
+      // A plan made while the table was small would go on scanning all of it.
+      statement.execute("SET enable_seqscan = off");
+      statement.execute(Statements.CREATE_SCHEMA);
+      session.executeUpdate("");
+      return session;
+    } catch (SQLException | RuntimeException e) {
+      session.close();
+      throw e;
+    }
+  }
+
+  Reply executeRequest(Request request) throws SQLException {
+    try {
+      return switch (request) {
+        case Request.Probe _ -> executeUpdate("");
+        case Request.Put put -> putShares(put);
+        case Request.Get get -> getShares(get.labels());
+        case Request.Delete delete -> {
+          Array extents = createArray(delete.extents());
+          yield executeUpdate(Statements.DELETE, extents, extents);
+        }
+        case Request.ListExtents list -> {
+          List<ExtentSummary> extents =
+              executeQuery(
+                  row -> new ExtentSummary(readLabel(row), row.getInt(2), 0),
+                  Statements.LIST_EXTENTS,
+                  list.owner());
+          yield new Response.Extents(state, extents);
+        }
+        case Request.ListLabels list -> {
+          List<Label> labels =
+              executeQuery(Session::readLabel, Statements.LIST_LABELS, toUuid(list.extent()));
+          yield new Response.Labels(state, labels);
+        }
+        case Request.Repair _ ->
+            new Response.Rejected(state, "a PostgreSQL server replicates by itself");
+      };
+    } catch (SQLException e) {
+      if (DISK_FULL.equals(e.getSQLState())) {
+        return new Response.Rejected(state, "the server's disk is full; add space");
+      }
+      throw e;
+    }
+  }
+
+  void close() {
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      LOG.debug("Cannot close a connection", e);
+    }
+  }
+
+  private Reply putShares(Request.Put put) throws SQLException {
+    int shareBytes = put.shares().length / put.labels().size();
+    byte[][] shares = new byte[put.labels().size()][];
+    Arrays.setAll(
+        shares,
+        index -> Arrays.copyOfRange(put.shares(), index * shareBytes, (index + 1) * shareBytes));
+    return executeUpdate(
+        Statements.PUT, toUuid(put.extent()), createArray(put.labels()), shares, put.owner());
+  }
+
+  private Reply getShares(List<Label> labels) throws SQLException {
+    Map<Label, byte[]> found = new HashMap<>();
+    executeQuery(
+            row -> Map.entry(readLabel(row), row.getBytes(2)), Statements.GET, createArray(labels))
+        .forEach(entry -> found.put(entry.getKey(), entry.getValue()));
+    List<byte @Nullable []> shares = new ArrayList<>(labels.size());
+    labels.forEach(label -> shares.add(found.get(label)));
+    return new Response.Shares(state, shares);
+  }
+
+  private Reply executeUpdate(String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(PRELUDE + sql)) {
+      executeStatement(statement, parameters);
+      return new Response.Done(state);
+    }
+  }
+
+  private <T> List<T> executeQuery(RowReader<T> reader, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(PRELUDE + sql)) {
+      executeStatement(statement, parameters);
+      statement.getMoreResults();
+      ResultSet rows = statement.getResultSet();
+      var values = new ArrayList<T>();
+      while (rows.next()) {
+        values.add(reader.readRow(rows));
+      }
+      return values;
+    }
+  }
+
+  /** Returns once the transaction has committed, having consumed the result of the prelude. */
+  private void executeStatement(PreparedStatement statement, Object... parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+    statement.execute();
+    ResultSet prelude = statement.getResultSet();
+    checkDurability(prelude);
+    state = new NodeState(prelude.getLong(2), false);
+  }
+
+  private static void checkDurability(ResultSet result) throws SQLException {
+    result.next();
+    String problem = result.getString(1);
+    if (problem != null) {
+      throw new SQLException("refused, because its commits are not durable: " + problem);
+    }
+  }
+
+  private Array createArray(List<Label> labels) throws SQLException {
+    return connection.createArrayOf("uuid", labels.stream().map(Session::toUuid).toArray());
+  }
+
+  private static UUID toUuid(Label label) {
+    return new UUID(label.high(), label.low());
+  }
+
+  private static Label readLabel(ResultSet row) throws SQLException {
+    UUID uuid = row.getObject(1, UUID.class);
+    return new Label(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
+  }
+}
