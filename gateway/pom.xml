@@ -51,5 +51,10 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-deployment</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

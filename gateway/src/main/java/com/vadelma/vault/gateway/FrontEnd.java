@@ -174,6 +174,10 @@ final class FrontEnd {
     clientListeners.forEach(listener -> listener.close().awaitUninterruptibly());
   }
 
+  EventLoopGroup getEventLoops() {
+    return eventLoops;
+  }
+
   HttpServer getHttpServer() {
     return httpServer;
   }

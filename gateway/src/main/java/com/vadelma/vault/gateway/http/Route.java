@@ -1,5 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
+import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES;
+
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.access.Caller;
@@ -41,9 +43,14 @@ public record Route(
       return Objects.requireNonNull(caller);
     }
 
+    /** Unknown keys are refused, since a misspelt restriction must not be ignored. */
     public <T> T parseBody(Class<T> type) {
       try {
-        return Json.fromBytes(body, type);
+        T value = Json.fromBytes(body, type);
+        Json.MAPPER.readerFor(type).with(FAIL_ON_UNKNOWN_PROPERTIES).readValue(body);
+        return value;
+      } catch (IOException e) {
+        throw new ProblemException(Problem.INVALID_ARGUMENT, "The body has an unknown key. Check its spelling.");
       } catch (IllegalArgumentException e) {
         throw new ProblemException(
             Problem.INVALID_ARGUMENT, "The body is invalid: " + e.getMessage() + ". Correct it.");

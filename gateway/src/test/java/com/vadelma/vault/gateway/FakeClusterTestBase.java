@@ -1,0 +1,66 @@
+package com.vadelma.vault.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.vadelma.vault.common.Json;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Shares one cluster among the tests of a class, and restores it after each. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class FakeClusterTestBase {
+  static final byte[] BODY = "body".getBytes(UTF_8);
+
+  FakeCluster cluster;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws IOException, GeneralSecurityException {
+    cluster = new FakeCluster(directory);
+  }
+
+  @AfterEach
+  void restoreCluster() throws IOException {
+    cluster.store.delayNanos = 0;
+    cluster.store.outcomeEditor = UnaryOperator.identity();
+    for (int gateway = 0; gateway < FakeCluster.GATEWAY_COUNT; gateway++) {
+      cluster.startGateway(gateway);
+    }
+    cluster.electLeader(0);
+    cluster.waitUntilReady();
+    cluster.checkNothingIsHeld();
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
+  static byte[] createBody(int size) {
+    byte[] body = new byte[size];
+    new Random(size).nextBytes(body);
+    return body;
+  }
+
+  static JsonNode parseJson(HttpResponse<byte[]> response) throws IOException {
+    return Json.MAPPER.readTree(response.body());
+  }
+
+  static void assertProblem(HttpResponse<byte[]> response, int status, String code) throws IOException {
+    assertThat(response.statusCode()).isEqualTo(status);
+    assertThat(response.headers().firstValue("content-type")).hasValue("application/problem+json");
+    assertThat(parseJson(response).path("code").asText()).isEqualTo(code);
+    assertThat(response.headers().firstValue("retry-after").isPresent())
+        .isEqualTo(status == 429 || status == 503);
+  }
+}

@@ -1,0 +1,132 @@
+package com.vadelma.vault.gateway;
+
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.Shard;
+import com.vadelma.vault.shard.ShardStatus;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** A replica whose records are in a {@link Store} that all replicas share. */
+final class FakeShard implements Shard {
+  /** The records of the shard, and the faults that a test injects. */
+  static final class Store {
+    private final Map<RecordTag, Outcome.Found> records = new HashMap<>();
+    private final Map<IdempotencyKey, Outcome> firstResults = new HashMap<>();
+    private long lastVersion;
+    volatile long delayNanos;
+    volatile int oldestKeyGeneration = 1;
+    volatile UnaryOperator<Outcome> outcomeEditor = UnaryOperator.identity();
+
+    synchronized long countWrites() {
+      return lastVersion;
+    }
+
+    synchronized List<RecordTag> listTags(int partition) {
+      return records.keySet().stream()
+          .filter(tag -> Math.floorMod(tag.high(), PARTITION_COUNT) == partition)
+          .toList();
+    }
+
+    synchronized Outcome applyOperation(Operation operation) {
+      Outcome.Found record = records.get(operation.tag());
+      long version = record == null ? Precondition.ABSENT : record.version();
+      boolean unmatched = operation.precondition().passesIfNoneMatch(version);
+      boolean passes = operation.precondition().passesIfMatch(version) && unmatched;
+      return switch (operation) {
+        case Operation.Fetch _ when record == null -> new Outcome.NotFound();
+        case Operation.Fetch _ when !unmatched -> new Outcome.NotModified(version);
+        case Operation.Store store when firstResults.containsKey(store.idempotencyKey()) ->
+            firstResults.get(store.idempotencyKey());
+        case Operation _ when !passes -> new Outcome.PreconditionFailed();
+        case Operation.Fetch fetch ->
+            fetch.metadataOnly() ? new Outcome.Metadata(version, record.body().length) : record;
+        case Operation.Store store -> storeRecord(store, record == null);
+        case Operation.Delete _ -> {
+          records.remove(operation.tag());
+          yield new Outcome.Deleted();
+        }
+      };
+    }
+
+    private Outcome storeRecord(Operation.Store store, boolean created) {
+      records.put(store.tag(), new Outcome.Found(++lastVersion, store.id(), store.body()));
+      var outcome = new Outcome.Stored(lastVersion, created);
+      if (store.idempotencyKey() != null) {
+        firstResults.put(store.idempotencyKey(), outcome);
+      }
+      return outcome;
+    }
+  }
+
+  private final Store store;
+  private final Scheduler scheduler;
+  private volatile boolean leading;
+
+  FakeShard(Store store, Scheduler scheduler) {
+    this.store = store;
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public void submit(Operation operation, Consumer<Outcome> callback) {
+    Outcome outcome =
+        leading
+            ? store.outcomeEditor.apply(store.applyOperation(operation))
+            : new Outcome.Refused(Outcome.RefusalCause.NOT_LEADER);
+    scheduler.schedule(store.delayNanos, () -> callback.accept(outcome));
+  }
+
+  @Override
+  public CompletableFuture<List<RecordTag>> listTags(int partition) {
+    return CompletableFuture.completedFuture(store.listTags(partition));
+  }
+
+  @Override
+  public CompletableFuture<ShardStatus> getStatus() {
+    var leader = new ShardStatus.LeaderStatus(null, List.of(), 0, 0, 0, 0, List.of());
+    return CompletableFuture.completedFuture(
+        new ShardStatus(0, 0, 0, 0, 0, store.oldestKeyGeneration, leading ? leader : null));
+  }
+
+  @Override
+  public Executor getExecutor() {
+    return scheduler;
+  }
+
+  @Override
+  public void startLeading(ReplicatedLog log, long term) {
+    leading = true;
+  }
+
+  @Override
+  public void stopLeading() {
+    leading = false;
+  }
+
+  @Override
+  public void applyEntry(long term, byte[] entry) {
+    throw new UnsupportedOperationException("the fake has no log");
+  }
+
+  @Override
+  public Checkpoint captureCheckpoint() {
+    throw new UnsupportedOperationException("the fake has no log");
+  }
+
+  @Override
+  public Runnable readCheckpoint(InputStream input) {
+    throw new UnsupportedOperationException("the fake has no log");
+  }
+}
