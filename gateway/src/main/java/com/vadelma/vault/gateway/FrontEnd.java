@@ -74,7 +74,7 @@ final class FrontEnd {
                 documents.getKeyring().get(),
                 config.name(),
                 AuditLog.ROTATION_BYTES));
-    eventLoops = resources.addEventLoops("http", Resources.getThreadCount("http"));
+    eventLoops = resources.addEventLoops("http");
     resources.add(documents);
     var routing =
         new RoutingEnvironment(

@@ -1,6 +1,8 @@
 package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.EventLoops;
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.common.EventLoopScheduler;
 import io.netty.channel.EventLoopGroup;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -12,12 +14,13 @@ import org.slf4j.LoggerFactory;
 final class Resources implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Resources.class);
   private static final int MAX_DEFAULT_THREADS = 4;
-  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final int SHUTDOWN_TIMEOUT_MILLIS = 2000;
+  private static final int QUIET_PERIOD_MILLIS = 50;
 
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
 
   /** Returns the system property {@code vadelma.POOL.threads}, or half the cores up to four. */
-  static int getThreadCount(String pool) {
+  private static int getThreadCount(String pool) {
     int cores = Runtime.getRuntime().availableProcessors();
     return Integer.getInteger(
         "vadelma." + pool + ".threads", Math.clamp(cores / 2, 1, MAX_DEFAULT_THREADS));
@@ -28,10 +31,21 @@ final class Resources implements AutoCloseable {
     return resource;
   }
 
-  EventLoopGroup addEventLoops(String name, int threadCount) {
-    EventLoopGroup group = EventLoops.createGroup(name, threadCount);
+  /** With no quiet period, Netty can end a loop without closing its sockets. */
+  EventLoopGroup addEventLoops(String pool) {
+    return addGroup(EventLoops.createGroup(pool, getThreadCount(pool)), QUIET_PERIOD_MILLIS);
+  }
+
+  Scheduler addThread(String name) {
+    return new EventLoopScheduler(addGroup(EventLoops.createGroup(name, 1), 0).next());
+  }
+
+  private EventLoopGroup addGroup(EventLoopGroup group, int quietMillis) {
     resources.push(
-        () -> group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).await());
+        () ->
+            group
+                .shutdownGracefully(quietMillis, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .await());
     return group;
   }
 

@@ -51,7 +51,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     var resources = new Resources();
     replicas.put(shard, resources);
     var transport = resources.add(new NettyStorageTransport(storageLoops, frontEnd.getTls()));
-    var scheduler = new EventLoopScheduler(resources.addEventLoops("shard" + shard, 1).next());
+    var scheduler = resources.addThread("shard" + shard);
     ClusterDocuments documents = frontEnd.getDocuments();
     var replica =
         new ShardReplica(

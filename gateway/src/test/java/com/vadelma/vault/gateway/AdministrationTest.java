@@ -105,7 +105,10 @@ class AdministrationTest extends FakeClusterTestBase {
             .mapToObj(
                 index ->
                     cluster.sendAsync(
-                        createPost(index % 3, "credentials", "{'name':'n" + index + "','rights':['READ']}")))
+                        createPost(
+                            index % 3,
+                            "credentials",
+                            "{'name':'n" + index + "','rights':['READ']}")))
             .toList();
     List<String> acknowledged =
         IntStream.range(0, responses.size())

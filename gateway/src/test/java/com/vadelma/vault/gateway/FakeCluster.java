@@ -8,7 +8,6 @@ import com.vadelma.vault.common.PemFiles;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
-import com.vadelma.vault.gateway.routing.EventLoopScheduler;
 import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
 import java.io.IOException;
@@ -73,7 +72,7 @@ final class FakeCluster implements AutoCloseable {
     resources[gateway] = new Resources();
     budgets[gateway] = new MemoryBudget(16 << 20, LARGE_POOL_BYTES);
     var frontEnd = new FrontEnd(getConfig(gateway), budgets[gateway], resources[gateway]);
-    var scheduler = new EventLoopScheduler(resources[gateway].addEventLoops("fake", 1).next());
+    var scheduler = resources[gateway].addThread("fake");
     frontEnd.getShards().addShard(0, new FakeShard(store, scheduler), scheduler, () -> true);
     frontEnd.startListening(List::of);
     frontEnds[gateway] = frontEnd;
@@ -110,7 +109,9 @@ final class FakeCluster implements AutoCloseable {
       if (frontEnds[gateway] != null) {
         HostedShard shard = frontEnds[gateway].getShards().getShard(0);
         Runnable change =
-            gateway == leader ? () -> shard.startLeading((_, _, _) -> {}, newTerm) : shard::stopLeading;
+            gateway == leader
+                ? () -> shard.startLeading((_, _, _) -> {}, newTerm)
+                : shard::stopLeading;
         CompletableFuture.runAsync(change, shard.getExecutor()).join();
       }
     }
@@ -135,7 +136,9 @@ final class FakeCluster implements AutoCloseable {
       MemoryBudget budget = budgets[gateway];
       FrontEnd frontEnd = frontEnds[gateway];
       waitUntil(
-          () -> budget.getReservedBytes() == 0 && frontEnd.getHttpServer().getActiveRequestCount() == 0);
+          () ->
+              budget.getReservedBytes() == 0
+                  && frontEnd.getHttpServer().getActiveRequestCount() == 0);
     }
   }
 
@@ -150,7 +153,8 @@ final class FakeCluster implements AutoCloseable {
   }
 
   HttpRequest.Builder createPut(int gateway, String id, byte[] body) {
-    return createRequest(gateway, "/v1/records/" + id).PUT(HttpRequest.BodyPublishers.ofByteArray(body));
+    return createRequest(gateway, "/v1/records/" + id)
+        .PUT(HttpRequest.BodyPublishers.ofByteArray(body));
   }
 
   HttpResponse<byte[]> send(HttpRequest.Builder request) throws IOException {
@@ -167,7 +171,8 @@ final class FakeCluster implements AutoCloseable {
 
   SSLSocket openSocket(int gateway) throws IOException {
     URI url = clientConfig.getGatewayUrls().get(gateway);
-    var socket = (SSLSocket) sslContext.getSocketFactory().createSocket(url.getHost(), url.getPort());
+    var socket =
+        (SSLSocket) sslContext.getSocketFactory().createSocket(url.getHost(), url.getPort());
     socket.setSoTimeout((int) TIMEOUT.toMillis());
     return socket;
   }

@@ -56,7 +56,8 @@ abstract class FakeClusterTestBase {
     return Json.MAPPER.readTree(response.body());
   }
 
-  static void assertProblem(HttpResponse<byte[]> response, int status, String code) throws IOException {
+  static void assertProblem(HttpResponse<byte[]> response, int status, String code)
+      throws IOException {
     assertThat(response.statusCode()).isEqualTo(status);
     assertThat(response.headers().firstValue("content-type")).hasValue("application/problem+json");
     assertThat(parseJson(response).path("code").asText()).isEqualTo(code);

@@ -43,7 +43,8 @@ class ForwardingTest extends FakeClusterTestBase {
 
   @Test
   void writeWithIdempotencyKeyIsRetriedAtTheNextLeader() throws IOException {
-    var response = sendUnansweredWrite(cluster.createPut(1, "retried", BODY).header("Idempotency-Key", "k"));
+    var response =
+        sendUnansweredWrite(cluster.createPut(1, "retried", BODY).header("Idempotency-Key", "k"));
     long writeCount = cluster.store.countWrites();
     cluster.stopGateway(0);
     cluster.store.delayNanos = 0;
@@ -63,7 +64,9 @@ class ForwardingTest extends FakeClusterTestBase {
                 : new Outcome.Refused(RefusalCause.PROVIDER_UNAVAILABLE);
 
     assertProblem(
-        cluster.send(cluster.createPut(1, "u", BODY).header("Idempotency-Key", "k")), 504, "outcome_unknown");
+        cluster.send(cluster.createPut(1, "u", BODY).header("Idempotency-Key", "k")),
+        504,
+        "outcome_unknown");
     attemptCount.set(1);
     assertProblem(cluster.send(cluster.createPut(1, "u", BODY)), 503, "provider_unavailable");
   }
@@ -93,12 +96,16 @@ class ForwardingTest extends FakeClusterTestBase {
   void writeWaitsForAnElection() throws IOException {
     cluster.electLeader(-1);
     var response = cluster.sendAsync(cluster.createPut(1, "elected", BODY));
-    FakeCluster.waitUntil(() -> cluster.getFrontEnd(1).getHttpServer().getActiveRequestCount() == 1);
+    FakeCluster.waitUntil(
+        () -> cluster.getFrontEnd(1).getHttpServer().getActiveRequestCount() == 1);
     cluster.electLeader(2);
 
     assertThat(response.join().statusCode()).isEqualTo(201);
     cluster.waitUntilReady();
-    assertThat(parseJson(cluster.send(cluster.createRequest(0, "/v1/routing"))).at("/leaders/0").asText())
+    assertThat(
+            parseJson(cluster.send(cluster.createRequest(0, "/v1/routing")))
+                .at("/leaders/0")
+                .asText())
         .isEqualTo(cluster.clientConfig.getGatewayUrls().get(2).toString());
   }
 
@@ -123,9 +130,12 @@ class ForwardingTest extends FakeClusterTestBase {
     NodeTls tls = NodeTls.load(tlsDirectory);
     var context = SSLContext.getInstance("TLS");
     context.init(
-        new KeyManager[] {tls.getKeyManager()}, new TrustManager[] {tls.createTrustManager(_ -> true)}, null);
+        new KeyManager[] {tls.getKeyManager()},
+        new TrustManager[] {tls.createTrustManager(_ -> true)},
+        null);
     var target = cluster.getConfig(0);
-    try (Socket socket = context.getSocketFactory().createSocket(target.host(), target.forwardPort())) {
+    try (Socket socket =
+        context.getSocketFactory().createSocket(target.host(), target.forwardPort())) {
       return new DataInputStream(socket.getInputStream()).readByte();
     }
   }

@@ -60,7 +60,8 @@ class HttpApiTest extends FakeClusterTestBase {
       assertThat(stored.statusCode()).isEqualTo(201);
       assertThat(fetched.version()).isEqualTo(version);
       assertThat(fetched.body()).isEqualTo(body);
-      assertThat(fetched.headers().firstValue("etag")).isEqualTo(stored.headers().firstValue("etag"));
+      assertThat(fetched.headers().firstValue("etag"))
+          .isEqualTo(stored.headers().firstValue("etag"));
       assertThat(fetched.headers().firstValue("vadelma-shard")).hasValue("0");
       assertThat(head.headers().firstValueAsLong("content-length")).hasValue(size);
       cluster.send(createRecordRequest(id).DELETE());
@@ -88,7 +89,9 @@ class HttpApiTest extends FakeClusterTestBase {
             BodyPublishers.ofByteArray(body),
             BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))) {
       assertProblem(
-          cluster.send(createRecordRequest("big").PUT(publisher).version(version)), 413, "body_too_large");
+          cluster.send(createRecordRequest("big").PUT(publisher).version(version)),
+          413,
+          "body_too_large");
     }
     assertProblem(cluster.send(createRecordRequest("big")), 404, "record_not_found");
   }
@@ -121,7 +124,8 @@ class HttpApiTest extends FakeClusterTestBase {
 
   @Test
   void requestWithoutValidTokenIsRefused() throws IOException {
-    var response = cluster.send(cluster.createPut(0, "t", BODY).setHeader("Authorization", "Bearer x"));
+    var response =
+        cluster.send(cluster.createPut(0, "t", BODY).setHeader("Authorization", "Bearer x"));
 
     assertProblem(response, 401, "unauthenticated");
     assertThat(response.headers().firstValue("www-authenticate")).hasValue("Bearer");
@@ -133,7 +137,9 @@ class HttpApiTest extends FakeClusterTestBase {
   void unknownPathAndMethodAreExplained() throws IOException {
     assertProblem(cluster.send(cluster.createRequest(0, "/v2")), 404, "unknown_path");
     assertProblem(
-        cluster.send(createRecordRequest("a").POST(BodyPublishers.noBody())), 405, "method_not_allowed");
+        cluster.send(createRecordRequest("a").POST(BodyPublishers.noBody())),
+        405,
+        "method_not_allowed");
   }
 
   @Test
@@ -174,7 +180,8 @@ class HttpApiTest extends FakeClusterTestBase {
   void stalledUploadsTimeOutAndDoNotStarveSmallRequests() throws IOException {
     var uploads = new ArrayList<Socket>();
     for (int count = 0; count < 3; count++) {
-      uploads.add(sendText(2, createHead("PUT /v1/records/s", "Content-Length: " + MAX_BYTES + "\r\n")));
+      uploads.add(
+          sendText(2, createHead("PUT /v1/records/s", "Content-Length: " + MAX_BYTES + "\r\n")));
     }
     FakeCluster.waitUntil(() -> cluster.getReservedBytes(2) >= 3 * MAX_BYTES);
 
@@ -218,7 +225,8 @@ class HttpApiTest extends FakeClusterTestBase {
 
     var exported = new HashMap<String, byte[]>();
     for (int partition = 0; partition < Shard.PARTITION_COUNT; partition++) {
-      var response = cluster.send(cluster.createRequest(1, "/v1/export/" + partition).version(version));
+      var response =
+          cluster.send(cluster.createRequest(1, "/v1/export/" + partition).version(version));
       List<String> lines = new String(response.body(), UTF_8).lines().toList();
       assertThat(lines.getLast()).isEqualTo("{\"end\":true,\"count\":%d}", lines.size() - 1);
       for (String line : lines.subList(0, lines.size() - 1)) {
@@ -227,6 +235,7 @@ class HttpApiTest extends FakeClusterTestBase {
       }
     }
     assertThat(exported).containsAllEntriesOf(expected);
-    assertProblem(cluster.send(cluster.createRequest(1, "/v1/export/256")), 400, "invalid_argument");
+    assertProblem(
+        cluster.send(cluster.createRequest(1, "/v1/export/256")), 400, "invalid_argument");
   }
 }

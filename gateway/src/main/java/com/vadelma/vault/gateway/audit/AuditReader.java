@@ -31,6 +31,7 @@ public final class AuditReader {
   private @Nullable String unseenHead;
   private @Nullable Head head;
   private @Nullable AuditEntry previousEntry;
+  private long firstNumber;
   private long entryCount;
 
   private AuditReader(@Nullable String knownHead, Consumer<AuditEntry> consumer) {
@@ -55,6 +56,10 @@ public final class AuditReader {
   }
 
   private Report readFiles(List<Path> files, AuditChain chain) throws IOException {
+    firstNumber = files.isEmpty() ? 0 : AuditFiles.getFirstBlockNumber(files.getFirst());
+    if (firstNumber > 0) {
+      warnings.add("the log starts at block " + firstNumber + "; older files are elsewhere");
+    }
     for (Path file : files) {
       long fileBytes = Files.size(file);
       long validBytes = AuditFiles.readBlocks(file, chain, block -> readBlock(file, block));
@@ -79,13 +84,11 @@ public final class AuditReader {
 
   private void readBlock(Path file, Block block) {
     Head before = block.getHeadBefore();
-    if (head == null && before.nextNumber() > 0) {
-      warnings.add(
-          "the log starts at block " + before.nextNumber() + "; older files are elsewhere");
-    } else if (head != null && !head.matches(before)) {
+    long expectedNumber = head == null ? firstNumber : head.nextNumber();
+    if (before.nextNumber() != expectedNumber || (head != null && !head.matches(before))) {
       errors.add(
-          "%s: block %d does not continue block %d; blocks were removed or reordered"
-              .formatted(file, before.nextNumber(), head.nextNumber() - 1));
+          "%s: block %d does not continue the chain at block %d; blocks were removed or reordered"
+              .formatted(file, before.nextNumber(), expectedNumber));
     }
     head = block.getHeadAfter();
     if (unseenHead != null && unseenHead.equals(AuditLog.formatHead(head))) {

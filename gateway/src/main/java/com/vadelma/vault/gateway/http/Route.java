@@ -50,7 +50,8 @@ public record Route(
         Json.MAPPER.readerFor(type).with(FAIL_ON_UNKNOWN_PROPERTIES).readValue(body);
         return value;
       } catch (IOException e) {
-        throw new ProblemException(Problem.INVALID_ARGUMENT, "The body has an unknown key. Check its spelling.");
+        throw new ProblemException(
+            Problem.INVALID_ARGUMENT, "The body has an unknown key. Check its spelling.");
       } catch (IllegalArgumentException e) {
         throw new ProblemException(
             Problem.INVALID_ARGUMENT, "The body is invalid: " + e.getMessage() + ". Correct it.");

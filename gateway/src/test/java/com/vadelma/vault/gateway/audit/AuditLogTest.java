@@ -36,7 +36,9 @@ class AuditLogTest {
     for (int index = 0; index < count; index++) {
       var tag = new RecordTag(random.nextLong(), random.nextInt());
       String caller = "c".repeat(random.nextInt(64));
-      written.add(new AuditEntry(random.nextLong(1L << 41), Action.FETCH, caller, tag, random.nextLong(), 200));
+      written.add(
+          new AuditEntry(
+              random.nextLong(1L << 41), Action.FETCH, caller, tag, random.nextLong(), 200));
       log.append(written.getLast());
     }
   }
@@ -103,7 +105,8 @@ class AuditLogTest {
   void logOfAnotherGatewayIsNotAuthentic() throws IOException {
     writeSession(1);
 
-    assertThat(AuditReader.readLog(directory, keyring, "g1", null, read::add).errors()).isNotEmpty();
+    assertThat(AuditReader.readLog(directory, keyring, "g1", null, read::add).errors())
+        .isNotEmpty();
     assertThat(read).isEmpty();
   }
 

@@ -27,7 +27,8 @@ class RequestParsingTest {
       for (byte signed : id) {
         int value = Byte.toUnsignedInt(signed);
         boolean literal = value > ' ' && "%?#\u007f".indexOf(value) < 0 && random.nextBoolean();
-        target.append((literal ? "%c" : random.nextBoolean() ? "%%%02x" : "%%%02X").formatted(value));
+        target.append(
+            (literal ? "%c" : random.nextBoolean() ? "%%%02x" : "%%%02X").formatted(value));
       }
       assertThat(RecordIds.decodeId(target.toString(), 1)).isEqualTo(id);
     }
@@ -53,7 +54,8 @@ class RequestParsingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"0000000000000000\"", "\"1\"", "\"a,b\"", "\"*\"", "\"00000000000000011\""})
+  @ValueSource(
+      strings = {"\"0000000000000000\"", "\"1\"", "\"a,b\"", "\"*\"", "\"00000000000000011\""})
   void foreignEntityTagMatchesNothing(String header) {
     assertThat(EntityTags.parsePrecondition(header, null).ifMatch()).isEmpty();
   }

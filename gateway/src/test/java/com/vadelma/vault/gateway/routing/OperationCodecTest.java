@@ -32,7 +32,10 @@ class OperationCodecTest {
     for (int round = 0; round < 100; round++) {
       var tag = new RecordTag(random.nextLong(), random.nextInt());
       var precondition = new Precondition(createVersions(), createVersions());
-      var key = round % 2 == 0 ? null : new IdempotencyKey(random.nextLong(), random.nextInt(), random.nextLong());
+      var key =
+          round % 2 == 0
+              ? null
+              : new IdempotencyKey(random.nextLong(), random.nextInt(), random.nextLong());
       for (Operation operation :
           List.of(
               new Operation.Fetch(tag, precondition, random.nextBoolean()),
