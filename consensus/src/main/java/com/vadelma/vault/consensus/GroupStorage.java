@@ -33,7 +33,7 @@ record GroupStorage(int shard, Path root) {
   private static final long MIN_FREE_BYTES = 16L << 20;
 
   /** The least entry of any log: the floor of a member whose only data was a damaged checkpoint. */
-  private static final TermIndex FIRST_ENTRY = TermIndex.valueOf(1, 0);
+  static final TermIndex FIRST_ENTRY = TermIndex.valueOf(1, 0);
 
   /** What survived on disk. */
   record Contents(MemberState state, @Nullable Header checkpoint) {}

@@ -58,6 +58,12 @@ public sealed interface Command {
       @Nullable IdempotencyKey key)
       implements Placement {}
 
+  /**
+   * Tells all replicas that the backup at the providers is complete up to {@code position}, and
+   * needs no key older than {@code keyGeneration}. It does not change the directory.
+   */
+  record ConfirmBackup(long position, int keyGeneration) implements Command {}
+
   /** Deletes a record, if the precondition holds. */
   record Delete(RecordTag tag, Precondition precondition, @Nullable IdempotencyKey key)
       implements Command {}

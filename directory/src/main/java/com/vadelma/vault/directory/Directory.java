@@ -141,6 +141,7 @@ public final class Directory {
         records.abortStore(version);
         yield Result.APPLIED;
       }
+      case Command.ConfirmBackup _ -> Result.APPLIED;
       case Store store -> applyStore(store);
       case Delete delete -> applyWrite(delete.tag(), null, delete.precondition(), delete.key());
     };

@@ -45,6 +45,7 @@ public final class LogEntryCodec {
   private static final byte RELOCATE = 11;
   private static final byte STORE = 12;
   private static final byte DELETE = 13;
+  private static final byte CONFIRM_BACKUP = 14;
 
   private LogEntryCodec() {}
 
@@ -103,6 +104,8 @@ public final class LogEntryCodec {
       case AbortStore(long version) -> output.put(ABORT_STORE).putLong(version);
       case Relocate(RecordTag tag, long version, int index, long slot) ->
           writeTag(output.put(RELOCATE), tag).putLong(version).putInt(index).putLong(slot);
+      case Command.ConfirmBackup(long position, int keyGeneration) ->
+          output.put(CONFIRM_BACKUP).putLong(position).putInt(keyGeneration);
       case Store store -> {
         RecordLocation location = store.location();
         writeTag(output.put(STORE), store.tag())
@@ -139,6 +142,7 @@ public final class LogEntryCodec {
               new RecordLocation(input.getLong(), input.getInt(), input.get(), input.getLong()),
               readPrecondition(input),
               readKey(input));
+      case CONFIRM_BACKUP -> new Command.ConfirmBackup(input.getLong(), input.getInt());
       case DELETE -> new Delete(readTag(input), readPrecondition(input), readKey(input));
       default -> throw new IllegalArgumentException("command type " + type + " is unknown");
     };

@@ -66,7 +66,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
                 cache,
                 metrics,
                 instrumentation.observer(),
-                instrumentation.disabledMechanisms()));
+                instrumentation.disabledMechanisms(),
+                task -> Thread.ofPlatform().daemon().name("backup" + shard).start(task)));
     // A leader with an outdated keyring could meet pages that it cannot open.
     return frontEnd.getShards().addShard(shard, replica, scheduler, documents::isCurrent);
   }

@@ -228,6 +228,9 @@ final class Inventory {
   }
 
   private boolean isUnknownExtent(ItemId id) {
+    if (id.kind() == ItemId.KIND_BACKUP) {
+      return BackupName.fromItemId(id).position() > context.backupTail.getPosition();
+    }
     Extent extent = context.pages.findExtent(id.sequence());
     return id.kind() == ItemId.KIND_DATA
         && (id.sequence() >= context.pages.getNextExtentNumber()

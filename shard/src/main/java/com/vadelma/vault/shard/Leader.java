@@ -49,11 +49,12 @@ final class Leader {
   Leader(
       ShardEnvironment environment,
       Directory directory,
+      BackupTail backupTail,
       ReplicatedLog log,
       long term,
       Runnable onFailure) {
     this.onFailure = onFailure;
-    context = new LeaderContext(environment, directory);
+    context = new LeaderContext(environment, directory, backupTail);
     parts = new LeaderParts(context, new Proposer(context, log, term, onFailure));
     rounds = new RoundScheduler(context, parts);
   }
@@ -79,6 +80,7 @@ final class Leader {
     boolean own = entry.epoch() == context.epoch;
     if (own && results != null) {
       phase = phase == Phase.BEGINNING ? Phase.CHECKING : phase;
+      parts.backup.onEntryApplied(entry);
       context.runEvent(() -> parts.proposer.onEntryApplied(results));
     } else if (own || (results != null && phase != Phase.BEGINNING)) {
       onFailure.run();
@@ -154,6 +156,7 @@ final class Leader {
     parts.padPool.updateTargetSize(parts.sweeper.getAllowedPages());
     parts.padPool.loadPads();
     parts.retirement.beginRefill();
+    parts.backup.start();
     context.repeat(SLOW_TICK_NANOS, this::runSlowTick);
     context.repeat(LISTING_PERIOD_NANOS, parts.inventory::listNodes);
     earlyOperations.stream().filter(pending -> !pending.finished).forEach(this::dispatchOperation);
@@ -230,7 +233,10 @@ final class Leader {
 
   LeaderStatus getStatus() {
     RefusalCause cause = findOutage();
-    if (cause == null && (phase != Phase.SERVING || parts.padPool.getAvailablePages() <= 0)) {
+    if (cause == null
+        && (phase != Phase.SERVING
+            || parts.padPool.getAvailablePages() <= 0
+            || parts.backup.isInterrupted())) {
       cause = phase == Phase.BEGINNING ? RefusalCause.NO_QUORUM : RefusalCause.PROVIDER_UNAVAILABLE;
     }
     List<NodeStatus> nodes =
@@ -241,7 +247,8 @@ final class Leader {
                         node.member.name(),
                         node.reachable,
                         node.lowSpace,
-                        parts.inventory.findExtentsOf(node).size()))
+                        parts.inventory.findExtentsOf(node).size()
+                            + parts.backup.countExtentsOn(node)))
             .toList();
     return new LeaderStatus(
         cause,

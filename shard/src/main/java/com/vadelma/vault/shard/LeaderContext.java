@@ -14,6 +14,7 @@ final class LeaderContext {
   final ShardEnvironment environment;
   final ShardSettings settings;
   final Directory directory;
+  final BackupTail backupTail;
   final PageTable pages;
   final RecordTable records;
   final RandomGenerator random;
@@ -24,7 +25,8 @@ final class LeaderContext {
   private Runnable afterEvent = () -> {};
   private boolean active = true;
 
-  LeaderContext(ShardEnvironment environment, Directory directory) {
+  LeaderContext(ShardEnvironment environment, Directory directory, BackupTail backupTail) {
+    this.backupTail = backupTail;
     this.environment = environment;
     this.directory = directory;
     settings = environment.settings();

@@ -11,6 +11,7 @@ final class LeaderParts {
   final StorageNodes nodes;
   final ShardKeys keys;
   final Inventory inventory;
+  final BackupWriter backup;
   final OperationTracker tracker;
   final RelocationPool pool;
   final FetchTable fetches;
@@ -26,12 +27,13 @@ final class LeaderParts {
   LeaderParts(LeaderContext context, Proposer proposer) {
     this.proposer = proposer;
     nodes = new StorageNodes(context);
-    keys = new ShardKeys(context.environment);
+    keys = new ShardKeys(context.environment.shard(), context.environment.keyring());
     inventory = new Inventory(context, nodes, keys, proposer);
+    backup = new BackupWriter(context, nodes, keys, inventory, proposer);
     tracker = new OperationTracker(context);
     pool = new RelocationPool(context, proposer);
     fetches = new FetchTable(context, tracker, pool);
-    stores = new StoreQueue(context, tracker, proposer, fetches);
+    stores = new StoreQueue(context, tracker, proposer, fetches, backup);
     retirement = new PageRetirement(context, proposer, pool, fetches);
     padPool = new PadPool(context, inventory);
     allocator = new ExtentAllocator(context, nodes, inventory, proposer);
@@ -56,7 +58,7 @@ final class LeaderParts {
 
   /** Runs {@code action} once everything applied so far would survive the loss of all gateways. */
   void awaitBackup(Runnable action) {
-    action.run();
+    backup.awaitBackup(action);
   }
 
   /** Deletes a released extent. A copy that this misses is found by a later listing. */

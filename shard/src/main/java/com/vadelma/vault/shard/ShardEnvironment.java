@@ -7,6 +7,7 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.security.SecureRandom;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +17,7 @@ import java.util.function.Supplier;
  * @param keyring read again periodically; the leader moves to a new key generation by itself
  * @param membership read again periodically; the leader uses new nodes and drains others by itself
  * @param disabledMechanisms empty in production
+ * @param backgroundExecutor serializes the checkpoints of the backup
  */
 public record ShardEnvironment(
     int shard,
@@ -28,7 +30,36 @@ public record ShardEnvironment(
     RecordCache cache,
     ShardMetrics metrics,
     ShardObserver observer,
-    Set<Mechanism> disabledMechanisms) {
+    Set<Mechanism> disabledMechanisms,
+    Executor backgroundExecutor) {
+
+  /** Creates a single-threaded environment, as a simulation needs. */
+  public ShardEnvironment(
+      int shard,
+      ShardSettings settings,
+      Scheduler scheduler,
+      SecureRandom random,
+      Supplier<Keyring> keyring,
+      Supplier<Membership> membership,
+      StorageTransport transport,
+      RecordCache cache,
+      ShardMetrics metrics,
+      ShardObserver observer,
+      Set<Mechanism> disabledMechanisms) {
+    this(
+        shard,
+        settings,
+        scheduler,
+        random,
+        keyring,
+        membership,
+        transport,
+        cache,
+        metrics,
+        observer,
+        disabledMechanisms,
+        scheduler);
+  }
 
   public boolean isEnabled(Mechanism mechanism) {
     return !disabledMechanisms.contains(mechanism);

@@ -14,11 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Derives and caches the ciphers of one shard, and names its shares and extents. */
 final class ShardKeys {
-  private final ShardEnvironment environment;
+  private final int shard;
+  private final Supplier<Keyring> keyringSource;
   private final List<LabelCipher> extentCiphers;
   private final long[] owners = new long[Membership.PROVIDER_COUNT];
   private final Map<Integer, List<LabelCipher>> shareCiphers = new HashMap<>();
@@ -27,17 +29,17 @@ final class ShardKeys {
 
   private record PageKeyId(int generation, long epoch) {}
 
-  ShardKeys(ShardEnvironment environment) {
-    this.environment = environment;
-    Keyring keyring = environment.keyring().get();
+  ShardKeys(int shard, Supplier<Keyring> keyringSource) {
+    this.shard = shard;
+    this.keyringSource = keyringSource;
+    Keyring keyring = keyringSource.get();
     extentCiphers =
         IntStream.range(0, owners.length)
             .mapToObj(provider -> LabelCipher.forExtents(keyring, provider))
             .toList();
     for (int provider = 0; provider < owners.length; provider++) {
       owners[provider] =
-          computeExtentLabel(provider, new ItemId(ItemId.KIND_OWNER, environment.shard(), 0, 0))
-              .high();
+          computeExtentLabel(provider, new ItemId(ItemId.KIND_OWNER, shard, 0, 0)).high();
     }
   }
 
@@ -51,8 +53,7 @@ final class ShardKeys {
 
   Label computeExtentLabel(int provider, Extent extent) {
     return computeExtentLabel(
-        provider,
-        new ItemId(ItemId.KIND_DATA, environment.shard(), extent.getEpoch(), extent.getNumber()));
+        provider, new ItemId(ItemId.KIND_DATA, shard, extent.getEpoch(), extent.getNumber()));
   }
 
   ItemId decodeExtentLabel(int provider, Label label) {
@@ -70,7 +71,7 @@ final class ShardKeys {
     return computeShareLabel(
         provider,
         extent.getKeyGeneration(),
-        new ItemId(ItemId.KIND_DATA, environment.shard(), extent.getEpoch(), slot));
+        new ItemId(ItemId.KIND_DATA, shard, extent.getEpoch(), slot));
   }
 
   PageCipher getPageCipher(Extent extent) {
@@ -78,11 +79,7 @@ final class ShardKeys {
         new PageKeyId(extent.getKeyGeneration(), extent.getEpoch()),
         id ->
             new PageCipher(
-                environment.keyring().get(),
-                id.generation(),
-                ItemId.KIND_DATA,
-                environment.shard(),
-                id.epoch()));
+                keyringSource.get(), id.generation(), ItemId.KIND_DATA, shard, id.epoch()));
   }
 
   /** Returns the generator of an extent that is open or has unused pads. */
@@ -91,7 +88,7 @@ final class ShardKeys {
         extent.getNumber(),
         _ ->
             PadGenerator.unwrapSeed(
-                environment.keyring().get(),
+                keyringSource.get(),
                 extent.getKeyGeneration(),
                 Objects.requireNonNull(extent.getWrappedSeed(), "pad seed")));
   }
@@ -108,7 +105,7 @@ final class ShardKeys {
   }
 
   private List<LabelCipher> createShareCiphers(int generation) {
-    Keyring keyring = environment.keyring().get();
+    Keyring keyring = keyringSource.get();
     return IntStream.range(0, owners.length)
         .mapToObj(provider -> LabelCipher.forShares(keyring, generation, provider))
         .toList();

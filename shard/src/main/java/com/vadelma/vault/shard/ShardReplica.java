@@ -34,6 +34,7 @@ public final class ShardReplica implements Shard {
   private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private Directory directory;
+  private BackupTail backupTail = new BackupTail(0);
   private @Nullable Leader leader;
 
   /** Counts changes of leadership, so that a delayed restart can tell that it is outdated. */
@@ -121,8 +122,11 @@ public final class ShardReplica implements Shard {
         pages.getQuarantinedPageCount(),
         pages.getExtents().stream()
             .mapToInt(Extent::getKeyGeneration)
-            .min()
-            .orElse(environment.keyring().get().getCurrentGeneration()),
+            .reduce(
+                Math.min(
+                    backupTail.getKeyGeneration(),
+                    environment.keyring().get().getCurrentGeneration()),
+                Math::min),
         leader == null ? null : leader.getStatus());
   }
 
@@ -135,6 +139,9 @@ public final class ShardReplica implements Shard {
   public void applyEntry(long term, byte[] bytes) {
     LogEntry entry = LogEntryCodec.decodeEntry(bytes);
     List<Result> results = directory.applyEntry(term, entry);
+    if (results != null) {
+      backupTail.addEntry(entry, bytes);
+    }
     if (leader != null) {
       leader.onEntryApplied(entry, results);
     }
@@ -143,7 +150,8 @@ public final class ShardReplica implements Shard {
   @Override
   public void startLeading(ReplicatedLog log, long term) {
     stopLeading();
-    leader = new Leader(environment, directory, log, term, () -> restartLeader(log, term));
+    leader =
+        new Leader(environment, directory, backupTail, log, term, () -> restartLeader(log, term));
     leader.start();
   }
 
@@ -174,16 +182,27 @@ public final class ShardReplica implements Shard {
 
   @Override
   public Checkpoint captureCheckpoint() {
-    Snapshot snapshot = directory.createSnapshot();
-    return output -> snapshot.writeTo(new DataOutputStream(output));
+    return createCheckpoint(directory, backupTail);
+  }
+
+  /** Freezes the replicated state: the directory's snapshot, followed by that of the tail. */
+  static Checkpoint createCheckpoint(Directory directory, BackupTail backupTail) {
+    List<Snapshot> snapshots = List.of(directory.createSnapshot(), backupTail.createSnapshot());
+    return output -> {
+      for (Snapshot snapshot : snapshots) {
+        snapshot.writeTo(new DataOutputStream(output));
+      }
+    };
   }
 
   @Override
   public Runnable readCheckpoint(InputStream input) throws IOException {
     var restored = new Directory(new DataInputStream(input));
+    BackupTail restoredTail = BackupTail.readFrom(new DataInputStream(input));
     return () -> {
       stopLeading();
       directory = restored;
+      backupTail = restoredTail;
     };
   }
 }

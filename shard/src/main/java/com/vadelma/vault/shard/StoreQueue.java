@@ -29,13 +29,19 @@ final class StoreQueue {
   private final OperationTracker tracker;
   private final Proposer proposer;
   private final FetchTable fetches;
+  private final BackupWriter backup;
   private final ArrayDeque<PendingStore> queue = new ArrayDeque<>();
   private long nextVersion;
   private long largeBytes;
   private long queuedHeadBytes;
 
   StoreQueue(
-      LeaderContext context, OperationTracker tracker, Proposer proposer, FetchTable fetches) {
+      LeaderContext context,
+      OperationTracker tracker,
+      Proposer proposer,
+      FetchTable fetches,
+      BackupWriter backup) {
+    this.backup = backup;
     this.context = context;
     this.tracker = tracker;
     this.proposer = proposer;
@@ -217,7 +223,7 @@ final class StoreQueue {
         fetches.onRecordChanged(
             request.tag(), new Outcome.Found(version, request.id(), request.body()));
       }
-      tracker.finish(pending, result);
+      backup.awaitRecentBackup(() -> tracker.finish(pending, result));
     }
 
     void discard() {

@@ -1,0 +1,105 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.directory.Snapshot;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** Copies one snapshot of the directory to the providers, at about 5 MB/s. */
+final class BackupCheckpoint {
+  private static final int TARGET_BATCH_BYTES = 128 << 10;
+  private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final LeaderContext context;
+  private final BackupExtent extent;
+  private final BooleanConsumer onComplete;
+
+  private BackupCheckpoint(LeaderContext context, BackupExtent extent, BooleanConsumer onComplete) {
+    this.context = context;
+    this.extent = extent;
+    this.onComplete = onComplete;
+  }
+
+  /** Writes the present state to {@code extent}, and tells {@code onComplete} if it is durable. */
+  static void start(LeaderContext context, BackupExtent extent, BooleanConsumer onComplete) {
+    var checkpoint = new BackupCheckpoint(context, extent, onComplete);
+    Snapshot snapshot = context.directory.createSnapshot();
+    int pageCapacity = BackupFormat.getPageCapacity(context.settings.pageBytes());
+    context
+        .environment
+        .backgroundExecutor()
+        .execute(
+            () -> {
+              ArrayDeque<byte[]> batches =
+                  serializeSnapshot(
+                      snapshot, Math.ceilDiv(TARGET_BATCH_BYTES, pageCapacity) * pageCapacity);
+              context.execute(() -> checkpoint.writeNextBatch(batches));
+            });
+  }
+
+  private void writeNextBatch(ArrayDeque<byte[]> batches) {
+    extent.writeBatch(
+        batches.remove(),
+        isDurable -> {
+          if (isDurable && !batches.isEmpty()) {
+            context.schedule(BATCH_DELAY_NANOS, () -> writeNextBatch(batches));
+          } else {
+            onComplete.accept(isDurable);
+          }
+        });
+  }
+
+  /** Returns the snapshot in batches of {@code batchBytes}, followed by the empty one. */
+  private static ArrayDeque<byte[]> serializeSnapshot(Snapshot snapshot, int batchBytes) {
+    var output = new BatchOutputStream(batchBytes);
+    try (var data = new DataOutputStream(output)) {
+      snapshot.writeTo(data);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.batches;
+  }
+
+  private static final class BatchOutputStream extends OutputStream {
+    final ArrayDeque<byte[]> batches = new ArrayDeque<>();
+    private final ByteBuffer buffer;
+
+    BatchOutputStream(int batchBytes) {
+      buffer = ByteBuffer.allocate(batchBytes);
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      for (int written = 0; written < length; ) {
+        if (!buffer.hasRemaining()) {
+          finishBatch();
+        }
+        int count = Math.min(length - written, buffer.remaining());
+        buffer.put(bytes, offset + written, count);
+        written += count;
+      }
+    }
+
+    @Override
+    public void close() {
+      finishBatch();
+      batches.add(new byte[0]);
+    }
+
+    private void finishBatch() {
+      batches.add(Arrays.copyOf(buffer.array(), buffer.position()));
+      buffer.clear();
+    }
+  }
+}

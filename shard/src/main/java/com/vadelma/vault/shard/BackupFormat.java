@@ -1,0 +1,148 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.crypto.XorShares;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the batches of one backup extent into shares and back.
+ *
+ * <p>An extent is a sequence of batches, each sent only after the one before it is durable. A batch
+ * is a byte string, cut into ordinary pages of one entry each. A checkpoint's batches concatenate
+ * to the directory's snapshot, and an empty batch ends it. Pages and entries carry the format
+ * versions.
+ *
+ * <pre>
+ * page id (nonce, and share sequence): batch index (32 bits) | page index (16 bits)
+ * page entry: version = wall clock in ms | fragment index = the batch's page count | data
+ * batch of a log segment: [length (4) | log entry]...
+ * </pre>
+ */
+final class BackupFormat {
+  private static final int PAGE_INDEX_BITS = 16;
+  private static final byte[] NO_ID = new byte[0];
+
+  private final ShardKeys keys;
+  private final BackupName name;
+  private final int keyGeneration;
+  private final int pageBytes;
+  private final PageCipher cipher;
+
+  /** One page of a batch. */
+  record Page(long timeMillis, int batchPageCount, byte[] data) {}
+
+  BackupFormat(Keyring keyring, ShardKeys keys, BackupName name, int keyGeneration, int pageBytes) {
+    this.keys = keys;
+    this.name = name;
+    this.keyGeneration = keyGeneration;
+    this.pageBytes = pageBytes;
+    cipher = new PageCipher(keyring, keyGeneration, ItemId.KIND_BACKUP, name.shard(), name.epoch());
+  }
+
+  /** Returns the bytes of a batch that one page holds. */
+  static int getPageCapacity(int pageBytes) {
+    return PageCipher.getFragmentCapacity(pageBytes, 0);
+  }
+
+  static long toPageId(long batchIndex, int pageIndex) {
+    return batchIndex << PAGE_INDEX_BITS | pageIndex;
+  }
+
+  static byte[] encodeLogBatch(List<byte[]> entries) {
+    var batch =
+        ByteBuffer.allocate(entries.stream().mapToInt(entry -> Integer.BYTES + entry.length).sum());
+    entries.forEach(entry -> batch.putInt(entry.length).put(entry));
+    return batch.array();
+  }
+
+  static List<byte[]> decodeLogBatch(byte[] batch) {
+    var entries = new ArrayList<byte[]>();
+    for (var input = ByteBuffer.wrap(batch); input.hasRemaining(); ) {
+      entries.add(new byte[input.getInt()]);
+      input.get(entries.getLast());
+    }
+    return entries;
+  }
+
+  Label computeLabel(int provider, long pageId) {
+    return keys.computeShareLabel(
+        provider,
+        keyGeneration,
+        new ItemId(ItemId.KIND_BACKUP, name.shard(), name.epoch(), pageId));
+  }
+
+  /** Returns each provider's request. Seal each {@code batchIndex} at most once. */
+  List<Request.Put> sealBatch(
+      long batchIndex, byte[] batch, long timeMillis, RandomGenerator padSource) {
+    int capacity = getPageCapacity(pageBytes);
+    int pageCount = Math.max(1, Math.ceilDiv(batch.length, capacity));
+    byte[][][] shares = new byte[pageCount][][];
+    for (int index = 0; index < pageCount; index++) {
+      byte[] data =
+          Arrays.copyOfRange(
+              batch, index * capacity, Math.min(batch.length, (index + 1) * capacity));
+      var entry = new PageEntry(NO_ID, timeMillis, pageCount, data);
+      shares[index] =
+          splitPage(
+              cipher.sealPage(toPageId(batchIndex, index), List.of(entry), pageBytes), padSource);
+    }
+    var puts = new ArrayList<Request.Put>();
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      var sorted = new TreeMap<Label, byte[]>();
+      for (int index = 0; index < pageCount; index++) {
+        sorted.put(computeLabel(provider, toPageId(batchIndex, index)), shares[index][provider]);
+      }
+      var bytes = ByteBuffer.allocate(pageCount * pageBytes);
+      sorted.values().forEach(bytes::put);
+      puts.add(
+          new Request.Put(
+              keys.getOwner(provider),
+              keys.computeExtentLabel(provider, name.toItemId()),
+              List.copyOf(sorted.keySet()),
+              bytes.array()));
+    }
+    return puts;
+  }
+
+  /**
+   * Returns the page that one of each provider's {@code candidates} XOR to, if any authenticates.
+   */
+  @Nullable Page openPage(long pageId, List<List<byte[]>> candidates) {
+    for (byte[] first : candidates.get(0)) {
+      for (byte[] second : candidates.get(1)) {
+        for (byte[] third : candidates.get(2)) {
+          for (byte[] fourth : candidates.get(3)) {
+            List<PageEntry> entries =
+                cipher.openPage(pageId, XorShares.combineShares(first, second, third, fourth));
+            if (entries != null) {
+              PageEntry entry = entries.getFirst();
+              return new Page(entry.version(), entry.fragmentIndex(), entry.data());
+            }
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private static byte[][] splitPage(byte[] page, RandomGenerator padSource) {
+    byte[][] shares = new byte[Membership.PROVIDER_COUNT][page.length];
+    for (int provider = 1; provider < shares.length; provider++) {
+      padSource.nextBytes(shares[provider]);
+    }
+    shares[0] = XorShares.combineShares(page, shares[1], shares[2], shares[3]);
+    return shares;
+  }
+}

@@ -1,0 +1,242 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.LogEntryCodec;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.BackupReader.Batch;
+import com.vadelma.vault.shard.BackupReader.Contents;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.SequenceInputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds one shard's directory from the keys and the providers. Blocks, and only reads. */
+public final class BackupRestorer {
+  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Exceeds the entries and extents that the old cluster can have used without leaving a trace. */
+  private static final long POSITION_MARGIN = 1L << 32;
+
+  private static final long EXTENT_NUMBER_MARGIN = 1024;
+
+  /**
+   * A rebuilt shard.
+   *
+   * @param checkpoint the state to start the shard's group from
+   * @param backupTime when the last restored batch was written, or null if the shard was never used
+   * @param damage why acknowledged deletes or older stores may be missing; empty if none are
+   */
+  public record RestoredShard(
+      Checkpoint checkpoint, long recordCount, @Nullable Instant backupTime, List<String> damage) {}
+
+  private final int shard;
+  private final int pageBytes;
+  private final Keyring keyring;
+  private final StorageTransport transport;
+  private final ShardKeys keys;
+  private final NavigableMap<BackupName, List<StorageMember>> holders =
+      new TreeMap<>(
+          Comparator.comparingLong(BackupName::position)
+              .thenComparing(BackupName::isCheckpoint)
+              .thenComparingLong(BackupName::epoch));
+  private final List<String> damage = new ArrayList<>();
+  private Directory directory;
+  private long position;
+  private long lastDataExtent = -1;
+  private @Nullable Instant backupTime;
+
+  private BackupRestorer(int shard, int pageBytes, Keyring keyring, StorageTransport transport) {
+    this.shard = shard;
+    this.pageBytes = pageBytes;
+    this.keyring = keyring;
+    this.transport = transport;
+    keys = new ShardKeys(shard, () -> keyring);
+    directory = new Directory(PageCipher.getCapacity(pageBytes));
+  }
+
+  /** Returns the latest state of {@code shard} that the providers' backups give. */
+  public static RestoredShard restoreShard(
+      int shard, int pageBytes, Keyring keyring, Membership membership, StorageTransport transport)
+      throws IOException {
+    var restorer = new BackupRestorer(shard, pageBytes, keyring, transport);
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      restorer.listProvider(provider, membership);
+    }
+    restorer.loadCheckpoint();
+    restorer.replayLog();
+    return restorer.prepareShard();
+  }
+
+  private void listProvider(int provider, Membership membership) throws IOException {
+    List<StorageMember> nodes =
+        membership.nodes().stream().filter(node -> node.provider() == provider).toList();
+    var request = new Request.ListExtents(keys.getOwner(provider));
+    var responses = nodes.stream().map(node -> sendRequest(node, request)).toList();
+    var silentNodes = new ArrayList<StorageMember>();
+    for (int index = 0; index < nodes.size(); index++) {
+      if (responses.get(index).join() instanceof Response.Extents listing) {
+        addListing(nodes.get(index), listing);
+      } else {
+        silentNodes.add(nodes.get(index));
+      }
+    }
+    List<String> names = silentNodes.stream().map(StorageMember::name).toList();
+    if (silentNodes.size() == nodes.size()) {
+      throw new IOException(
+          "no node of provider "
+              + provider
+              + " answers; start "
+              + names
+              + " and run the recovery again");
+    } else if (silentNodes.stream()
+        .anyMatch(
+            node ->
+                silentNodes.size() >= StorageNodes.computeQuorum(node.kind().getReplicaCount()))) {
+      damage.add(
+          "nodes " + names + " do not answer, and may hold the only copies of the latest backup");
+    }
+  }
+
+  private void addListing(StorageMember node, Response.Extents listing) {
+    for (Response.ExtentSummary summary : listing.extents()) {
+      ItemId id = keys.decodeExtentLabel(node.provider(), summary.extent());
+      if (id.shard() == shard && id.kind() == ItemId.KIND_BACKUP) {
+        holders.computeIfAbsent(BackupName.fromItemId(id), _ -> new ArrayList<>()).add(node);
+      } else if (id.shard() == shard && id.kind() == ItemId.KIND_DATA) {
+        lastDataExtent = Math.max(lastDataExtent, id.sequence());
+      }
+    }
+  }
+
+  /** Loads the newest complete checkpoint. Without one, the log must begin at position 1. */
+  private void loadCheckpoint() throws IOException {
+    for (BackupName name : holders.descendingKeySet()) {
+      List<Batch> batches = name.isCheckpoint() ? readExtent(name).batches() : List.of();
+      if (!batches.isEmpty() && batches.getLast().data().length == 0) {
+        var streams =
+            batches.stream().map(batch -> new ByteArrayInputStream(batch.data())).toList();
+        directory =
+            new Directory(
+                new DataInputStream(new SequenceInputStream(Collections.enumeration(streams))));
+        position = name.position();
+        backupTime = Instant.ofEpochMilli(batches.getFirst().timeMillis());
+        return;
+      }
+    }
+  }
+
+  private void replayLog() throws IOException {
+    // The position that a damaged segment ends at; harmless if another segment goes beyond it.
+    long damagedPosition = -1;
+    for (BackupName name : holders.keySet()) {
+      if (name.isCheckpoint()) {
+        continue;
+      } else if (name.position() > position + 1) {
+        damage.add(
+            "entries "
+                + (position + 1)
+                + " to "
+                + (name.position() - 1)
+                + " of the backup are unreadable");
+        return;
+      }
+      Contents contents = readExtent(name);
+      long entryPosition = name.position();
+      for (Batch batch : contents.batches()) {
+        for (byte[] bytes : BackupFormat.decodeLogBatch(batch.data())) {
+          if (entryPosition++ > position) {
+            applyEntry(LogEntryCodec.decodeEntry(bytes));
+            backupTime = Instant.ofEpochMilli(batch.timeMillis());
+          }
+        }
+      }
+      damagedPosition =
+          contents.isDamaged() ? Math.max(damagedPosition, entryPosition - 1) : damagedPosition;
+    }
+    if (damagedPosition >= position) {
+      damage.add("the backup is unreadable after entry " + position + ", but continues");
+    } else if (position == 0 && lastDataExtent >= 0) {
+      damage.add("the providers hold data but no readable backup");
+    }
+  }
+
+  private void applyEntry(LogEntry entry) throws IOException {
+    if (directory.applyEntry(entry.term(), entry) == null) {
+      throw new IOException(
+          "entry "
+              + (position + 1)
+              + " of the backup of shard "
+              + shard
+              + " does not continue its checkpoint");
+    }
+    position++;
+  }
+
+  /** Makes the directory safe against whatever the old cluster did after its last backup. */
+  private RestoredShard prepareShard() throws IOException {
+    // An unused pad may have joined a page since, and a pad must never join two.
+    var commands = new ArrayList<Command>();
+    for (Extent extent : directory.getPages().getExtents()) {
+      IntStream.range(0, Membership.PROVIDER_COUNT)
+          .forEach(provider -> commands.add(new Command.DropPads(extent.getNumber(), provider)));
+    }
+    // No leader draws a negative epoch.
+    applyEntry(new LogEntry(0, -1 - position, 0, 0, commands));
+    directory.getPages().skipExtentNumbersBelow(lastDataExtent + EXTENT_NUMBER_MARGIN);
+    Map.Entry<BackupName, List<StorageMember>> newest = holders.lastEntry();
+    var tail =
+        new BackupTail(
+            Math.max(position, newest == null ? 0 : newest.getKey().position()) + POSITION_MARGIN);
+    return new RestoredShard(
+        ShardReplica.createCheckpoint(directory, tail),
+        directory.getRecords().getRecordCount(),
+        backupTime,
+        List.copyOf(damage));
+  }
+
+  /**
+   * Tries each key generation, since only the right one gives the labels of the extent's shares.
+   */
+  private Contents readExtent(BackupName name) throws IOException {
+    for (int generation : keyring.getGenerations()) {
+      var format = new BackupFormat(keyring, keys, name, generation, pageBytes);
+      Contents contents =
+          new BackupReader(
+                  format, holders.getOrDefault(name, List.of()), pageBytes, this::sendRequest)
+              .readExtent();
+      if (contents.isDamaged() || !contents.batches().isEmpty()) {
+        return contents;
+      }
+    }
+    return new Contents(List.of(), false);
+  }
+
+  private CompletableFuture<Response> sendRequest(StorageMember node, Request request) {
+    var response = new CompletableFuture<Response>();
+    transport.send(node, request, REQUEST_TIMEOUT_NANOS, response::complete);
+    return response;
+  }
+}

@@ -1,0 +1,281 @@
+package com.vadelma.vault.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Backs up the directory to the providers: the log continuously, and now and then a checkpoint that
+ * makes everything before it garbage. journal/directory-backup.md gives the reasons.
+ *
+ * <p>A batch of the log leaves at a fixed period while the shard answers requests of any type, so
+ * its timing does not show that a delete waits for it. A log segment is opened only when all
+ * earlier positions are durable, so recovery can tell a damaged backup from the end of one.
+ *
+ * <p>Backup extents are not repaired. A new checkpoint replaces them when a copy is incomplete, a
+ * node drains or the key changes, and each leader begins with one, so it tracks only its own.
+ */
+final class BackupWriter {
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(50);
+  private static final long CONFIRMATION_PERIOD_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Stores wait for a backup that is older than this, which bounds the loss window. */
+  private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(900);
+
+  private static final int TARGET_BATCH_BYTES = 512 << 10;
+  private static final int MAX_IDLE_ENTRY_COUNT = 256;
+
+  /** A checkpoint is due after this many pages of log, and twice the pages of the last one. */
+  private static final int MIN_LOG_PAGE_COUNT = 256;
+
+  /** Checkpoints take at most a third of the time, and are at least this far apart. */
+  private static final long MIN_REWRITE_DELAY_NANOS = SECONDS.toNanos(2);
+
+  private record Waiter(long position, Runnable action) {}
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final ShardKeys keys;
+  private final Inventory inventory;
+  private final Proposer proposer;
+  private final BackupTail tail;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  /** This leader's last complete checkpoint, and its log segments that are not garbage. */
+  private final List<BackupExtent> liveExtents = new ArrayList<>();
+
+  private @Nullable BackupExtent segment;
+  private @Nullable BackupExtent checkpoint;
+  private long durablePosition;
+  private boolean isWritingBatch;
+  private boolean isWritingCheckpoint;
+
+  /** The position of the last checkpoint that was started. No log segment continues past it. */
+  private long boundaryPosition = -1;
+
+  /** The position that must be backed up soon; later entries change nothing but the clock. */
+  private long requiredPosition;
+
+  private long sentTicket;
+
+  /** The last time at which the backup held every change. */
+  private long completeNanos;
+
+  private long checkpointNanos;
+  private long nextRewriteNanos;
+  private long confirmationNanos;
+
+  BackupWriter(
+      LeaderContext context,
+      StorageNodes nodes,
+      ShardKeys keys,
+      Inventory inventory,
+      Proposer proposer) {
+    this.context = context;
+    this.nodes = nodes;
+    this.keys = keys;
+    this.inventory = inventory;
+    this.proposer = proposer;
+    tail = context.backupTail;
+    inventory.addListener(this::onNodeListed);
+  }
+
+  /** Call once the epoch's first entry is applied and the providers are checked. */
+  void start() {
+    durablePosition = tail.getConfirmedPosition();
+    requiredPosition = tail.getPosition();
+    completeNanos = context.nanoTime() - MAX_LAG_NANOS;
+    confirmationNanos = context.nanoTime() - CONFIRMATION_PERIOD_NANOS;
+    nextRewriteNanos = context.nanoTime();
+    context.repeat(PERIOD_NANOS, this::runTick);
+  }
+
+  void onEntryApplied(LogEntry entry) {
+    if (entry.commands().stream()
+        .anyMatch(command -> !(command instanceof Command.ConfirmBackup))) {
+      requiredPosition = tail.getPosition();
+    }
+  }
+
+  /** Runs {@code action} once everything applied so far would survive the loss of all gateways. */
+  void awaitBackup(Runnable action) {
+    requiredPosition = tail.getPosition();
+    if (requiredPosition <= durablePosition) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(requiredPosition, action));
+    }
+  }
+
+  /** Runs {@code action} at once, unless the backup has fallen behind by the loss window. */
+  void awaitRecentBackup(Runnable action) {
+    if (context.nanoTime() - completeNanos < MAX_LAG_NANOS) {
+      action.run();
+    } else {
+      awaitBackup(action);
+    }
+  }
+
+  /** Returns whether the backup can continue only with a checkpoint, as after a recovery. */
+  boolean isInterrupted() {
+    return !tail.hasEntriesAfter(durablePosition);
+  }
+
+  /** Returns how many backup extents need {@code node}; those of earlier leaders count as one. */
+  int countExtentsOn(StorageNode node) {
+    return (checkpoint == null ? 1 : 0)
+        + (int) liveExtents.stream().filter(extent -> extent.isStoredOn(node)).count();
+  }
+
+  private void runTick() {
+    if (inventory.isRecoveryRequired()) {
+      return;
+    }
+    if (sentTicket < context.barrier.getLastTicket()
+        || tail.getPosition() - durablePosition > MAX_IDLE_ENTRY_COUNT) {
+      sentTicket = context.barrier.getLastTicket();
+      requiredPosition = tail.getPosition();
+    }
+    if (requiredPosition <= durablePosition) {
+      completeNanos = context.nanoTime();
+    }
+    if (nodes.isWritable()) {
+      writeLogBatch();
+      if (!isWritingCheckpoint && isCheckpointDue()) {
+        writeCheckpoint();
+      }
+    }
+  }
+
+  private void writeLogBatch() {
+    if (isWritingBatch || requiredPosition <= durablePosition || isInterrupted()) {
+      return;
+    }
+    BackupExtent extent = findOrOpenSegment();
+    long lastPosition = durablePosition < boundaryPosition ? boundaryPosition : tail.getPosition();
+    List<byte[]> entries = tail.getEntries(durablePosition, lastPosition, TARGET_BATCH_BYTES);
+    long batchPosition = durablePosition + entries.size();
+    boolean isWholeTail = batchPosition == tail.getPosition();
+    long sentNanos = context.nanoTime();
+    isWritingBatch = true;
+    extent.writeBatch(
+        BackupFormat.encodeLogBatch(entries),
+        isDurable -> {
+          isWritingBatch = false;
+          if (isDurable) {
+            completeNanos = isWholeTail ? sentNanos : completeNanos;
+            advanceDurablePosition(batchPosition);
+            if (!isWholeTail && nodes.isWritable()) {
+              writeLogBatch();
+            }
+          }
+        });
+  }
+
+  private BackupExtent findOrOpenSegment() {
+    BackupExtent current = segment;
+    if (current != null
+        && !current.hasFailed()
+        && (current.name.position() > boundaryPosition || durablePosition < boundaryPosition)) {
+      return current;
+    }
+    liveExtents.removeIf(extent -> extent.getDurablePageCount() == 0);
+    current = new BackupExtent(context, nodes, keys, durablePosition + 1, false);
+    segment = current;
+    liveExtents.add(current);
+    return current;
+  }
+
+  private void advanceDurablePosition(long position) {
+    durablePosition = Math.max(durablePosition, position);
+    if (context.nanoTime() - confirmationNanos >= CONFIRMATION_PERIOD_NANOS) {
+      confirmationNanos = context.nanoTime();
+      int inheritedGeneration = checkpoint == null ? tail.getKeyGeneration() : Integer.MAX_VALUE;
+      int keyGeneration =
+          liveExtents.stream()
+              .mapToInt(extent -> extent.keyGeneration)
+              .reduce(inheritedGeneration, Math::min);
+      proposer.enqueue(new Command.ConfirmBackup(durablePosition, keyGeneration));
+    }
+    while (!waiters.isEmpty() && waiters.element().position() <= durablePosition) {
+      waiters.remove().action().run();
+    }
+  }
+
+  private boolean isCheckpointDue() {
+    long now = context.nanoTime();
+    if (checkpoint == null || isInterrupted()) {
+      return now - nextRewriteNanos >= 0;
+    }
+    long pageCount = liveExtents.stream().mapToLong(BackupExtent::getDurablePageCount).sum();
+    long logPageCount = pageCount - checkpoint.getDurablePageCount();
+    return now - nextRewriteNanos >= 0
+        && tail.getPosition() > boundaryPosition
+        && (logPageCount > Math.max(MIN_LOG_PAGE_COUNT, 2L * checkpoint.getDurablePageCount())
+            || now - checkpointNanos
+                > SECONDS.toNanos(context.settings.erasureDeadlineSeconds()) / 4
+            || checkpoint.keyGeneration < context.environment.keyring().get().getCurrentGeneration()
+            || liveExtents.stream().anyMatch(BackupExtent::needsRewrite));
+  }
+
+  private void writeCheckpoint() {
+    isWritingCheckpoint = true;
+    boundaryPosition = tail.getPosition();
+    long startNanos = context.nanoTime();
+    var extent = new BackupExtent(context, nodes, keys, boundaryPosition, true);
+    BackupCheckpoint.start(
+        context,
+        extent,
+        isDurable -> {
+          long now = context.nanoTime();
+          isWritingCheckpoint = false;
+          if (!isDurable) {
+            nextRewriteNanos = now + CONFIRMATION_PERIOD_NANOS;
+            return;
+          }
+          nextRewriteNanos = now + Math.max(MIN_REWRITE_DELAY_NANOS, 2 * (now - startNanos));
+          checkpoint = extent;
+          checkpointNanos = startNanos;
+          liveExtents.removeIf(live -> live.name.position() <= extent.name.position());
+          liveExtents.add(extent);
+          confirmationNanos = now;
+          advanceDurablePosition(extent.name.position());
+          // Garbage is deleted only once a segment follows the checkpoint, so one is written now.
+          proposer.enqueue(
+              new Command.ConfirmBackup(durablePosition, extent.keyGeneration),
+              _ -> awaitBackup(() -> {}));
+        });
+  }
+
+  private void onNodeListed(StorageNode node, Inventory.Listing listing) {
+    liveExtents.forEach(extent -> extent.checkListing(node, listing));
+    BackupExtent current = checkpoint;
+    if (current == null
+        || liveExtents.stream()
+            .noneMatch(live -> !live.name.isCheckpoint() && live.getDurablePageCount() > 0)) {
+      return;
+    }
+    List<Label> garbage =
+        listing.shareCounts().keySet().stream()
+            .filter(id -> id.kind() == ItemId.KIND_BACKUP && !id.equals(current.name.toItemId()))
+            .filter(id -> BackupName.fromItemId(id).position() <= current.name.position())
+            .sorted(Comparator.comparingLong(ItemId::sequence))
+            .map(id -> keys.computeExtentLabel(node.getProvider(), id))
+            .toList();
+    if (!garbage.isEmpty()) {
+      // The barrier shows that no later leader wrote any of them; its first segment may start
+      // early.
+      context.barrier.await(() -> nodes.send(node, new Request.Delete(garbage), _ -> {}));
+    }
+  }
+}
