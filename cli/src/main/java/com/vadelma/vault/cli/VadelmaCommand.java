@@ -32,6 +32,8 @@ public final class VadelmaCommand {
           ExportCommand.class, //
           BenchCommand.class, //
           VerifyCommand.class, //
+          RecoverCommand.class, //
+          OverrideVoteFloorCommand.class, //
           InitCommand.class //
           );
 

@@ -30,6 +30,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
  */
 public final class ConsensusServer implements AutoCloseable {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+  private static final Duration OVERRIDE_TIMEOUT = Duration.ofSeconds(5);
   private static final String OVERRIDE_FILE = "override-vote-floor";
 
   private final ConsensusConfig config;
@@ -65,12 +66,23 @@ public final class ConsensusServer implements AutoCloseable {
   }
 
   /**
-   * Lets the server of {@code directory}, running or started later, go on once without the peers
-   * that it cannot reach. Writes that only those peers still hold are then lost.
+   * Lets the running server of {@code directory}, in any process, go on once without the peers that
+   * it cannot reach. Writes that only those peers still hold are then lost.
    */
-  public static void requestVoteFloorOverride(Path directory) throws IOException {
-    DurableFiles.createDirectories(directory);
-    DurableFiles.writeAtomically(directory.resolve(OVERRIDE_FILE), "");
+  public static void overrideVoteFloor(Path directory) throws IOException, InterruptedException {
+    Path request = directory.resolve(OVERRIDE_FILE);
+    if (Files.isDirectory(directory)) {
+      Files.writeString(request, "");
+      long deadlineNanos = System.nanoTime() + OVERRIDE_TIMEOUT.toNanos();
+      while (Files.exists(request) && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(TICK_INTERVAL);
+      }
+      // A request that stayed would take effect at some later start, when nobody expects it.
+      if (!Files.deleteIfExists(request)) {
+        return;
+      }
+    }
+    throw new IOException("no gateway is running on " + directory + "; start it first");
   }
 
   /** Returns the name of the gateway that leads {@code shard}, as far as is known. Never blocks. */

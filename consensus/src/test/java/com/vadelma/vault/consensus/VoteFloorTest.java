@@ -45,7 +45,7 @@ class VoteFloorTest {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       leaveOneCopy(cluster);
 
-      ConsensusServer.requestVoteFloorOverride(cluster.nodes.get(1).directory);
+      ConsensusServer.overrideVoteFloor(cluster.nodes.get(1).directory);
 
       assertThat(cluster.findLostValues()).hasSize(1);
     }
@@ -64,7 +64,7 @@ class VoteFloorTest {
       waitUntil("the member names g2", () -> restarted.getStatus().detail().contains("[g2]"));
       assertThat(restarted.getStatus().role()).isEqualTo(Role.WAITING);
 
-      ConsensusServer.requestVoteFloorOverride(restarted.directory);
+      ConsensusServer.overrideVoteFloor(restarted.directory);
 
       assertThat(cluster.findLostValues()).isEmpty();
     }

@@ -1,0 +1,70 @@
+package com.vadelma.vault.cli;
+
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.gateway.GatewayRecovery;
+import com.vadelma.vault.shard.BackupRestorer.RestoredShard;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "recover",
+    description = {
+      "Restore the directory from the providers after the gateways' disks were lost.",
+      "Stop all gateways, run this for each of them, then start them. See docs/recovery.md."
+    })
+final class RecoverCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "BUNDLE",
+      description = "The bundle directory of each gateway on this machine.")
+  private List<Path> bundles = new ArrayList<>();
+
+  @Option(
+      names = "--shard",
+      paramLabel = "N",
+      description = "Restore only this shard; repeatable (default: all).")
+  private Set<Integer> shards = new TreeSet<>();
+
+  @Option(
+      names = "--replace-state",
+      description = "Rename the Raft state that the gateway's disk holds.")
+  private boolean replacesState;
+
+  @Option(
+      names = "--accept-damage",
+      description = "Use an incomplete backup, although deleted records may return.")
+  private boolean acceptsDamage;
+
+  @Override
+  public Integer call() throws IOException {
+    var options = new GatewayRecovery.Options(shards, replacesState, acceptsDamage);
+    for (GatewayConfig config : bundles.stream().map(GatewayConfig::load).toList()) {
+      System.err.printf("Reading the backups for gateway %s...%n", config.name());
+      GatewayRecovery.recoverGateway(config, options, RecoverCommand::printShard);
+    }
+    System.out.println("Start the gateways once every one of them has been recovered.");
+    return ExitCode.OK;
+  }
+
+  private static void printShard(int shard, RestoredShard restored) {
+    String lossWindow;
+    if (!restored.damage().isEmpty()) {
+      lossWindow = "unknown, because " + String.join("; ", restored.damage());
+    } else if (restored.backupTime() == null) {
+      lossWindow = "none; the shard was never used";
+    } else {
+      lossWindow =
+          "under 1 s of stores acknowledged after " + restored.backupTime() + ", and no delete";
+    }
+    System.out.printf(
+        "shard %d: %d records; loss window: %s%n", shard, restored.recordCount(), lossWindow);
+  }
+}

@@ -1,0 +1,272 @@
+package com.vadelma.vault.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.shard.BackupRestorer.RestoredShard;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** One shard leader in virtual time, with an instant log and twelve storage nodes in memory. */
+final class BackupFixture implements Scheduler {
+  static final ShardSettings SETTINGS = new ShardSettings(512, 3, 1000, 86_400, 60, 64, 16);
+  private static final long LATENCY_NANOS = 500_000;
+
+  private record Event(long timeNanos, long sequence, Runnable task) {}
+
+  final List<StorageMember> members =
+      IntStream.range(0, 12)
+          .mapToObj(
+              id ->
+                  new StorageMember(
+                      id + 1,
+                      "n" + id,
+                      id / 3,
+                      "o" + id / 3,
+                      StorageKind.NATIVE,
+                      "m" + id,
+                      "",
+                      0,
+                      false))
+          .toList();
+  final Map<StorageMember, Map<Label, Map<Label, byte[]>>> disks = new HashMap<>();
+  final Set<StorageMember> stoppedNodes = new HashSet<>();
+
+  /** When the first node received each write of a log segment. */
+  final List<Long> logWriteNanos = new ArrayList<>();
+
+  final SecureRandom random;
+  Keyring keyring;
+  ShardReplica replica;
+  Predicate<BackupName> isWriteDropped = _ -> false;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private final Map<StorageMember, Set<Label>> writtenLabels = new HashMap<>();
+  private final ShardKeys keys;
+  private long nowNanos;
+  private long nextSequence;
+  private long term;
+
+  BackupFixture(long seed) throws Exception {
+    random = SecureRandom.getInstance("SHA1PRNG");
+    random.setSeed(seed);
+    keyring = Keyring.generate(random);
+    keys = new ShardKeys(0, () -> keyring);
+    members.forEach(node -> disks.put(node, new HashMap<>()));
+    startReplica(null);
+  }
+
+  /** Replaces the leader by one that starts from {@code checkpoint}, or empty if that is null. */
+  void startReplica(Checkpoint checkpoint) throws IOException {
+    events.clear();
+    var started =
+        new ShardReplica(
+            new ShardEnvironment(
+                0,
+                SETTINGS,
+                this,
+                random,
+                () -> keyring,
+                this::getMembership,
+                (node, request, _, callback) ->
+                    schedule(
+                        LATENCY_NANOS * (1 + random.nextInt(4)),
+                        () -> callback.accept(handleRequest(node, request))),
+                new TinyLfuCache(4096),
+                ShardMetrics.NONE,
+                ShardObserver.NONE,
+                Set.of()));
+    if (checkpoint != null) {
+      var bytes = new ByteArrayOutputStream();
+      checkpoint.writeTo(bytes);
+      started.readCheckpoint(new ByteArrayInputStream(bytes.toByteArray())).run();
+    }
+    replica = started;
+    started.startLeading(
+        (entryTerm, entry, _) ->
+            schedule(LATENCY_NANOS, () -> started.applyEntry(entryTerm, entry)),
+        ++term);
+  }
+
+  RestoredShard restoreShard() throws IOException {
+    return BackupRestorer.restoreShard(
+        0,
+        SETTINGS.pageBytes(),
+        keyring,
+        getMembership(),
+        (node, request, _, callback) -> callback.accept(handleRequest(node, request)));
+  }
+
+  Outcome storeRecord(int id, String body) {
+    return runOperation(
+        new Operation.Store(
+            toTag(id),
+            Precondition.NONE,
+            null,
+            ("id" + id).getBytes(StandardCharsets.UTF_8),
+            body.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  Outcome deleteRecord(int id) {
+    return runOperation(new Operation.Delete(toTag(id), Precondition.NONE, null));
+  }
+
+  /** Returns the body, or null if the record is absent. */
+  String fetchRecord(int id) {
+    Outcome outcome = runOperation(new Operation.Fetch(toTag(id), Precondition.NONE, false));
+    assertThat(outcome).isInstanceOfAny(Outcome.Found.class, Outcome.NotFound.class);
+    return outcome instanceof Outcome.Found found
+        ? new String(found.body(), StandardCharsets.UTF_8)
+        : null;
+  }
+
+  static RecordTag toTag(int id) {
+    return new RecordTag((id + 1) * 0x9E3779B97F4A7C15L, id);
+  }
+
+  /** Returns the backup extents of {@code node}, with their shares. */
+  Map<BackupName, Map<Label, byte[]>> listBackups(StorageMember node) {
+    Map<BackupName, Map<Label, byte[]>> backups = new HashMap<>();
+    disks
+        .get(node)
+        .forEach(
+            (label, shares) -> {
+              ItemId id = keys.decodeExtentLabel(node.provider(), label);
+              if (id.kind() == ItemId.KIND_BACKUP) {
+                backups.put(BackupName.fromItemId(id), shares);
+              }
+            });
+    return backups;
+  }
+
+  void runFor(Duration duration) {
+    long endNanos = nowNanos + duration.toNanos();
+    runUntil(() -> nowNanos >= endNanos);
+  }
+
+  @Override
+  public long nanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    events.add(new Event(nowNanos + delayNanos, nextSequence++, task));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  private Membership getMembership() {
+    return new Membership(1, List.of(), members);
+  }
+
+  private Outcome runOperation(Operation operation) {
+    var outcome = new AtomicReference<Outcome>();
+    replica.submit(operation, outcome::set);
+    runUntil(() -> outcome.get() != null);
+    return outcome.get();
+  }
+
+  private void runUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      Event event = events.remove();
+      nowNanos = event.timeNanos();
+      event.task().run();
+    }
+  }
+
+  private Response handleRequest(StorageMember node, Request request) {
+    if (stoppedNodes.contains(node)) {
+      return new Response.Unreachable("stopped");
+    }
+    var state = new Response.NodeState(1, false);
+    Map<Label, Map<Label, byte[]>> extents = disks.get(node);
+    return switch (request) {
+      case Request.Put put ->
+          handlePut(node, put) ? new Response.Done(state) : new Response.Unreachable("dropped");
+      case Request.Get get ->
+          new Response.Shares(
+              state, get.labels().stream().map(label -> findShare(extents, label)).toList());
+      case Request.ListExtents _ ->
+          new Response.Extents(
+              state,
+              extents.entrySet().stream()
+                  .map(
+                      extent ->
+                          new Response.ExtentSummary(extent.getKey(), extent.getValue().size()))
+                  .toList());
+      case Request.Delete delete -> {
+        delete.extents().forEach(extents::remove);
+        yield new Response.Done(state);
+      }
+      case Request.Probe _ -> new Response.Done(state);
+      default -> new Response.Rejected(state, "unsupported");
+    };
+  }
+
+  private boolean handlePut(StorageMember node, Request.Put put) {
+    ItemId id = keys.decodeExtentLabel(node.provider(), put.extent());
+    if (id.kind() == ItemId.KIND_BACKUP) {
+      if (isWriteDropped.test(BackupName.fromItemId(id))) {
+        return false;
+      } else if (node.id() == 1 && !BackupName.fromItemId(id).isCheckpoint()) {
+        logWriteNanos.add(nowNanos);
+      }
+    }
+    int size = SETTINGS.pageBytes();
+    assertThat(put.shares().length).isEqualTo(put.labels().size() * size);
+    for (int index = 0; index < put.labels().size(); index++) {
+      Label label = put.labels().get(index);
+      assertThat(writtenLabels.computeIfAbsent(node, _ -> new HashSet<>()).add(label))
+          .as("the label is new")
+          .isTrue();
+      disks
+          .get(node)
+          .computeIfAbsent(put.extent(), _ -> new HashMap<>())
+          .put(label, Arrays.copyOfRange(put.shares(), index * size, (index + 1) * size));
+    }
+    return true;
+  }
+
+  private static byte[] findShare(Map<Label, Map<Label, byte[]>> extents, Label label) {
+    return extents.values().stream()
+        .filter(shares -> shares.containsKey(label))
+        .findFirst()
+        .map(shares -> shares.get(label))
+        .orElse(null);
+  }
+}

@@ -1,0 +1,226 @@
+package com.vadelma.vault.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.shard.BackupRestorer.RestoredShard;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackupTest {
+  private static final int RECORD_COUNT = 60;
+
+  private record Write(String body, long acknowledgedNanos) {}
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void recoveryKeepsEveryDeleteAndEveryStoreOlderThanASecond(long seed) throws Exception {
+    var random = new Random(seed);
+    var shard = new BackupFixture(seed);
+    // For each record, the values that a recovery may give: the last old or deleted one, and later.
+    Map<Integer, List<Write>> histories = new HashMap<>();
+    for (int recovery = 0; recovery < 4; recovery++) {
+      shard.runFor(Duration.ofMillis(500));
+      for (int step = random.nextInt(600); step >= 0; step--) {
+        int id = random.nextInt(RECORD_COUNT);
+        int choice = random.nextInt(200);
+        if (choice == 0) {
+          shard.startReplica(shard.replica.captureCheckpoint());
+        } else if (choice < 20) {
+          assertThat(shard.deleteRecord(id)).isInstanceOf(Outcome.Deleted.class);
+          histories.remove(id);
+        } else {
+          String body = recovery + "/" + step + " ".repeat(random.nextInt(900));
+          assertThat(shard.storeRecord(id, body)).isInstanceOf(Outcome.Stored.class);
+          histories
+              .computeIfAbsent(id, _ -> new ArrayList<>(List.of(new Write(null, 0))))
+              .add(new Write(body, shard.nanoTime()));
+        }
+      }
+      long limitNanos = shard.nanoTime() - Duration.ofSeconds(1).toNanos();
+
+      recoverShard(shard);
+
+      for (int id = 0; id < RECORD_COUNT; id++) {
+        List<Write> history = histories.getOrDefault(id, List.of(new Write(null, 0)));
+        int oldCount =
+            (int)
+                history.stream()
+                    .filter(write -> write.acknowledgedNanos() <= Math.max(0, limitNanos))
+                    .count();
+        String body = shard.fetchRecord(id);
+        assertThat(history.subList(oldCount - 1, history.size()))
+            .extracting(Write::body)
+            .contains(body);
+        histories.put(id, new ArrayList<>(List.of(new Write(body, 0))));
+      }
+    }
+  }
+
+  @Test
+  void emptyDirectoryRefusesAndLeavesTheBackupAlone() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.startReplica(null);
+    shard.runFor(Duration.ofSeconds(10));
+    assertThat(shard.storeRecord(0, "new"))
+        .isEqualTo(new Outcome.Refused(Outcome.RefusalCause.RECOVERY_REQUIRED));
+
+    assertAllRecordsRecover(shard);
+  }
+
+  @Test
+  void deletesAndLateStoresAreNotAcknowledgedWithoutABackup() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.isWriteDropped = _ -> true;
+
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Unknown.class);
+    assertThat(shard.storeRecord(1, "late")).isNotInstanceOf(Outcome.Stored.class);
+  }
+
+  @Test
+  void newLeaderAcknowledgesDeletesBeforeItsCheckpointExists() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.storeRecord(RECORD_COUNT, "not backed up by the old leader");
+    shard.isWriteDropped = BackupName::isCheckpoint;
+    shard.startReplica(shard.replica.captureCheckpoint());
+
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+
+    shard.isWriteDropped = _ -> false;
+    recoverShard(shard);
+    assertThat(shard.fetchRecord(0)).isNull();
+    assertThat(shard.fetchRecord(RECORD_COUNT)).isNotNull();
+  }
+
+  @Test
+  void deletesAndFetchesCauseTheSameBackupWrites() throws Exception {
+    List<Long> afterDeletes =
+        recordBackupPeriods(
+            id -> new Operation.Delete(BackupFixture.toTag(id), Precondition.NONE, null));
+    List<Long> afterFetches =
+        recordBackupPeriods(
+            id -> new Operation.Fetch(BackupFixture.toTag(id), Precondition.NONE, true));
+
+    assertThat(afterDeletes).hasSize(10).isEqualTo(afterFetches);
+  }
+
+  @Test
+  void oldBackupsLeaveAnIdleShardWithinTheErasureDeadline() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    StorageMember node = shard.members.getFirst();
+    Set<BackupName> old = shard.listBackups(node).keySet();
+
+    shard.runFor(Duration.ofSeconds(BackupFixture.SETTINGS.erasureDeadlineSeconds() / 3));
+
+    assertThat(shard.listBackups(node).keySet()).hasSize(2).doesNotContainAnyElementsOf(old);
+    assertAllRecordsRecover(shard);
+  }
+
+  @Test
+  void backupFollowsAKeyRotation() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.keyring = shard.keyring.addGeneration(shard.random);
+    shard.runFor(Duration.ofSeconds(60));
+    var status = shard.replica.getStatus();
+    shard.runFor(Duration.ofMillis(1));
+    assertThat(status.join().oldestKeyGeneration()).isEqualTo(2);
+    shard.keyring = shard.keyring.retireGenerationsBefore(2);
+
+    assertAllRecordsRecover(shard);
+  }
+
+  @Test
+  void lostCopyIsRewritten() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.listBackups(shard.members.get(0)).values().forEach(Map::clear);
+    shard.runFor(Duration.ofSeconds(10));
+    shard.listBackups(shard.members.get(1)).values().forEach(Map::clear);
+    shard.listBackups(shard.members.get(2)).values().forEach(Map::clear);
+
+    assertAllRecordsRecover(shard);
+  }
+
+  @Test
+  void oneStoppedNodeAndForgedSharesAreMasked() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.stoppedNodes.add(shard.members.get(0));
+    shard
+        .listBackups(shard.members.get(3))
+        .values()
+        .forEach(shares -> shares.values().forEach(share -> share[7] ^= 1));
+
+    assertAllRecordsRecover(shard);
+  }
+
+  @Test
+  void unreadableOrUnreachableBackupIsReported() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    List<StorageMember> provider = shard.members.subList(0, 3);
+    shard.stoppedNodes.addAll(provider);
+    assertThatIOException().isThrownBy(shard::restoreShard).withMessageContaining("provider 0");
+    shard.stoppedNodes.remove(provider.getFirst());
+    assertThat(shard.restoreShard().damage()).singleElement().asString().contains("[n1, n2]");
+    shard.stoppedNodes.clear();
+
+    provider.forEach(
+        node ->
+            shard
+                .listBackups(node)
+                .forEach((name, shares) -> shares.keySet().removeIf(_ -> !name.isCheckpoint())));
+    assertThat(shard.restoreShard().damage()).singleElement().asString().contains("but continues");
+
+    provider.forEach(node -> shard.listBackups(node).values().forEach(Map::clear));
+    assertThat(shard.restoreShard().damage()).isNotEmpty();
+  }
+
+  /** Returns the 50 ms periods in which the backup is written, with an operation every 200 ms. */
+  private static List<Long> recordBackupPeriods(IntFunction<Operation> operations)
+      throws Exception {
+    BackupFixture shard = createLoadedShard();
+    long startNanos = shard.nanoTime();
+    shard.logWriteNanos.clear();
+    for (int id = 0; id < 10; id++) {
+      Operation operation = operations.apply(id);
+      shard.schedule(
+          Duration.ofMillis(20 + 200L * id).toNanos(),
+          () -> shard.replica.submit(operation, _ -> {}));
+    }
+    shard.runFor(Duration.ofSeconds(3));
+    return shard.logWriteNanos.stream()
+        .map(nanos -> Math.round((nanos - startNanos) / 50e6))
+        .toList();
+  }
+
+  private static BackupFixture createLoadedShard() throws Exception {
+    var shard = new BackupFixture(0);
+    for (int id = 0; id < RECORD_COUNT; id++) {
+      assertThat(shard.storeRecord(id, "body " + id)).isInstanceOf(Outcome.Stored.class);
+    }
+    shard.runFor(Duration.ofSeconds(5));
+    return shard;
+  }
+
+  private static void recoverShard(BackupFixture shard) throws Exception {
+    RestoredShard restored = shard.restoreShard();
+    assertThat(restored.damage()).isEmpty();
+    shard.startReplica(restored.checkpoint());
+  }
+
+  private static void assertAllRecordsRecover(BackupFixture shard) throws Exception {
+    recoverShard(shard);
+    for (int id = 0; id < RECORD_COUNT; id++) {
+      assertThat(shard.fetchRecord(id)).isEqualTo("body " + id);
+    }
+  }
+}
