@@ -38,7 +38,7 @@ import java.util.stream.IntStream;
 
 /** One shard leader in virtual time, with an instant log and twelve storage nodes in memory. */
 final class BackupFixture implements Scheduler {
-  static final ShardSettings SETTINGS = new ShardSettings(512, 3, 1000, 86_400, 60, 64, 16);
+  static final ShardSettings SETTINGS = new ShardSettings(512, 3, 1000, 3600, 60, 64, 16);
   private static final long LATENCY_NANOS = 500_000;
 
   private record Event(long timeNanos, long sequence, Runnable task) {}
@@ -151,8 +151,8 @@ final class BackupFixture implements Scheduler {
         : null;
   }
 
-  static RecordTag toTag(int id) {
-    return new RecordTag((id + 1) * 0x9E3779B97F4A7C15L, id);
+  RecordTag toTag(int id) {
+    return new RecordLocator(keyring).computeTag(("id" + id).getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the backup extents of {@code node}, with their shares. */
@@ -227,7 +227,7 @@ final class BackupFixture implements Scheduler {
               extents.entrySet().stream()
                   .map(
                       extent ->
-                          new Response.ExtentSummary(extent.getKey(), extent.getValue().size()))
+                          new Response.ExtentSummary(extent.getKey(), extent.getValue().size(), 0))
                   .toList());
       case Request.Delete delete -> {
         delete.extents().forEach(extents::remove);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.BackupRestorer.RestoredShard;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,11 +107,9 @@ class BackupTest {
   @Test
   void deletesAndFetchesCauseTheSameBackupWrites() throws Exception {
     List<Long> afterDeletes =
-        recordBackupPeriods(
-            id -> new Operation.Delete(BackupFixture.toTag(id), Precondition.NONE, null));
+        recordBackupPeriods(tag -> new Operation.Delete(tag, Precondition.NONE, null));
     List<Long> afterFetches =
-        recordBackupPeriods(
-            id -> new Operation.Fetch(BackupFixture.toTag(id), Precondition.NONE, true));
+        recordBackupPeriods(tag -> new Operation.Fetch(tag, Precondition.NONE, true));
 
     assertThat(afterDeletes).hasSize(10).isEqualTo(afterFetches);
   }
@@ -185,13 +184,13 @@ class BackupTest {
   }
 
   /** Returns the 50 ms periods in which the backup is written, with an operation every 200 ms. */
-  private static List<Long> recordBackupPeriods(IntFunction<Operation> operations)
+  private static List<Long> recordBackupPeriods(Function<RecordTag, Operation> operations)
       throws Exception {
     BackupFixture shard = createLoadedShard();
     long startNanos = shard.nanoTime();
     shard.logWriteNanos.clear();
     for (int id = 0; id < 10; id++) {
-      Operation operation = operations.apply(id);
+      Operation operation = operations.apply(shard.toTag(id));
       shard.schedule(
           Duration.ofMillis(20 + 200L * id).toNanos(),
           () -> shard.replica.submit(operation, _ -> {}));
