@@ -177,7 +177,7 @@ final class RoundScheduler {
     }
     beginRound();
     // A second group would double the round, so a round with several misses reads single pages.
-boolean quiet = isQuiet() && parts.fetches.size() <= 1;
+    boolean quiet = isQuiet() && parts.fetches.size() <= 1;
     int recordCount =
         sendReads(floor, quiet, target) + (target == null ? 0 : sendWrites(floor, quiet, target));
     meanRecordsPerRound += (recordCount - meanRecordsPerRound) / LOAD_SMOOTHING;

@@ -1,0 +1,94 @@
+package com.vadelma.vault.verification.instrumentation;
+
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.verification.instrumentation.TruthEvent.EventType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Writes one gateway's {@link TruthEvent}s to a new file. The file is flushed before each request
+ * leaves, so it covers everything that a provider saw even if the gateway is killed. Thread-safe.
+ */
+final class GroundTruthWriter implements ShardObserver {
+  private final DataOutputStream output;
+
+  GroundTruthWriter(Path directory) throws IOException {
+    Path file = Files.createTempFile(Files.createDirectories(directory), "gateway-", ".truth");
+    output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 16));
+    output.writeInt(TruthEvent.FORMAT_VERSION);
+    output.flush();
+  }
+
+  /** Returns a transport that records in which round each put and get leaves. */
+  StorageTransport observeRequests(StorageTransport transport) {
+    return (node, request, timeoutNanos, callback) -> {
+      if (request instanceof Request.Put put) {
+        recordRequest(true, put.labels());
+      } else if (request instanceof Request.Get get) {
+        recordRequest(false, get.labels());
+      }
+      transport.send(node, request, timeoutNanos, callback);
+    };
+  }
+
+  @Override
+  public void onLeaderStarted(int shard) {
+    if (shard != 0) {
+      throw new IllegalStateException("ground truth needs one shard, but shard " + shard + " runs");
+    }
+    writeEvent(EventType.LEADER_STARTED);
+  }
+
+  @Override
+  public void onRoundStarted(int shard, long round) {
+    writeEvent(EventType.ROUND_STARTED, TruthEvent.getTimeMicros());
+  }
+
+  @Override
+  public void onPageWritten(
+      int shard, long slot, int closingProvider, List<Label> labels, List<EntryTruth> entries) {
+    var values = LongArrayList.of(slot, closingProvider);
+    values.addElements(values.size(), TruthEvent.truncateLabels(labels));
+    for (EntryTruth entry : entries) {
+      values.add(entry.tag().high());
+      values.add(entry.version());
+      values.add(entry.fragmentIndex());
+      values.add(entry.fragmentCount());
+      values.add(entry.relocated() ? 1 : 0);
+    }
+    writeEvent(EventType.PAGE_WRITTEN, values.toLongArray());
+  }
+
+  @Override
+  public void onPageRead(int shard, long slot, List<RecordTag> requestedTags, boolean swept) {
+    var values = LongArrayList.of(slot, swept ? 1 : 0);
+    requestedTags.forEach(tag -> values.add(tag.high()));
+    writeEvent(EventType.PAGE_READ, values.toLongArray());
+  }
+
+  private void recordRequest(boolean isPut, List<Label> labels) {
+    long fingerprint = TruthEvent.computeFingerprint(isPut, TruthEvent.truncateLabels(labels));
+    writeEvent(EventType.REQUEST_SENT, TruthEvent.getTimeMicros(), fingerprint);
+  }
+
+  private synchronized void writeEvent(EventType type, long... values) {
+    try {
+      new TruthEvent(type, values).writeEvent(output);
+      if (type == EventType.REQUEST_SENT) {
+        output.flush();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write the ground truth", e);
+    }
+  }
+}

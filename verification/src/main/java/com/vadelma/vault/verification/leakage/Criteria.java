@@ -1,0 +1,128 @@
+package com.vadelma.vault.verification.leakage;
+
+import static com.vadelma.vault.verification.leakage.LinkingTest.DISK_ORDER;
+import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_DETAILS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_TIME;
+import static com.vadelma.vault.verification.leakage.LinkingTest.FRAGMENTS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.HOTTEST_RECORD;
+import static com.vadelma.vault.verification.leakage.LinkingTest.LIVE_LABELS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.RELOCATION;
+import static com.vadelma.vault.verification.leakage.LinkingTest.RETIRED_LABELS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.RETIRED_LABELS_TRAINED;
+import static com.vadelma.vault.verification.leakage.LinkingTest.SPREAD_FRAGMENTS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.STORE_DETAILS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.STORE_TIME;
+import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES;
+import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES_SELECTIVE;
+import static com.vadelma.vault.verification.leakage.LinkingTest.VERSIONS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.WRITE_ORDER;
+import static com.vadelma.vault.verification.leakage.Workload.BUSY;
+import static com.vadelma.vault.verification.leakage.Workload.FAILOVER;
+import static com.vadelma.vault.verification.leakage.Workload.FAULTY;
+import static com.vadelma.vault.verification.leakage.Workload.HOT_BUSY;
+import static com.vadelma.vault.verification.leakage.Workload.HOT_QUIET;
+import static com.vadelma.vault.verification.leakage.Workload.LARGE_BUSY;
+import static com.vadelma.vault.verification.leakage.Workload.LARGE_QUIET;
+import static com.vadelma.vault.verification.leakage.Workload.QUIET;
+
+import com.vadelma.vault.shard.Mechanism;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** What the suite requires. */
+final class Criteria {
+  /** The limit of a test that is only reported. */
+  static final double NO_LIMIT = 1;
+
+  /** The success of a test must be at most {@code limit}, or above it in a control run. */
+  record Row(LinkingTest test, Experiment experiment, double limit) {
+    boolean isControl() {
+      return !experiment.disabledMechanisms().isEmpty();
+    }
+
+    /** Too few samples satisfy no row. */
+    boolean isSatisfiedBy(Score score) {
+      return isControl() ? score.success() > limit : score.success() <= limit;
+    }
+  }
+
+  private static final List<Row> LIMITS =
+      List.of(
+          createRow(HOTTEST_RECORD, HOT_QUIET, 0.22),
+          createRow(HOTTEST_RECORD, HOT_BUSY, 0.22),
+          createRow(POPULAR_RECORDS, BUSY, NO_LIMIT),
+          createRow(STORE_TIME, QUIET, 0.10),
+          createRow(STORE_DETAILS, QUIET, 0.10),
+          createRow(STORE_DETAILS, FAULTY, 0.10),
+          createRow(FETCH_TIME, QUIET, 0.20),
+          createRow(FETCH_TIME, FAILOVER, 0.20),
+          createRow(FETCH_DETAILS, QUIET, 0.20),
+          createRow(FETCH_DETAILS, FAULTY, 0.20),
+          createRow(TWO_TIMES, QUIET, 0.33),
+          createRow(TWO_TIMES, BUSY, 0.33),
+          createRow(TWO_TIMES_SELECTIVE, QUIET, NO_LIMIT),
+          createRow(TWO_TIMES_SELECTIVE, BUSY, NO_LIMIT),
+          createRow(VERSIONS, QUIET, 0.05),
+          createRow(VERSIONS, HOT_BUSY, 0.05),
+          createRow(VERSIONS, BUSY, 0.05),
+          createRow(RELOCATION, QUIET, 0.03),
+          createRow(RELOCATION, BUSY, 0.03),
+          createRow(FRAGMENTS, LARGE_QUIET, 0.05),
+          createRow(FRAGMENTS, BUSY, 0.05),
+          createRow(FRAGMENTS, LARGE_BUSY, 0.25),
+          createRow(SPREAD_FRAGMENTS, LARGE_QUIET, 0.25),
+          createRow(SPREAD_FRAGMENTS, LARGE_BUSY, 0.25),
+          createRow(WRITE_ORDER, QUIET, 0.001),
+          createRow(WRITE_ORDER, BUSY, 0.001),
+          createRow(DISK_ORDER, QUIET, 0.001),
+          createRow(LIVE_LABELS, QUIET, 0.002),
+          createRow(LIVE_LABELS, BUSY, 0.002),
+          createRow(RETIRED_LABELS, BUSY, 0.12),
+          createRow(RETIRED_LABELS, QUIET, 0.16),
+          createRow(RETIRED_LABELS_TRAINED, BUSY, NO_LIMIT),
+          createRow(RETIRED_LABELS_TRAINED, QUIET, NO_LIMIT));
+
+  private static final List<Row> CONTROLS =
+      List.of(
+          createControl(Mechanism.READ_ONCE, TWO_TIMES, BUSY),
+          createControl(Mechanism.RELOCATION_FLOOR, RELOCATION, QUIET),
+          createControl(Mechanism.PAD_POOL, WRITE_ORDER, QUIET),
+          createControl(Mechanism.PAD_POOL, DISK_ORDER, QUIET),
+          createControl(Mechanism.PAD_POOL, LIVE_LABELS, QUIET),
+          createControl(Mechanism.ROUND_FLOOR, STORE_TIME, QUIET),
+          createControl(Mechanism.ROUND_FLOOR, FETCH_TIME, QUIET),
+          createControl(Mechanism.LABEL_ORDER, FETCH_DETAILS, QUIET),
+          createControl(Mechanism.FRAGMENT_SPREADING, FRAGMENTS, BUSY),
+          createControl(Mechanism.PAGE_GROUPS, RETIRED_LABELS, QUIET),
+          createControl(Mechanism.WRITE_ORDER_SWEEP, HOTTEST_RECORD, HOT_BUSY));
+
+  private Criteria() {}
+
+  static List<Row> listRows(Scale scale) {
+    return Stream.concat(LIMITS.stream(), CONTROLS.stream()).toList();
+  }
+
+  /** Returns every test for one run, without limits. */
+  static List<Row> listAllTests(Experiment experiment) {
+    return Arrays.stream(LinkingTest.values())
+        .map(test -> new Row(test, experiment, NO_LIMIT))
+        .toList();
+  }
+
+  private static Row createRow(LinkingTest test, Workload workload, double limit) {
+    return new Row(test, new Experiment(workload, Set.of()), limit);
+  }
+
+  /** A control has the limit of the same test and workload with all mechanisms on. */
+  private static Row createControl(Mechanism mechanism, LinkingTest test, Workload workload) {
+    Row normal =
+        LIMITS.stream()
+            .filter(row -> row.test == test && row.experiment.workload() == workload)
+            .findFirst()
+            .orElseThrow();
+    return new Row(test, new Experiment(workload, Set.of(mechanism)), normal.limit);
+  }
+}

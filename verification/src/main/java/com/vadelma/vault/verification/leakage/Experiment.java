@@ -1,0 +1,156 @@
+package com.vadelma.vault.verification.leakage;
+
+import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.deployment.LocalCluster;
+import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.shard.Mechanism;
+import com.vadelma.vault.verification.instrumentation.InstrumentationOptions;
+import com.vadelma.vault.verification.instrumentation.TruthEvent;
+import com.vadelma.vault.verification.leakage.GroundTruth.Access;
+import com.vadelma.vault.verification.leakage.ProviderView.Item;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.Set;
+import org.HdrHistogram.Histogram;
+
+/**
+ * One run on a cluster of its own: load the records, warm up for one period of the sweep, run the
+ * measured operations, and then test the request logs.
+ */
+record Experiment(Workload workload, Set<Mechanism> disabledMechanisms) {
+  private static final double DELAYED_REQUEST_FRACTION = 0.02;
+  private static final String OUTAGE_NODE = "p0-n0";
+  private static final Duration HANDBACK_TIMEOUT = Duration.ofSeconds(30);
+
+  String getName() {
+    var name = new StringBuilder(workload.name());
+    disabledMechanisms.stream().sorted().forEach(off -> name.append("-without-").append(off));
+    return name.toString().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  RunResult runTests(Path directory, Scale scale, long seed, Collection<LinkingTest> tests)
+      throws IOException {
+    Path truthDirectory = directory.resolve("truth");
+    var cluster =
+        new InstrumentedCluster(
+            directory.resolve("cluster"),
+            new LocalClusterOptions()
+                .setShardSettings(scale.createSettings(workload))
+                .setCacheMib(scale.getCacheMib(workload)),
+            new InstrumentationOptions(
+                truthDirectory,
+                disabledMechanisms,
+                workload == Workload.FAULTY ? DELAYED_REQUEST_FRACTION : 0),
+            scale == Scale.SMALL);
+    long startMicros;
+    Histogram latencies;
+    try (cluster;
+        VaultClient client = cluster.startAll()) {
+      var driver = new WorkloadDriver(client, workload, scale, seed);
+      driver.loadRecords();
+      driver.runOperations(scale.getPeriodOperations(workload));
+      startMicros = TruthEvent.getTimeMicros();
+      latencies =
+          switch (workload) {
+            case FAILOVER -> runWithFailovers(cluster, client, driver, scale);
+            case FAULTY -> runWithOutage(cluster, driver, scale);
+            default -> driver.runOperations(scale.getMeasuredOperations(workload));
+          };
+    }
+    List<ProviderLog> logs = ProviderLog.readLogs(cluster.nodes.getDescription());
+    GroundTruth truth = GroundTruth.readDirectory(truthDirectory);
+    int startRound = truth.countRoundsBefore(startMicros);
+    var view = new ProviderView(logs.get(0).batches(), truth);
+    var otherView = new ProviderView(logs.get(1).batches(), truth);
+    BitSet scoredRounds = selectRounds(truth, startRound, scale);
+    var scores = new EnumMap<LinkingTest, Score>(LinkingTest.class);
+    for (LinkingTest test : tests) {
+      var run =
+          new Observation(
+              truth,
+              view,
+              otherView,
+              cluster.nodes.getDataDirectory("p0-n1"),
+              cluster.nodes.getDataDirectory("p1-n1"),
+              scoredRounds,
+              new Random(seed));
+      scores.put(test, test.function.apply(run));
+    }
+    // A busy machine can cause an election, after which invariant 7 allows labels to be read again.
+    boolean hadFaults =
+        workload.hasFaults() || truth.leaderStartRounds.intStream().anyMatch(truth::hasReadsBefore);
+    var checks = new ArrayList<>(LogChecks.checkLogs(logs, hadFaults));
+    if (workload == Workload.FAULTY) {
+      checks.addAll(FaultChecks.checkFaultTraffic(view));
+    }
+    return new RunResult(scores, checks, computeCost(truth, view, startRound, latencies));
+  }
+
+  /** Each stop causes two changes of leader, because the preferred leader takes over again. */
+  private static Histogram runWithFailovers(
+      InstrumentedCluster cluster, VaultClient client, WorkloadDriver driver, Scale scale)
+      throws IOException {
+    int operationCount = 2 * scale.failoverWindowRounds;
+    Histogram latencies = driver.runOperations(1);
+    for (int stop = 0; stop < scale.leaderStopCount; stop++) {
+      Polling.waitUntil(LocalCluster.START_TIMEOUT, () -> !cluster.findLeader(client).isEmpty());
+      String leader = cluster.findLeader(client);
+      cluster.stopNode(leader);
+      latencies.add(driver.runOperations(operationCount));
+      cluster.startNode(leader);
+      Polling.waitUntil(HANDBACK_TIMEOUT, () -> cluster.findLeader(client).equals(leader));
+      latencies.add(driver.runOperations(operationCount));
+    }
+    return latencies;
+  }
+
+  private Histogram runWithOutage(InstrumentedCluster cluster, WorkloadDriver driver, Scale scale)
+      throws IOException {
+    int operationCount = scale.getMeasuredOperations(workload);
+    cluster.stopNode(OUTAGE_NODE);
+    Histogram latencies = driver.runOperations(operationCount / 6);
+    cluster.startNode(OUTAGE_NODE);
+    latencies.add(driver.runOperations(operationCount - operationCount / 6));
+    return latencies;
+  }
+
+  private BitSet selectRounds(GroundTruth truth, int startRound, Scale scale) {
+    var rounds = new BitSet();
+    if (workload != Workload.FAILOVER) {
+      rounds.set(startRound, truth.getRoundCount());
+      return rounds;
+    }
+    for (int leaderStart : truth.leaderStartRounds) {
+      truth.accesses.stream()
+          .mapToInt(Access::round)
+          .filter(round -> leaderStart >= startRound && round >= leaderStart)
+          .distinct()
+          .limit(scale.failoverWindowRounds)
+          .forEach(rounds::set);
+    }
+    return rounds;
+  }
+
+  private static RunResult.Cost computeCost(
+      GroundTruth truth, ProviderView view, int startRound, Histogram latencies) {
+    double operationCount = (double) latencies.getTotalCount();
+    double readCount = truth.readCounts.intStream().skip(startRound).sum();
+    List<Item> items = view.items;
+    return new RunResult.Cost(
+        operationCount / (truth.getRoundCount() - startRound),
+        items.stream().filter(item -> item.putRound >= startRound).count() / operationCount,
+        readCount / operationCount,
+        truth.sweepCounts.intStream().skip(startRound).sum() / readCount,
+        items.stream().filter(item -> item.deleteRound == GroundTruth.NONE).count(),
+        latencies.getValueAtPercentile(50) / 1000.0);
+  }
+}

@@ -1,0 +1,127 @@
+package com.vadelma.vault.verification.leakage;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.deployment.ClusterFile;
+import com.vadelma.vault.shard.Mechanism;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code verify leakage} command. */
+@Command(
+    name = "leakage",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description = {
+      "Test what providers can learn from their request logs, files and heaps.",
+      "Runs each workload on a one-shard cluster of its own and prints success next to chance."
+          + " Exits with 0 only if every limit holds and every control run exceeds its limit."
+    })
+public final class LeakageCommand implements Callable<Integer> {
+  private static final int CORES_PER_CLUSTER = 8;
+
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  private CommandSpec specification;
+
+  @Option(names = "--small", description = "Run the small form that the tests use.")
+  private boolean small;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Where to create the clusters (default: the temporary directory).")
+  private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      description = "Clusters that run at once (default: ${DEFAULT-VALUE}).")
+  private int clusterCount =
+      Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_CLUSTER);
+
+  @Option(names = "--seed", description = "The seed of the workloads (default: ${DEFAULT-VALUE}).")
+  private long seed = 1;
+
+  @Option(
+      names = "--workload",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Only print every test for these, without limits: ${COMPLETION-CANDIDATES}.")
+  private List<Workload> workloads = new ArrayList<>();
+
+  @Option(
+      names = "--without",
+      split = ",",
+      paramLabel = "MECHANISM",
+      description = "With --workload, add a run without each of these: ${COMPLETION-CANDIDATES}.")
+  private List<Mechanism> mechanisms = new ArrayList<>();
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description = "Only run the exact checks on the request logs named in this cluster.json.")
+  private @Nullable Path clusterFile;
+
+  @Option(
+      names = "--had-faults",
+      description =
+          "With --cluster, allow labels in two rounds, as after a fault or change of leader.")
+  private boolean hadFaults;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (clusterCount < 1) {
+      throw new ConfigException("--parallel is " + clusterCount + "; it must be at least 1");
+    }
+    if (workloads.isEmpty() && !mechanisms.isEmpty()) {
+      throw new ConfigException("--without needs --workload; add for example --workload quiet");
+    }
+    var report = new Report(specification.commandLine().getOut());
+    if (clusterFile != null) {
+      report.printChecks(
+          "Exact checks on the request logs of " + clusterFile,
+          LogChecks.checkLogs(ProviderLog.readLogs(ClusterFile.read(clusterFile)), hadFaults));
+    } else {
+      runClusters(report);
+    }
+    return report.printSummary() ? 0 : 1;
+  }
+
+  private void runClusters(Report report) throws IOException, InterruptedException {
+    Path directory =
+        Files.createTempDirectory(Files.createDirectories(parentDirectory), "vadelma-leakage-");
+    // The nodes of the small form run in this process, and their logs would hide the results.
+    System.setProperty("org.slf4j.simpleLogger.log.com.vadelma.vault", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "error");
+    Scale scale = small ? Scale.SMALL : Scale.FULL;
+    try (var suite =
+        new LeakageSuite(
+            directory, scale, seed, clusterCount, specification.commandLine().getErr())) {
+      if (workloads.isEmpty()) {
+        suite.runSuite(report);
+      } else {
+        suite.measureExperiments(listExperiments(), report);
+      }
+    }
+    Files.delete(directory);
+  }
+
+  private List<Experiment> listExperiments() {
+    List<Experiment> experiments = new ArrayList<>();
+    for (Workload workload : workloads) {
+      experiments.add(new Experiment(workload, Set.of()));
+      mechanisms.forEach(mechanism -> experiments.add(new Experiment(workload, Set.of(mechanism))));
+    }
+    return experiments.stream().distinct().toList();
+  }
+}

@@ -1,0 +1,134 @@
+package com.vadelma.vault.verification.leakage;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.verification.leakage.Criteria.Row;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Runs experiments on independent clusters, several at a time. Each run's directory is deleted when
+ * it ends, unless the run ended in an error.
+ */
+final class LeakageSuite implements AutoCloseable {
+  private final Path directory;
+  private final Scale scale;
+  private final long seed;
+  private final PrintWriter progress;
+  private final ExecutorService executor;
+
+  private interface Run<T> {
+    T runIn(Path runDirectory) throws IOException, InterruptedException;
+  }
+
+  LeakageSuite(Path directory, Scale scale, long seed, int clusterCount, PrintWriter progress) {
+    this.directory = directory;
+    this.scale = scale;
+    this.seed = seed;
+    this.progress = progress;
+    executor = Executors.newFixedThreadPool(clusterCount);
+  }
+
+  /** Runs the exact checks, every limit and every control. */
+  void runSuite(Report report) throws IOException, InterruptedException {
+    Future<List<CheckResult>> markerChecks =
+        submitRun(MarkerExperiment.NAME, MarkerExperiment::runChecks);
+    List<Row> rows = Criteria.listRows(scale);
+    Map<Experiment, RunResult> results = runExperiments(rows);
+    report.printChecks(
+        "Exact checks with sequential ids and all-zero records", waitForRun(markerChecks));
+    report.printRunChecks(results);
+    report.printRows(
+        "Linking tests: success must be at most the limit",
+        rows.stream().filter(row -> !row.isControl()).toList(),
+        results);
+    report.printRows(
+        "Controls, each with one mechanism off: success must exceed the limit",
+        rows.stream().filter(Row::isControl).toList(),
+        results);
+    report.printCosts(results);
+  }
+
+  /** Runs every test on each of {@code experiments}, without limits. */
+  void measureExperiments(List<Experiment> experiments, Report report)
+      throws IOException, InterruptedException {
+    List<Row> rows =
+        experiments.stream().flatMap(each -> Criteria.listAllTests(each).stream()).toList();
+    Map<Experiment, RunResult> results = runExperiments(rows);
+    report.printRunChecks(results);
+    report.printRows("Linking tests", rows, results);
+    report.printCosts(results);
+  }
+
+  /** Drops the runs that have not started, and waits for the others to stop their nodes. */
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
+  private Map<Experiment, RunResult> runExperiments(List<Row> rows)
+      throws IOException, InterruptedException {
+    var runs = new LinkedHashMap<Experiment, Future<RunResult>>();
+    rows.stream()
+        .collect(
+            Collectors.groupingBy(
+                Row::experiment,
+                LinkedHashMap::new,
+                Collectors.mapping(Row::test, Collectors.toList())))
+        .forEach(
+            (experiment, tests) ->
+                runs.put(
+                    experiment,
+                    submitRun(
+                        experiment.getName(),
+                        path -> experiment.runTests(path, scale, seed, tests))));
+    var results = new LinkedHashMap<Experiment, RunResult>();
+    for (Map.Entry<Experiment, Future<RunResult>> run : runs.entrySet()) {
+      results.put(run.getKey(), waitForRun(run.getValue()));
+    }
+    return results;
+  }
+
+  private <T> Future<T> submitRun(String name, Run<T> run) {
+    return executor.submit(
+        () -> {
+          long startNanos = System.nanoTime();
+          Path runDirectory = directory.resolve(name);
+          printProgress("Started " + name);
+          T result;
+          try {
+            result = run.runIn(runDirectory);
+          } catch (IOException | RuntimeException e) {
+            throw new IOException(
+                "the run " + name + " failed: " + e + "; its files are in " + runDirectory, e);
+          }
+          DurableFiles.deleteRecursively(runDirectory);
+          long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+          printProgress("Finished " + name + " in " + seconds + " s");
+          return result;
+        });
+  }
+
+  private void printProgress(String message) {
+    progress.println(message);
+    progress.flush();
+  }
+
+  private static <T> T waitForRun(Future<T> run) throws IOException, InterruptedException {
+    try {
+      return run.get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+}

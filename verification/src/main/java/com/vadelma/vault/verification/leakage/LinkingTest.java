@@ -1,0 +1,36 @@
+package com.vadelma.vault.verification.leakage;
+
+import java.util.function.Function;
+
+/** The statistical tests. */
+enum LinkingTest {
+  HOTTEST_RECORD("Label to the hottest record", RecordLinking::measurePopularity),
+  POPULAR_RECORDS("Label to the most popular 1% of records", RecordLinking::measurePopularRecords),
+  STORE_TIME("Label to record by a known store time", RecordLinking::measureStoreTime),
+  STORE_DETAILS("Store time, with request order and repair", RecordLinking::measureStoreDetails),
+  FETCH_TIME("Label to record by a known fetch time", RecordLinking::measureFetchTime),
+  FETCH_DETAILS("Fetch time, with request order and hedges", RecordLinking::measureFetchDetails),
+  TWO_TIMES("Label to record by two known times", RecordLinking::measureTwoTimes),
+  TWO_TIMES_SELECTIVE(
+      "Two known times, 500 best guesses", RecordLinking::measureTwoTimesSelectively),
+  VERSIONS("Two versions of one record", PairLinking::measureVersions),
+  RELOCATION("An item and its relocation", PairLinking::measureRelocation),
+  FRAGMENTS("Two fragments of one record", PairLinking::measureFragments),
+  SPREAD_FRAGMENTS("Two fragments, up to 8 rounds apart", PairLinking::measureSpreadFragments),
+  WRITE_ORDER("Labels across providers, by log order", ProviderLinking::measureWriteOrder),
+  DISK_ORDER("Labels across providers, by disk order", ProviderLinking::measureDiskOrder),
+  LIVE_LABELS("Live labels, two logs pooled", ProviderLinking::measureLiveLabels),
+  RETIRED_LABELS("Retired labels, two logs pooled", ProviderLinking::measureRetiredLabels),
+  RETIRED_LABELS_TRAINED(
+      "Retired labels, with a trained classifier", ProviderLinking::measureRetiredLabelsTrained);
+
+  final String title;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The functions are stateless.
+  final Function<Observation, Score> function;
+
+  LinkingTest(String title, Function<Observation, Score> function) {
+    this.title = title;
+    this.function = function;
+  }
+}

@@ -1,0 +1,143 @@
+package com.vadelma.vault.verification.leakage;
+
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The exact checks that need only request logs. They work with any number of shards. */
+final class LogChecks {
+  static final String SHARED_IDENTIFIERS = "No label or other identifier is at two providers";
+  static final String WRITE_ONCE = "No label is written in two rounds";
+  static final String READ_ONCE = "No label is read in two rounds";
+  static final String LABEL_ORDER = "Requests are sorted by label";
+
+  private LogChecks() {}
+
+  /** The checks on rounds hold only for a run without faults or changes of leader. */
+  static List<CheckResult> checkLogs(List<ProviderLog> logs, boolean hadFaults) {
+    List<CheckResult> results = new ArrayList<>();
+    results.add(checkItemSize(logs));
+    results.add(checkSharedIdentifiers(logs));
+    results.add(checkLabelRandomness(logs));
+    results.add(checkLabelOrder(logs));
+    if (!hadFaults) {
+      results.add(checkSingleRound(WRITE_ONCE, logs, Batch::isPut));
+      results.add(checkSingleRound(READ_ONCE, logs, Batch::isGet));
+    }
+    return results;
+  }
+
+  private static CheckResult checkItemSize(List<ProviderLog> logs) {
+    var sizes = new IntAVLTreeSet();
+    logs.forEach(log -> sizes.addAll(log.itemSizes()));
+    return new CheckResult("All items have one size", sizes.size() == 1, sizes + " bytes");
+  }
+
+  private static CheckResult checkSharedIdentifiers(List<ProviderLog> logs) {
+    var providers = new Long2IntOpenHashMap();
+    var allIds = new HashSet<String>();
+    long sharedCount = 0;
+    for (int provider = 0; provider < logs.size(); provider++) {
+      var ids = new HashSet<String>();
+      for (Batch batch : logs.get(provider).batches()) {
+        for (long label : batch.labels()) {
+          sharedCount += isShared(providers, label, provider) ? 1 : 0;
+        }
+        ids.add(batch.requestId());
+        if (batch.isPut()) {
+          sharedCount += isShared(providers, batch.extent(), provider) ? 1 : 0;
+          ids.add(batch.owner());
+        }
+      }
+      ids.remove("");
+      sharedCount += ids.stream().filter(id -> !allIds.add(id)).count();
+    }
+    return new CheckResult(
+        SHARED_IDENTIFIERS,
+        sharedCount == 0 && !providers.isEmpty(),
+        sharedCount + " of " + providers.size());
+  }
+
+  private static boolean isShared(Long2IntOpenHashMap providers, long label, int provider) {
+    providers.putIfAbsent(label, provider);
+    return providers.get(label) != provider;
+  }
+
+  private static CheckResult checkLabelRandomness(List<ProviderLog> logs) {
+    // Requests are sorted, so the order of labels is not random.
+    var test = new RandomnessTest(false);
+    var seenLabels = new LongOpenHashSet();
+    for (ProviderLog log : logs) {
+      for (Batch batch : log.batches()) {
+        for (int i = 0; batch.isPut() && i < batch.labels().length; i++) {
+          if (seenLabels.add(batch.labels()[i])) {
+            ByteBuffer label = ByteBuffer.allocate(2 * Long.BYTES);
+            test.addSample(
+                label.putLong(batch.labels()[i]).putLong(batch.labelSuffixes()[i]).array());
+          }
+        }
+      }
+      seenLabels.clear();
+    }
+    return test.toResult("Labels pass randomness tests");
+  }
+
+  private static CheckResult checkLabelOrder(List<ProviderLog> logs) {
+    List<Batch> batches =
+        logs.stream()
+            .flatMap(log -> log.batches().stream())
+            .filter(batch -> batch.isPut() || batch.isGet())
+            .toList();
+    long unsortedCount = batches.stream().filter(batch -> !isSorted(batch.labels())).count();
+    return new CheckResult(
+        LABEL_ORDER, unsortedCount == 0, unsortedCount + " of " + batches.size() + " unsorted");
+  }
+
+  private static boolean isSorted(long[] labels) {
+    for (int i = 1; i < labels.length; i++) {
+      if (Long.compareUnsigned(labels[i - 1], labels[i]) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A label may appear again only at another node, as a replica or a hedge of its round. */
+  private static CheckResult checkSingleRound(
+      String name, List<ProviderLog> logs, Predicate<Batch> filter) {
+    long labelCount = 0;
+    long repeatCount = 0;
+    for (ProviderLog log : logs) {
+      var batchesByLabel = new Long2ObjectOpenHashMap<List<Batch>>();
+      for (Batch batch : log.batches().stream().filter(filter).toList()) {
+        for (long label : batch.labels()) {
+          List<Batch> earlier = batchesByLabel.computeIfAbsent(label, _ -> new ArrayList<>(3));
+          if (earlier.stream().allMatch(other -> isCopy(other, batch))) {
+            earlier.add(batch);
+          } else {
+            repeatCount++;
+          }
+        }
+      }
+      labelCount += batchesByLabel.size();
+    }
+    return new CheckResult(
+        name,
+        repeatCount == 0 && labelCount > 0,
+        repeatCount + " repeats of " + labelCount + " labels");
+  }
+
+  /** Hedges are regrouped by replica set, but the replicas of a put receive equal requests. */
+  private static boolean isCopy(Batch earlier, Batch later) {
+    return earlier.node() != later.node()
+        && later.timeMicros() - earlier.timeMicros() < Batch.COPY_WINDOW_MICROS
+        && (later.isGet() || Arrays.equals(earlier.labels(), later.labels()));
+  }
+}

@@ -1,0 +1,61 @@
+package com.vadelma.vault.verification.leakage;
+
+import com.vadelma.vault.verification.leakage.GroundTruth.Access;
+import com.vadelma.vault.verification.leakage.ProviderView.Item;
+import com.vadelma.vault.verification.leakage.ProviderView.Read;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * The input of the linking tests from one run.
+ *
+ * @param view the provider that runs the tests
+ * @param otherView a second provider, for tests across providers
+ * @param dataDirectory of one node of the first provider
+ * @param scoredRounds the rounds after loading and warm-up, or just after a change of leader
+ */
+record Observation(
+    GroundTruth truth,
+    ProviderView view,
+    ProviderView otherView,
+    Path dataDirectory,
+    Path otherDataDirectory,
+    BitSet scoredRounds,
+    Random random) {
+  static final int MAX_QUERY_COUNT = 4000;
+
+  List<Item> listItems() {
+    return scoredRounds.stream().boxed().flatMap(round -> view.getPuts(round).stream()).toList();
+  }
+
+  List<Read> listReads() {
+    return scoredRounds.stream().boxed().flatMap(round -> view.getReads(round).stream()).toList();
+  }
+
+  List<Access> listAccesses(Predicate<Access> filter) {
+    return truth.accesses.stream()
+        .filter(access -> scoredRounds.get(access.round()) && filter.test(access))
+        .toList();
+  }
+
+  /** Samples rounds so that they have about {@code pairCount} pairs of reads in all. */
+  List<Integer> sampleRounds(long pairCount) {
+    List<Integer> rounds = scoredRounds.stream().boxed().toList();
+    double totalPairCount =
+        rounds.stream().mapToDouble(round -> Math.pow(view.getReads(round).size(), 2)).sum();
+    return sampleValues(rounds, (long) (pairCount * rounds.size() / (1 + totalPairCount)));
+  }
+
+  /** Returns a uniform sample of at most {@code limit} values, in their original order. */
+  <T> List<T> sampleValues(List<T> values, long limit) {
+    if (values.size() <= limit) {
+      return values;
+    }
+    IntStream indexes = random.ints(0, values.size()).distinct().limit(limit);
+    return indexes.sorted().mapToObj(values::get).toList();
+  }
+}

@@ -1,0 +1,145 @@
+package com.vadelma.vault.verification.leakage;
+
+import static com.vadelma.vault.verification.leakage.Candidates.combineFeatures;
+import static com.vadelma.vault.verification.leakage.Candidates.computeBucket;
+import static com.vadelma.vault.verification.leakage.GroundTruth.NONE;
+
+import com.vadelma.vault.verification.leakage.ProviderView.Item;
+import com.vadelma.vault.verification.leakage.ProviderView.Read;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Tests that pair the labels of one page at two providers. */
+final class ProviderLinking {
+  private static final int SNAPSHOT_COUNT = 5;
+
+  private ProviderLinking() {}
+
+  /** Pairs the n-th put of each round at one provider with the n-th at another. */
+  static Score measureWriteOrder(Observation run) {
+    var hits = new DoubleSummaryStatistics();
+    run.scoredRounds().stream()
+        .forEach(
+            round -> pairByRank(run.view().getPuts(round), run.otherView().getPuts(round), hits));
+    long storedCount = run.view().items.stream().filter(item -> item.deleteRound == NONE).count();
+    return toScore(hits, 1.0 / storedCount);
+  }
+
+  /** The same, in the order in which each round's labels lie in the files of one node. */
+  static Score measureDiskOrder(Observation run) {
+    Long2IntMap ranks = FileSearch.rankLabels(run.dataDirectory(), run.view()::hasItem);
+    Long2IntMap otherRanks =
+        FileSearch.rankLabels(run.otherDataDirectory(), run.otherView()::hasItem);
+    var hits = new DoubleSummaryStatistics();
+    for (int round = 0; round < run.truth().getRoundCount(); round++) {
+      pairByRank(
+          sortByRank(run.view().getPuts(round), ranks),
+          sortByRank(run.otherView().getPuts(round), otherRanks),
+          hits);
+    }
+    return toScore(hits, 1.0 / otherRanks.size());
+  }
+
+  /** Pairs unread labels of one write round, in snapshots of two logs. */
+  static Score measureLiveLabels(Observation run) {
+    int start = run.scoredRounds().nextSetBit(0);
+    int span = run.scoredRounds().length() - start;
+    var hits = new DoubleSummaryStatistics();
+    for (int snapshot = 1; snapshot <= SNAPSHOT_COUNT; snapshot++) {
+      int end = start + span * snapshot / SNAPSHOT_COUNT;
+      for (int round = 0; round < end; round++) {
+        List<Item> others = listUnread(run.otherView(), round, end);
+        for (Item item : listUnread(run.view(), round, end)) {
+          hits.accept(others.stream().anyMatch(item::isSamePage) ? 1.0 / others.size() : 0);
+        }
+      }
+    }
+    return toScore(hits, (double) SNAPSHOT_COUNT / hits.getCount());
+  }
+
+  /** Pairs the labels read in one round by rank of age. */
+  static Score measureRetiredLabels(Observation run) {
+    var hits = new DoubleSummaryStatistics();
+    int roundCount = 0;
+    for (int round : run.scoredRounds().stream().toArray()) {
+      List<Item> items = sortByAge(run.view(), round);
+      pairByRank(items, sortByAge(run.otherView(), round), hits);
+      roundCount += items.isEmpty() ? 0 : 1;
+    }
+    return toScore(hits, (double) roundCount / hits.getCount());
+  }
+
+  /**
+   * Pairs the labels read in one round with a trained classifier. Unlike ranks, it can learn that a
+   * closing share at one provider pairs with an older pad at the other.
+   */
+  static Score measureRetiredLabelsTrained(Observation run) {
+    var candidates = new Candidates(run.random());
+    int query = 0;
+    for (int round : run.sampleRounds(1_000_000)) {
+      List<Item> items = sortByAge(run.view(), round);
+      List<Item> others = sortByAge(run.otherView(), round);
+      int[] positions = listPositions(run.view(), round);
+      int[] otherPositions = listPositions(run.otherView(), round);
+      for (int i = 0; i < items.size(); i++, query++) {
+        for (int j = 0; j < others.size(); j++) {
+          int distance = computeBucket(items.get(i).putRound - others.get(j).putRound);
+          candidates.addCandidate(
+              query,
+              items.get(i).isSamePage(others.get(j)),
+              distance,
+              combineFeatures(8 * i / items.size(), 8 * j / others.size()),
+              combineFeatures(distance, computeBucket(i - j), computeBucket(items.size())),
+              combineFeatures(
+                  computeBucket(items.getLast().putRound - items.get(i).putRound),
+                  computeBucket(others.getLast().putRound - others.get(j).putRound)),
+              positions[i] - otherPositions[j]);
+        }
+      }
+    }
+    return candidates.scoreQueries();
+  }
+
+  private static List<Item> sortByRank(List<Item> items, Long2IntMap ranks) {
+    return items.stream()
+        .filter(item -> ranks.containsKey(item.label))
+        .sorted(Comparator.comparingInt(item -> ranks.get(item.label)))
+        .toList();
+  }
+
+  private static List<Read> sortReadsByAge(ProviderView view, int round) {
+    return view.getReads(round).stream()
+        .sorted(Comparator.comparingInt(read -> read.item.index))
+        .toList();
+  }
+
+  private static List<Item> sortByAge(ProviderView view, int round) {
+    return sortReadsByAge(view, round).stream().map(read -> read.item).toList();
+  }
+
+  private static int[] listPositions(ProviderView view, int round) {
+    return sortReadsByAge(view, round).stream().mapToInt(read -> read.position).toArray();
+  }
+
+  private static List<Item> listUnread(ProviderView view, int round, int endRound) {
+    return view.getPuts(round).stream()
+        .filter(item -> item.reads.isEmpty() || item.reads.getFirst().round >= endRound)
+        .filter(item -> item.deleteRound == NONE || item.deleteRound >= endRound)
+        .toList();
+  }
+
+  private static void pairByRank(
+      List<Item> items, List<Item> others, DoubleSummaryStatistics hits) {
+    IntStream.range(0, Math.min(items.size(), others.size()))
+        .forEach(i -> hits.accept(items.get(i).isSamePage(others.get(i)) ? 1 : 0));
+  }
+
+  private static Score toScore(DoubleSummaryStatistics hits, double chance) {
+    return hits.getCount() < Candidates.TOP_GUESS_COUNT
+        ? Score.TOO_FEW_SAMPLES
+        : new Score(hits.getAverage(), chance, (int) hits.getCount());
+  }
+}

@@ -1,0 +1,159 @@
+package com.vadelma.vault.verification.leakage;
+
+import static com.vadelma.vault.verification.leakage.Candidates.combineFeatures;
+import static com.vadelma.vault.verification.leakage.Candidates.computeBucket;
+import static com.vadelma.vault.verification.leakage.Observation.MAX_QUERY_COUNT;
+import static java.util.Objects.requireNonNull;
+
+import com.vadelma.vault.verification.leakage.GroundTruth.Access;
+import com.vadelma.vault.verification.leakage.ProviderView.Item;
+import com.vadelma.vault.verification.leakage.ProviderView.Read;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Tests in which one provider names a label of a given record. */
+final class RecordLinking {
+  private RecordLinking() {}
+
+  /** Finds labels of the most stored record by request count, age at read and age at deletion. */
+  static Score measurePopularity(Observation run) {
+    return guessLabelsOf(run, Set.of(run.truth().rankRecords().getFirst()));
+  }
+
+  /** The same for any of the most stored 1% of the records, which are also fetched most. */
+  static Score measurePopularRecords(Observation run) {
+    List<Long> records = run.truth().rankRecords();
+    return guessLabelsOf(run, Set.copyOf(records.subList(0, records.size() / 100)));
+  }
+
+  private static Score guessLabelsOf(Observation run, Set<Long> records) {
+    var candidates = new Candidates(run.random());
+    for (Item item : run.listItems()) {
+      boolean isCorrect =
+          item.getEntries().stream().anyMatch(entry -> records.contains(entry.record()));
+      candidates.addCandidate(0, isCorrect, run.view().computeLifetime(item));
+    }
+    return candidates.scoreTopGuesses(candidates.computeBaseRate());
+  }
+
+  /** Knows the round of one store, and uses the later history of that round's labels. */
+  static Score measureStoreTime(Observation run) {
+    return guessStores(run, item -> new long[] {run.view().computeLifetime(item)});
+  }
+
+  /** Also uses each label's position in the request, and how often repair copied it. */
+  static Score measureStoreDetails(Observation run) {
+    return guessStores(
+        run,
+        item ->
+            new long[] {
+              item.putPosition,
+              combineFeatures(item.repairCount, Math.min(item.putPosition, 2)),
+              combineFeatures(run.view().computeLifetime(item), item.repairCount)
+            });
+  }
+
+  /** Knows the round of one cache miss, and uses the ages of that round's labels. */
+  static Score measureFetchTime(Observation run) {
+    return guessMisses(run, read -> new long[] {describeAge(run.view(), read)});
+  }
+
+  /** Also uses the position in the request, the order and sizes of requests, and hedges. */
+  static Score measureFetchDetails(Observation run) {
+    return guessMisses(
+        run,
+        read -> {
+          long request = combineFeatures(read.batchRank, read.batchSize, read.copyCount);
+          return new long[] {
+            read.position,
+            request,
+            combineFeatures(read.position, read.batchRank),
+            combineFeatures(
+                read.item.putPosition, computeBucket(read.getAge() - findMinAge(run.view(), read))),
+            combineFeatures(describeAge(run.view(), read), read.copyCount, read.item.repairCount)
+          };
+        });
+  }
+
+  /** Knows the rounds of a cache miss and of the record's previous store or miss. */
+  static Score measureTwoTimes(Observation run) {
+    return collectTwoTimes(run).scoreQueries();
+  }
+
+  /** The same knowledge, but guesses only for the 500 candidates that it is most confident of. */
+  static Score measureTwoTimesSelectively(Observation run) {
+    Candidates candidates = collectTwoTimes(run);
+    return candidates.scoreTopGuesses(candidates.computeBaseRate());
+  }
+
+  /** Uses the fifth of the misses with the shortest interval since the previous request. */
+  private static Candidates collectTwoTimes(Observation run) {
+    List<Access> misses = run.listAccesses(miss -> !miss.isStore() && miss.previous() != null);
+    List<Access> shortest =
+        misses.stream()
+            .sorted(
+                Comparator.comparingInt(
+                    miss -> miss.round() - requireNonNull(miss.previous()).round()))
+            .limit(misses.size() / 5)
+            .toList();
+    var candidates = new Candidates(run.random());
+    int query = 0;
+    for (Access miss : run.sampleValues(shortest, MAX_QUERY_COUNT)) {
+      Access previous = requireNonNull(miss.previous());
+      for (Read read : run.view().getReads(miss.round())) {
+        boolean wasRead = read.item.reads.stream().anyMatch(old -> old.round == previous.round());
+        long feature =
+            combineFeatures(
+                computeBucket(read.item.putRound - previous.round()),
+                previous.isStore() ? 1 : 0,
+                wasRead ? 1 : 0,
+                run.view().computeCursorOffset(read) <= 0 ? 1 : 0);
+        candidates.addCandidate(query, read.item.holdsRecord(miss.record()), feature);
+      }
+      query++;
+    }
+    return candidates;
+  }
+
+  private static int findMinAge(ProviderView view, Read read) {
+    return view.getReads(read.round).stream().mapToInt(Read::getAge).min().orElseThrow();
+  }
+
+  private static long describeAge(ProviderView view, Read read) {
+    boolean isRepeat = read.item.reads.getFirst().round < read.round;
+    return combineFeatures(
+        computeBucket(read.getAge()), view.computeCursorOffset(read), isRepeat ? 1 : 0);
+  }
+
+  private static Score guessStores(Observation run, Function<Item, long[]> features) {
+    var candidates = new Candidates(run.random());
+    List<Access> stores = run.sampleValues(run.listAccesses(Access::isStore), MAX_QUERY_COUNT);
+    double chanceSum = 0;
+    for (int query = 0; query < stores.size(); query++) {
+      Access store = stores.get(query);
+      List<Item> puts = run.view().getPuts(store.round());
+      chanceSum += 1.0 / Math.max(1, puts.size());
+      for (Item item : puts) {
+        candidates.addCandidate(query, item.holdsRecord(store.record()), features.apply(item));
+      }
+    }
+    Score score = candidates.scoreQueries();
+    return new Score(score.success(), chanceSum / stores.size(), score.guessCount());
+  }
+
+  private static Score guessMisses(Observation run, Function<Read, long[]> features) {
+    var candidates = new Candidates(run.random());
+    int query = 0;
+    for (Access miss :
+        run.sampleValues(run.listAccesses(access -> !access.isStore()), MAX_QUERY_COUNT)) {
+      List<Read> reads = run.view().getReads(miss.round());
+      for (Read read : reads) {
+        candidates.addCandidate(query, read.item.holdsRecord(miss.record()), features.apply(read));
+      }
+      query++;
+    }
+    return candidates.scoreQueries();
+  }
+}

@@ -1,0 +1,26 @@
+package com.vadelma.vault.verification.leakage;
+
+import java.util.List;
+import java.util.Map;
+
+/** The scores, exact checks and costs of one run. */
+record RunResult(Map<LinkingTest, Score> scores, List<CheckResult> checks, Cost cost) {
+  Score getScore(LinkingTest test) {
+    return scores.getOrDefault(test, Score.TOO_FEW_SAMPLES);
+  }
+
+  /**
+   * What the measured operations cost.
+   *
+   * @param sharesWritten per operation, at one provider; includes pads and backups
+   * @param sweptFraction the fraction of reads that the sweep made
+   * @param storedShares at one provider, at the end
+   */
+  record Cost(
+      double operationsPerRound,
+      double sharesWritten,
+      double sharesRead,
+      double sweptFraction,
+      long storedShares,
+      double medianLatencyMillis) {}
+}

@@ -1,0 +1,169 @@
+package com.vadelma.vault.verification.leakage;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.deployment.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Shows that each exact check passes on correct input and fails on the defect that it names. */
+class ExactChecksTest {
+  private static final int LABELS_PER_PROVIDER = 1000;
+
+  @TempDir Path directory;
+  private final Random random = new Random(1);
+  private final List<StringBuilder> logs = Stream.generate(StringBuilder::new).limit(4).toList();
+  private final List<String> firstLabels = new ArrayList<>();
+  private int batchCount;
+
+  @BeforeEach
+  void writeCorrectLogs() {
+    for (int provider = 0; provider < logs.size(); provider++) {
+      List<String> labels = drawLabels(this::drawLabel);
+      appendRequest(provider, "put", 512, labels);
+      appendRequest(provider, "get", 512, labels.subList(0, 8));
+      firstLabels.add(labels.getFirst());
+    }
+  }
+
+  @Test
+  void passesCorrectLogsWithByteOrderMarkCrlfBlankLinesAndATornEnd() throws IOException {
+    assertThat(findFailures(text -> text)).isEmpty();
+    assertThat(
+            findFailures(text -> "\uFEFF" + text.replace("\n", "\r\n\r\n") + "{\"time_us\":1,\"pe"))
+        .isEmpty();
+  }
+
+  @Test
+  void refusesAMalformedLogByFileAndLine() {
+    assertThatThrownBy(() -> findFailures(text -> "\nnonsense\n" + text))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll(".ndjson", "line 2");
+  }
+
+  @Test
+  void findsASecondItemSize() throws IOException {
+    appendRequest(2, "put", 513, List.of(drawLabel()));
+    assertThat(findFailures(text -> text)).containsExactly("All items have one size");
+  }
+
+  @Test
+  void findsALabelAtTwoProviders() throws IOException {
+    appendRequest(1, "put", 512, List.of(firstLabels.getFirst()));
+    assertThat(findFailures(text -> text)).containsExactly(LogChecks.SHARED_IDENTIFIERS);
+  }
+
+  @Test
+  void findsARequestIdAtTwoProviders() throws IOException {
+    assertThat(
+            findFailures(
+                text -> text.replaceAll("\"request_id\":\"\\w+\"", "\"request_id\":\"7\"")))
+        .containsExactly(LogChecks.SHARED_IDENTIFIERS);
+  }
+
+  @Test
+  void findsALabelThatIsWrittenOrReadTwice() throws IOException {
+    appendRequest(0, "put", 512, List.of(firstLabels.get(0)));
+    appendRequest(1, "get", 512, List.of(firstLabels.get(1)));
+    assertThat(findFailures(text -> text))
+        .containsExactly(LogChecks.WRITE_ONCE, LogChecks.READ_ONCE);
+  }
+
+  @Test
+  void findsAnUnsortedRequest() throws IOException {
+    appendRequest(3, "put", 512, drawLabels(this::drawLabel).reversed());
+    assertThat(findFailures(text -> text)).containsExactly(LogChecks.LABEL_ORDER);
+  }
+
+  @Test
+  void findsLabelsWithOneConstantByte() throws IOException {
+    appendRequest(3, "put", 512, drawLabels(() -> drawLabel().substring(2) + "00"));
+    assertThat(findFailures(text -> text)).containsExactly("Labels pass randomness tests");
+  }
+
+  @Test
+  void findsSharesThatReuseAPad() {
+    var correct = new RandomnessTest(true);
+    var repeating = new RandomnessTest(true);
+    byte[] share = new byte[512];
+    for (int i = 0; i < 4000; i++) {
+      byte[] previous = share;
+      share = new byte[512];
+      random.nextBytes(share);
+      correct.addSample(share);
+      repeating.addSample(i % 50 == 1 ? previous : share);
+    }
+    assertThat(correct.toResult("").passed()).isTrue();
+    assertThat(repeating.toResult("").passed()).isFalse();
+  }
+
+  @Test
+  void findsAMarkerInEachEncodingAcrossAChunkBoundary() throws IOException {
+    String marker = "LeakageMarkerOfAnId";
+    Path file = directory.resolve("data");
+    for (byte[] encoded :
+        List.of(
+            marker.getBytes(US_ASCII),
+            marker.getBytes(UTF_16BE),
+            HexFormat.of().formatHex(marker.getBytes(US_ASCII)).getBytes(US_ASCII),
+            Base64.getEncoder().encode(("x" + marker).getBytes(US_ASCII)))) {
+      byte[] content = new byte[2 * FileSearch.CHUNK_BYTES];
+      random.nextBytes(content);
+      assertThat(FileSearch.containsMarker(Files.write(file, content), marker)).isFalse();
+      System.arraycopy(encoded, 0, content, FileSearch.CHUNK_BYTES - 9, encoded.length);
+      assertThat(FileSearch.containsMarker(Files.write(file, content), marker)).isTrue();
+    }
+  }
+
+  private String drawLabel() {
+    return HexFormat.of().toHexDigits(random.nextLong())
+        + HexFormat.of().toHexDigits(random.nextLong());
+  }
+
+  private List<String> drawLabels(Supplier<String> source) {
+    return Stream.generate(source).limit(LABELS_PER_PROVIDER).sorted().toList();
+  }
+
+  private void appendRequest(int provider, String operation, int bytes, List<String> labels) {
+    batchCount++;
+    String line =
+        """
+        {"time_us":%1$d,"peer":"g0","batch":%1$d,"request_id":"%1$d","op":"%2$s","label":"%%s",\
+        "bytes":%3$d,"extent":"%4$s","owner":"%5$d"}
+        """
+            .formatted(batchCount, operation, bytes, drawLabel(), provider);
+    labels.forEach(label -> logs.get(provider).append(line.formatted(label)));
+  }
+
+  private List<String> findFailures(UnaryOperator<String> editor) throws IOException {
+    List<ClusterFile.Node> nodes = new ArrayList<>();
+    for (int provider = 0; provider < logs.size(); provider++) {
+      Path file = directory.resolve(provider + ".ndjson");
+      Files.writeString(file, editor.apply(logs.get(provider).toString()));
+      nodes.add(
+          new ClusterFile.Node(
+              "p" + provider, "provider", provider, file, directory, file, directory, "", 0));
+    }
+    var cluster = new ClusterFile(List.of(), directory, directory, nodes);
+    return LogChecks.checkLogs(ProviderLog.readLogs(cluster), false).stream()
+        .filter(check -> !check.passed())
+        .map(CheckResult::name)
+        .toList();
+  }
+}
