@@ -15,6 +15,7 @@ final class Barrier {
   private final long[] contactedTickets = new long[Membership.PROVIDER_COUNT];
   private long lastTicket;
   private long roundTicket;
+  private long commitDueTicket;
   private long committedTicket;
 
   void await(Runnable action) {
@@ -36,8 +37,22 @@ final class Barrier {
     return roundTicket < lastTicket;
   }
 
-  void onRoundSent() {
+  /**
+   * With {@code deferCommit}, the round's waiters share the log entry that will commit its pages.
+   */
+  void onRoundSent(boolean deferCommit) {
+    commitDueTicket = deferCommit ? roundTicket : lastTicket;
     roundTicket = lastTicket;
+  }
+
+  /** Stops waiting for the last round's pages, which may be slow or have failed. */
+  void expediteCommit() {
+    commitDueTicket = roundTicket;
+  }
+
+  /** Returns the last ticket that needs a log entry now. */
+  long getCommitDueTicket() {
+    return commitDueTicket;
   }
 
   boolean hasContacted(int provider, long ticket) {

@@ -165,6 +165,7 @@ final class Leader {
 
   private void runFastTick() {
     parts.nodes.refreshMembership();
+    context.barrier.expediteCommit();
     if (phase != Phase.BEGINNING) {
       parts.nodes.probeSilentNodes();
     }

@@ -77,7 +77,7 @@ final class PageRetirement implements PageReader.Listener {
 
   void retirePage(long slot) {
     retiring.add(slot);
-    proposer.enqueue(new Command.RetirePage(slot), _ -> retiring.remove(slot));
+    proposer.enqueueForNextEntry(new Command.RetirePage(slot), _ -> retiring.remove(slot));
   }
 
   /** Moves up to {@code maxPages} pages that must be read again into {@code batch}. */

@@ -30,6 +30,7 @@ final class Proposer {
   private long nextSequence;
   private long proposedTicket;
   private long clockNanos;
+  private boolean hasUrgentCommand;
 
   private record QueuedCommand(Command command, Consumer<Result> callback) {}
 
@@ -49,6 +50,12 @@ final class Proposer {
   }
 
   void enqueue(Command command, Consumer<Result> callback) {
+    hasUrgentCommand = true;
+    enqueueForNextEntry(command, callback);
+  }
+
+  /** Enqueues a command that no request waits for, so it causes no entry of its own. */
+  void enqueueForNextEntry(Command command, Consumer<Result> callback) {
     queue.add(new QueuedCommand(command, callback));
   }
 
@@ -65,6 +72,7 @@ final class Proposer {
         commands.add(queued.command());
         callbacks.add(queued.callback());
       }
+      hasUrgentCommand = !queue.isEmpty();
       long now = context.nanoTime();
       int elapsedMillis =
           (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(now - clockNanos));
@@ -79,8 +87,8 @@ final class Proposer {
 
   private boolean needsEntry() {
     return nextSequence == 0
-        || !queue.isEmpty()
-        || proposedTicket < context.barrier.getRoundTicket()
+        || hasUrgentCommand
+        || proposedTicket < context.barrier.getCommitDueTicket()
         || context.nanoTime() - clockNanos > IDLE_ENTRY_NANOS;
   }
 

@@ -81,7 +81,7 @@ final class RoundScheduler {
       if (!sendDataRound(writable)) {
         break;
       }
-      context.barrier.onRoundSent();
+      context.barrier.onRoundSent(writable && !isQuiet());
       nextDataRoundNanos =
           full ? now + delayNanos : advanceDeadline(nextDataRoundNanos, now, delayNanos);
       nextProbeNanos = now + delayNanos / PROBES_PER_ROUND_DELAY;
@@ -97,7 +97,7 @@ final class RoundScheduler {
       return;
     }
     parts.nodes.probeProviders();
-    context.barrier.onRoundSent();
+    context.barrier.onRoundSent(false);
     nextProbeNanos = advanceDeadline(nextProbeNanos, now, delayNanos / PROBES_PER_ROUND_DELAY);
   }
 
