@@ -10,6 +10,10 @@ package com.vadelma.vault.common;
  * @param nodeReplacementSeconds how long a node is away before spare nodes take over its extents
  * @param minPadPoolSize the least number of unused pads per provider
  * @param relocationFloor the number of entries that the relocation pool retains
+ * @param padSeedBytes 0 for full-length shares, or 32 to store each pad as its seed, which cuts
+ *     provider bytes almost fourfold. Off by default: shares are then not of one size, so a
+ *     provider knows which are closing shares. Turn it on only where bytes matter more than
+ *     unlinkability; see journal/seeded-shares.md. Fixed when the cluster is created.
  */
 public record ShardSettings(
     int pageBytes,
@@ -18,7 +22,37 @@ public record ShardSettings(
     long erasureDeadlineSeconds,
     long nodeReplacementSeconds,
     int minPadPoolSize,
-    int relocationFloor) {
+    int relocationFloor,
+    int padSeedBytes) {
+  public static final int PAD_SEED_BYTES = 32;
+
   public static final ShardSettings DEFAULT =
       new ShardSettings(4608, 3, 4000, 86_400, 60, 1024, 1000);
+
+  public ShardSettings {
+    if (padSeedBytes != 0 && padSeedBytes != PAD_SEED_BYTES) {
+      throw new IllegalArgumentException(
+          "the setting 'pad_seed_bytes' is " + padSeedBytes + "; set it to 0 or " + PAD_SEED_BYTES);
+    }
+  }
+
+  /** Creates settings with full-length shares. */
+  public ShardSettings(
+      int pageBytes,
+      double spaceFactor,
+      int roundDelayMicros,
+      long erasureDeadlineSeconds,
+      long nodeReplacementSeconds,
+      int minPadPoolSize,
+      int relocationFloor) {
+    this(
+        pageBytes,
+        spaceFactor,
+        roundDelayMicros,
+        erasureDeadlineSeconds,
+        nodeReplacementSeconds,
+        minPadPoolSize,
+        relocationFloor,
+        0);
+  }
 }

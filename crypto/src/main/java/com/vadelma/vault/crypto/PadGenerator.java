@@ -17,7 +17,7 @@ public final class PadGenerator {
   private static final int BLOCK_BYTES = 16;
   private static final String KEY_WRAP = "AES/KW/NoPadding";
 
-  private final SecretKey seed;
+  private SecretKey seed;
   private final Cipher cipher = Ciphers.create("AES/CTR/NoPadding");
 
   private PadGenerator(byte[] seed) {
@@ -29,6 +29,17 @@ public final class PadGenerator {
     byte[] seed = new byte[SEED_BYTES];
     random.nextBytes(seed);
     return new PadGenerator(seed);
+  }
+
+  /** Creates a generator for {@link #applySeededPad}. */
+  public static PadGenerator forSeededPads() {
+    return new PadGenerator(new byte[SEED_BYTES]);
+  }
+
+  /** Like {@link #applyPad}, for the single pad that a provider stores as {@code padSeed}. */
+  public void applySeededPad(byte[] padSeed, byte[] input, byte[] output) {
+    seed = new SecretKeySpec(padSeed, "AES");
+    applyPad(0, 0, input, output, 0);
   }
 
   /** Inverts {@link #wrapSeed}. */

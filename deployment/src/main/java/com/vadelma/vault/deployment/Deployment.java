@@ -186,6 +186,7 @@ public final class Deployment {
             DeploymentState.FORMAT_VERSION,
             clusterId,
             topology.resolveSettings().toSettings().pageBytes(),
+            topology.resolveSettings().toSettings().padSeedBytes(),
             topology.resolveShardCount(),
             topology.resolveReplicaCount(),
             List.of(),
@@ -198,6 +199,10 @@ public final class Deployment {
     checkFixedKey("replicas", topology.resolveReplicaCount(), state.replicaCount());
     int pageBytes = topology.resolveSettings().toSettings().pageBytes();
     checkFixedKey("settings.page_bytes", pageBytes, state.pageBytes());
+    checkFixedKey(
+        "settings.pad_seed_bytes",
+        topology.resolveSettings().toSettings().padSeedBytes(),
+        state.padSeedBytes());
   }
 
   private void checkFixedKey(String key, int actual, int expected) {
@@ -247,6 +252,7 @@ public final class Deployment {
         state.formatVersion(),
         state.clusterId(),
         state.pageBytes(),
+        state.padSeedBytes(),
         state.shardCount(),
         state.replicaCount(),
         names,

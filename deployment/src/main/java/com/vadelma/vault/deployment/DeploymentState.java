@@ -12,6 +12,7 @@ record DeploymentState(
     int formatVersion,
     String clusterId,
     int pageBytes,
+    int padSeedBytes,
     int shardCount,
     int replicaCount,
     List<String> storageNodeNames,

@@ -59,7 +59,7 @@ final class ForgedShareSearch {
   private void handleResponse(StorageNode node, Response response) {
     if (response instanceof Response.Shares reply && reply.shares().size() == 1) {
       byte[] share = reply.shares().getFirst();
-      if (share != null && share.length == context.settings.pageBytes()) {
+      if (share != null && context.hasShareLength(share)) {
         copies.add(new Copy(node, share));
         opened = opened || tryCombinations();
       }

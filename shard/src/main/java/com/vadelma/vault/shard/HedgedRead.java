@@ -116,7 +116,7 @@ final class HedgedRead {
       share.outstandingRequests--;
       if (response instanceof Response.Shares reply && reply.shares().size() == batch.size()) {
         byte[] bytes = reply.shares().get(index);
-        if (bytes != null && bytes.length == context.settings.pageBytes()) {
+        if (bytes != null && context.hasShareLength(bytes)) {
           answerShare(share, bytes);
         } else {
           share.nodeLackingShare = node;

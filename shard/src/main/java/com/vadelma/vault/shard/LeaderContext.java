@@ -59,6 +59,12 @@ final class LeaderContext {
     return environment.isEnabled(mechanism);
   }
 
+  /** Returns whether a node's answer has the length of a share or, if enabled, of a pad's seed. */
+  boolean hasShareLength(byte[] stored) {
+    return stored.length == settings.pageBytes()
+        || (stored.length > 0 && stored.length == settings.padSeedBytes());
+  }
+
   void addCount(ShardMetrics.Counter counter, long amount) {
     environment.metrics().addCount(counter, amount);
   }

@@ -142,7 +142,10 @@ final class PageReader {
       return cipher.openPage(
           slot,
           XorShares.combineShares(
-              candidate.get(0), candidate.get(1), candidate.get(2), candidate.get(3)));
+              keys.expandShare(candidate.get(0)),
+              keys.expandShare(candidate.get(1)),
+              keys.expandShare(candidate.get(2)),
+              keys.expandShare(candidate.get(3))));
     }
 
     private void finishRead(@Nullable List<PageEntry> entries) {

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -24,6 +26,7 @@ import java.util.stream.IntStream;
  */
 final class PageWriter {
   private static final int PROVIDERS = Membership.PROVIDER_COUNT;
+  private static final int NO_PROVIDER = -1;
 
   private final LeaderContext context;
   private final StorageNodes nodes;
@@ -31,7 +34,11 @@ final class PageWriter {
   private final Inventory inventory;
   private final PadPool padPool;
   private final Proposer proposer;
-  private final byte[] zeros;
+  private final int pageBytes;
+
+  /** As long as what a provider stores of a pad. */
+  private final byte[] padZeros;
+
   private final byte[][] scratch;
   private int slotsInFlight;
 
@@ -48,8 +55,10 @@ final class PageWriter {
     this.inventory = inventory;
     this.padPool = padPool;
     this.proposer = proposer;
-    zeros = new byte[context.settings.pageBytes()];
-    scratch = new byte[2][zeros.length];
+    pageBytes = context.settings.pageBytes();
+    padZeros =
+        new byte[context.settings.padSeedBytes() > 0 ? context.settings.padSeedBytes() : pageBytes];
+    scratch = new byte[2][pageBytes];
   }
 
   /** Returns the slots that have been sent and are neither committed nor failed. */
@@ -72,8 +81,9 @@ final class PageWriter {
     private final int slotCount;
     private final int firstOffset;
     private final long[][] shareSlots;
-    private final List<Batch> batches;
-    private int durableProviders;
+    private final int[] closingProviders;
+    private final List<Batch> batches = new ArrayList<>();
+    private int durableBatches;
     private boolean finished;
 
     WriteRound(OpenExtent target, List<PageDraft> pages, int slotCount) {
@@ -83,10 +93,10 @@ final class PageWriter {
       extent = target.extent;
       firstOffset = target.beginRound(slotCount);
       shareSlots = new long[pages.size()][PROVIDERS];
-      batches =
-          IntStream.range(0, PROVIDERS)
-              .mapToObj(provider -> createBatch(extent, firstOffset, slotCount, provider))
-              .toList();
+      closingProviders = new int[slotCount];
+      Arrays.setAll(
+          closingProviders,
+          index -> index < pages.size() ? chooseClosingProvider(pages.get(index)) : NO_PROVIDER);
     }
 
     private long getSlot(int index) {
@@ -94,71 +104,114 @@ final class PageWriter {
     }
 
     void sendShares() {
+      for (int provider = 0; provider < PROVIDERS; provider++) {
+        createBatches(provider);
+      }
       for (int index = 0; index < slotCount; index++) {
-        int closingProvider = index < pages.size() ? closePage(index) : -1;
-        for (int provider = 0; provider < PROVIDERS; provider++) {
-          if (provider != closingProvider) {
-            Batch batch = batches.get(provider);
+        byte[] closingShare = index < pages.size() ? closePage(index) : padZeros;
+        for (Batch batch : batches) {
+          int offset = batch.offsets()[index];
+          if (offset < 0) {
+            continue;
+          }
+          if (batch.provider() == closingProviders[index]) {
+            System.arraycopy(closingShare, 0, batch.shares(), offset, pageBytes);
+          } else {
             keys.getPadGenerator(extent)
-                .applyPad(provider, getSlot(index), zeros, batch.shares(), batch.offsets()[index]);
+                .applyPad(batch.provider(), getSlot(index), padZeros, batch.shares(), offset);
           }
         }
       }
-      long startNanos = context.nanoTime();
-      for (int index = 0; index < PROVIDERS; index++) {
-        int provider = index;
-        Batch batch = batches.get(provider);
-        var put =
-            new Request.Put(
-                keys.getOwner(provider),
-                keys.computeExtentLabel(provider, extent),
-                batch.labels(),
-                batch.shares());
-        QuorumWrite.send(
-            nodes,
-            extent.getReplicas(provider),
-            put,
-            durable -> {
-              context
-                  .environment
-                  .metrics()
-                  .recordProviderLatency(provider, true, context.nanoTime() - startNanos);
-              onProviderAnswered(durable);
-            },
-            node -> inventory.markIncomplete(extent, node));
+      batches.forEach(this::sendBatch);
+    }
+
+    /** A request holds items of one size, so seeds travel apart from closing shares. */
+    private void createBatches(int provider) {
+      Label[] labels = new Label[slotCount];
+      Arrays.setAll(labels, index -> keys.computeShareLabel(provider, extent, getSlot(index)));
+      var order = new ArrayList<>(IntStream.range(0, slotCount).boxed().toList());
+      if (context.isEnabled(Mechanism.LABEL_ORDER)) {
+        order.sort(Comparator.comparing(index -> labels[index]));
+      }
+      if (padZeros.length == pageBytes) {
+        addBatch(provider, labels, order, pageBytes);
+      } else {
+        var byKind =
+            order.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        index -> closingProviders[index] == provider,
+                        TreeMap::new,
+                        Collectors.toList()));
+        byKind.forEach(
+            (closing, indexes) ->
+                addBatch(provider, labels, indexes, closing ? pageBytes : padZeros.length));
       }
     }
 
-    /** Seals page {@code index}, writes its closing share and returns that share's provider. */
-    private int closePage(int index) {
+    private void addBatch(int provider, Label[] labels, List<Integer> indexes, int itemBytes) {
+      var batch =
+          new Batch(
+              provider,
+              new ArrayList<>(indexes.size()),
+              new int[slotCount],
+              new byte[indexes.size() * itemBytes]);
+      Arrays.fill(batch.offsets(), -1);
+      for (int index : indexes) {
+        batch.offsets()[index] = batch.labels().size() * itemBytes;
+        batch.labels().add(labels[index]);
+      }
+      batches.add(batch);
+    }
+
+    private void sendBatch(Batch batch) {
+      int provider = batch.provider();
+      long startNanos = context.nanoTime();
+      QuorumWrite.send(
+          nodes,
+          extent.getReplicas(provider),
+          new Request.Put(
+              keys.getOwner(provider),
+              keys.computeExtentLabel(provider, extent),
+              batch.labels(),
+              batch.shares()),
+          durable -> {
+            context
+                .environment
+                .metrics()
+                .recordProviderLatency(provider, true, context.nanoTime() - startNanos);
+            onProviderAnswered(durable);
+          },
+          node -> inventory.markIncomplete(extent, node));
+    }
+
+    /** Seals page {@code index} and returns its closing share, valid until the next call. */
+    private byte[] closePage(int index) {
       long slot = getSlot(index);
       List<OutgoingEntry> entries = pages.get(index).entries;
       var pageEntries = new ArrayList<PageEntry>(entries.size());
       entries.forEach(entry -> pageEntries.add(entry.getEntry()));
       context.addCount(
           Counter.ENTRY_BYTES_WRITTEN, context.pageCapacity - pages.get(index).getFreeBytes());
-      int closingProvider = chooseClosingProvider(pageEntries);
-      byte[] share = keys.getPageCipher(extent).sealPage(slot, pageEntries, zeros.length);
+      int closingProvider = closingProviders[index];
+      byte[] share = keys.getPageCipher(extent).sealPage(slot, pageEntries, pageBytes);
       shareSlots[index][closingProvider] = slot;
       for (int step = 1; step < PROVIDERS; step++) {
         int provider = (closingProvider + step) % PROVIDERS;
         long padSlot = padPool.takePad(provider, slot);
         shareSlots[index][provider] = padSlot;
         byte[] output = scratch[step % scratch.length];
-        keys.getPadGenerator(context.pages.getExtentOf(padSlot))
-            .applyPad(provider, padSlot, share, output, 0);
+        keys.applyPad(context.pages.getExtentOf(padSlot), provider, padSlot, share, output);
         share = output;
       }
-      Batch batch = batches.get(closingProvider);
-      System.arraycopy(share, 0, batch.shares(), batch.offsets()[index], share.length);
       if (!context.environment.observer().equals(ShardObserver.NONE)) {
         reportPage(slot, closingProvider, shareSlots[index], entries);
       }
-      return closingProvider;
+      return share;
     }
 
     private void onProviderAnswered(boolean durable) {
-      if (finished || (durable && ++durableProviders < PROVIDERS)) {
+      if (finished || (durable && ++durableBatches < batches.size())) {
         return;
       }
       finished = true;
@@ -190,35 +243,14 @@ final class PageWriter {
   /**
    * One provider's part of a round.
    *
-   * @param offsets by slot, where its share lies in {@code shares}
+   * @param offsets by slot, where its share lies in {@code shares}, or -1
    */
-  private record Batch(List<Label> labels, int[] offsets, byte[] shares) {}
-
-  private Batch createBatch(Extent extent, int firstOffset, int slotCount, int provider) {
-    Label[] labels = new Label[slotCount];
-    Arrays.setAll(
-        labels,
-        index ->
-            keys.computeShareLabel(
-                provider, extent, Slots.of(extent.getNumber(), firstOffset + index)));
-    Integer[] order = new Integer[slotCount];
-    Arrays.setAll(order, index -> index);
-    if (context.isEnabled(Mechanism.LABEL_ORDER)) {
-      Arrays.sort(order, Comparator.comparing(index -> labels[index]));
-    }
-    var batch =
-        new Batch(
-            new ArrayList<>(slotCount), new int[slotCount], new byte[slotCount * zeros.length]);
-    for (int index : order) {
-      batch.offsets()[index] = batch.labels().size() * zeros.length;
-      batch.labels().add(labels[index]);
-    }
-    return batch;
-  }
+  private record Batch(int provider, List<Label> labels, int[] offsets, byte[] shares) {}
 
   /** Consecutive fragments close at different providers, so that none sees a run of equal age. */
-  private int chooseClosingProvider(List<PageEntry> entries) {
-    for (PageEntry entry : entries) {
+  private int chooseClosingProvider(PageDraft page) {
+    for (OutgoingEntry outgoing : page.entries) {
+      PageEntry entry = outgoing.getEntry();
       if (entry.fragmentIndex() != PageEntry.WHOLE_RECORD
           && context.isEnabled(Mechanism.FRAGMENT_SPREADING)) {
         return Math.floorMod(entry.version() + entry.fragmentIndex(), PROVIDERS);

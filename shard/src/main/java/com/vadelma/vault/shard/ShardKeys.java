@@ -27,6 +27,8 @@ final class ShardKeys {
   private final Map<PageKeyId, PageCipher> pageCiphers = new HashMap<>();
   private final Map<Long, PadGenerator> padGenerators = new HashMap<>();
 
+  private final PadGenerator seededPads = PadGenerator.forSeededPads();
+
   private record PageKeyId(int generation, long epoch) {}
 
   ShardKeys(int shard, Supplier<Keyring> keyringSource) {
@@ -91,6 +93,29 @@ final class ShardKeys {
                 keyringSource.get(),
                 extent.getKeyGeneration(),
                 Objects.requireNonNull(extent.getWrappedSeed(), "pad seed")));
+  }
+
+  /** Writes {@code input} XOR the full-length pad of a slot in {@code extent} to {@code output}. */
+  void applyPad(Extent extent, int provider, long slot, byte[] input, byte[] output) {
+    int seedBytes = environment.settings().padSeedBytes();
+    if (seedBytes == 0) {
+      getPadGenerator(extent).applyPad(provider, slot, input, output, 0);
+    } else {
+      byte[] seed = new byte[seedBytes];
+      getPadGenerator(extent).applyPad(provider, slot, new byte[seedBytes], seed, 0);
+      seededPads.applySeededPad(seed, input, output);
+    }
+  }
+
+  /** Returns the full-length share for what a provider stores, which may be a pad's seed. */
+  byte[] expandShare(byte[] stored) {
+    int pageBytes = environment.settings().pageBytes();
+    if (stored.length == pageBytes) {
+      return stored;
+    }
+    byte[] pad = new byte[pageBytes];
+    seededPads.applySeededPad(stored, new byte[pageBytes], pad);
+    return pad;
   }
 
   /** Forgets the seeds that the directory has erased. */
