@@ -18,8 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads what the generator, the machine and a local cluster's processes consume, from /proc. */
 final class ResourceMonitor {
   private static final long MICROS_PER_TICK = 10_000;
+  private static final long SECTOR_BYTES = 512;
 
   private final List<JsonNode> nodes = new ArrayList<>();
+
+  /** Per-process counts would be wrong: the kernel charges a whole folio for each write into it. */
+  private String deviceStatisticsFile = "";
 
   /** The cumulative value of {@code resource} at one source, such as a process. */
   record Source(String resource, long processId) {}
@@ -27,6 +31,8 @@ final class ResourceMonitor {
   ResourceMonitor(@Nullable Path clusterFile) throws IOException {
     if (clusterFile != null) {
       new ObjectMapper().readTree(clusterFile.toFile()).path("nodes").forEach(nodes::add);
+      Path device = Path.of(Files.getFileStore(clusterFile).name());
+      deviceStatisticsFile = "/sys/class/block/" + device.getFileName() + "/stat";
     }
   }
 
@@ -42,6 +48,10 @@ final class ResourceMonitor {
     for (long[] loopback : readNumbers("/proc/net/dev", "lo:")) {
       usage.put(new Source("loopback_bytes", 0), loopback[0]);
     }
+    for (long[] device : readNumbers(deviceStatisticsFile, "")) {
+      usage.put(new Source("device_read_bytes", 0), device[2] * SECTOR_BYTES);
+      usage.put(new Source("device_write_bytes", 0), device[6] * SECTOR_BYTES);
+    }
     for (JsonNode node : nodes) {
       for (long[] pid : readNumbers(node.path("pid_file").asText(), "")) {
         ProcessHandle.of(pid[0])
@@ -54,11 +64,6 @@ final class ResourceMonitor {
   private static void addProcessUsage(Map<Source, Long> usage, String role, ProcessHandle process) {
     for (String prefix : List.of("cluster", role)) {
       usage.put(new Source(prefix + "_cpu_us", process.pid()), getCpuMicros(process));
-      for (String field : List.of("write_bytes", "read_bytes")) {
-        for (long[] bytes : readNumbers("/proc/" + process.pid() + "/io", field + ":")) {
-          usage.put(new Source(prefix + "_disk_" + field, process.pid()), bytes[0]);
-        }
-      }
     }
   }
 
