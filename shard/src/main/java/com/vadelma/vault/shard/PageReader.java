@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard;
 
+import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership;
@@ -139,14 +140,10 @@ final class PageReader {
     }
 
     private @Nullable List<PageEntry> openPage(List<byte[]> candidate) {
-      return cipher.openPage(
-          slot,
-          XorShares.combineShares(
-              keys.expandShare(candidate.get(0)),
-              keys.expandShare(candidate.get(1)),
-              keys.expandShare(candidate.get(2)),
-              keys.expandShare(candidate.get(3))));
-    }
+byte[][] expanded = new byte[Slots.SHARE_COUNT][];
+Arrays.setAll(expanded, index -> keys.expandShare(candidate.get(index), context.settings.pageBytes()));
+return cipher.openPage(slot, XorShares.combineShares(expanded[0], expanded[1], expanded[2], expanded[3]));
+}
 
     private void finishRead(@Nullable List<PageEntry> entries) {
       pagesInFlight--;

@@ -96,8 +96,7 @@ final class ShardKeys {
   }
 
   /** Writes {@code input} XOR the full-length pad of a slot in {@code extent} to {@code output}. */
-  void applyPad(Extent extent, int provider, long slot, byte[] input, byte[] output) {
-    int seedBytes = environment.settings().padSeedBytes();
+  void applyPad(Extent extent, int provider, long slot, int seedBytes, byte[] input, byte[] output) {
     if (seedBytes == 0) {
       getPadGenerator(extent).applyPad(provider, slot, input, output, 0);
     } else {
@@ -108,8 +107,7 @@ final class ShardKeys {
   }
 
   /** Returns the full-length share for what a provider stores, which may be a pad's seed. */
-  byte[] expandShare(byte[] stored) {
-    int pageBytes = environment.settings().pageBytes();
+  byte[] expandShare(byte[] stored, int pageBytes) {
     if (stored.length == pageBytes) {
       return stored;
     }
