@@ -126,6 +126,11 @@ public final class Extent {
     return lastReferencingExtent;
   }
 
+  /** Returns whether the slot at {@code offset} is committed. */
+  public boolean isWritten(int offset) {
+    return hasFlag(offset, WRITTEN_FLAG);
+  }
+
   public boolean isPage(int offset) {
     return hasFlag(offset, PAGE_FLAG);
   }

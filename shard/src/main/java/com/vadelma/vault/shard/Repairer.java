@@ -3,6 +3,8 @@ package com.vadelma.vault.shard;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.Inventory.Content;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +128,7 @@ final class Repairer {
       if ((node == null || shouldReplace(node)) && startReplacement(extent, provider, index)) {
         return;
       }
-      if (node != null && needsRefill(extent, node) && startCopy(extent, node, () -> {})) {
+      if (node != null && needsRefill(extent, node) && startCopy(extent, node, Runnable::run)) {
         return;
       }
     }
@@ -156,13 +159,40 @@ final class Repairer {
     }
     int[] newIds = oldIds.clone();
     newIds[replacedIndex] = spare.get().getId();
+    var replace = new Command.SetReplicas(extent.getNumber(), provider, newIds);
     return startCopy(
-        extent,
-        spare.get(),
-        () -> proposer.enqueue(new Command.SetReplicas(extent.getNumber(), provider, newIds)));
+        extent, spare.get(), endTask -> replaceIfComplete(extent, spare.get(), replace, endTask));
   }
 
-  private boolean startCopy(Extent extent, StorageNode target, Runnable onCopied) {
+  /**
+   * The sources that answered may all lack a share that only the replaced node and one absent node
+   * hold. A second such replacement would lose it, so the spare must list every committed share.
+   */
+  private void replaceIfComplete(
+      Extent extent, StorageNode spare, Command.SetReplicas replace, Runnable endTask) {
+    int provider = spare.getProvider();
+    nodes.send(
+        spare,
+        new Request.ListLabels(keys.computeExtentLabel(provider, extent)),
+        response -> {
+          if (response instanceof Response.Labels listing
+              && extent.getState() != Extent.State.RELEASED
+              && hasAllShares(extent, provider, new HashSet<>(listing.labels()))) {
+            proposer.enqueue(replace);
+          }
+          endTask.run();
+        });
+  }
+
+  private boolean hasAllShares(Extent extent, int provider, Set<Label> labels) {
+    return IntStream.range(0, extent.getCapacity())
+        .filter(extent::isWritten)
+        .mapToObj(offset -> Slots.of(extent.getNumber(), offset))
+        .allMatch(slot -> labels.contains(keys.computeShareLabel(provider, extent, slot)));
+  }
+
+  /** {@code onCopied} receives the action that ends the task, and must run it. */
+  private boolean startCopy(Extent extent, StorageNode target, Consumer<Runnable> onCopied) {
     int provider = target.getProvider();
     var task = new Task(extent.getNumber(), target);
     List<Request.Source> sources =
@@ -193,17 +223,22 @@ final class Repairer {
         response -> {
           if (response instanceof Response.Done) {
             context.addCount(ShardMetrics.Counter.EXTENTS_REPAIRED, 1);
-            onCopied.run();
+            onCopied.accept(() -> endTask(task));
+          } else {
+            endTask(task);
           }
-          // The task ends once a new replica set is applied, so that none is derived from the old.
-          context.barrier.await(
-              () -> {
-                running.remove(task);
-                attempted.add(task);
-                startRepairs();
-              });
         });
     return true;
+  }
+
+  /** The task ends once a new replica set is applied, so that none is derived from the old. */
+  private void endTask(Task task) {
+    context.barrier.await(
+        () -> {
+          running.remove(task);
+          attempted.add(task);
+          startRepairs();
+        });
   }
 
   private boolean isUnderRepair(Extent extent, int provider) {

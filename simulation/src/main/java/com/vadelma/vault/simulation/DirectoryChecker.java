@@ -1,0 +1,157 @@
+package com.vadelma.vault.simulation;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.LogEntryCodec;
+import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.directory.RecordLocation;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.protocol.Label;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Watches the log, keeps the committed directory, and checks the invariants that concern it. */
+final class DirectoryChecker {
+  private final Directory committed;
+  private final TrafficChecker traffic;
+  private final ItemNames names;
+  private final Set<RecordTag> storedTags = new LinkedHashSet<>();
+  private final Set<Long> fencedExtents = new HashSet<>();
+
+  private long relocationCount;
+
+  private long releaseCount;
+
+  DirectoryChecker(Directory committed, TrafficChecker traffic, ItemNames names) {
+    this.committed = committed;
+    this.traffic = traffic;
+    this.names = names;
+  }
+
+  long getRelocationCount() {
+    return relocationCount;
+  }
+
+  long getReleaseCount() {
+    return releaseCount;
+  }
+
+  void onEntryProposed(byte[] bytes) {
+    for (Command command : LogEntryCodec.decodeEntry(bytes).commands()) {
+      if (command instanceof Command.AddSlot add) {
+        checkDurability(add.slot());
+      }
+    }
+  }
+
+  private void checkDurability(long slot) {
+    Extent extent = committed.getPages().findExtent(Slots.getExtentNumber(slot));
+    for (int provider = 0; extent != null && provider < Membership.PROVIDER_COUNT; provider++) {
+      int count =
+          traffic.countCopies(
+              names.computeShareLabel(provider, extent, slot), extent.getReplicas(provider));
+      Invariant.SHARES_DURABLE_BEFORE_PROPOSAL.check(
+          count >= 2, () -> "a share of slot " + slot + " is durable at " + count + " nodes");
+    }
+  }
+
+  void onEntryCommitted(long term, byte[] bytes) {
+    LogEntry entry = LogEntryCodec.decodeEntry(bytes);
+    List<Result> results = committed.applyEntry(term, entry);
+    for (int index = 0; results != null && index < results.size(); index++) {
+      if (results.get(index).status() == Result.Status.REJECTED) {
+        continue;
+      }
+      switch (entry.commands().get(index)) {
+        case Command.Store store -> storedTags.add(store.tag());
+        case Command.Relocate _ -> relocationCount++;
+        case Command.AdvanceExtent(long number, Extent.State state) -> checkAdvance(number, state);
+        case Command.SetReplicas set -> checkReplicas(set);
+        default -> {}
+      }
+    }
+  }
+
+  /** Without this check, a loss shows only after a second node of the extent is replaced. */
+  private void checkReplicas(Command.SetReplicas set) {
+    Extent extent = committed.getPages().findExtent(set.number());
+    for (int offset = 0; extent != null && offset < extent.getCapacity(); offset++) {
+      if (extent.isWritten(offset)) {
+        long slot = Slots.of(set.number(), offset);
+        Label label = names.computeShareLabel(set.provider(), extent, slot);
+        int copyCount = traffic.countCopies(label, set.replicas());
+        Invariant.REPLACEMENT_KEEPS_COPIES.check(
+            copyCount >= 2,
+            () -> "slot " + slot + " reached " + copyCount + " of its new replicas");
+      }
+    }
+  }
+
+  private void checkAdvance(long number, Extent.State state) {
+    if (state == Extent.State.FENCED) {
+      fencedExtents.add(number);
+    } else if (state == Extent.State.RELEASED) {
+      releaseCount++;
+      Invariant.NO_DELETE_WHILE_REFERENCED.check(
+          fencedExtents.remove(number), () -> "extent " + number + " is released without a fence");
+      for (long slot : listLivePages(committed)) {
+        Invariant.LIVE_ENTRIES_ARE_STORED.check(
+            committed.getPages().isStoredPage(slot),
+            () -> "page " + slot + " lost a share with extent " + number);
+      }
+    }
+  }
+
+  /** Returns the page of each entry of each record in {@code directory}. */
+  List<Long> listLivePages(Directory directory) {
+    List<Long> slots = new ArrayList<>();
+    for (RecordTag tag : storedTags) {
+      RecordLocation location = directory.getRecords().findRecord(tag);
+      for (int index = 0; location != null && index < location.getEntryCount(); index++) {
+        int fragmentIndex = location.isFragmented() ? index : RecordLocation.WHOLE_RECORD;
+        slots.add(directory.getRecords().findEntrySlot(tag, location.version(), fragmentIndex));
+      }
+    }
+    return slots;
+  }
+
+  /** Compares a replica that has applied the whole log with the committed directory. */
+  void checkReplica(String name, Directory replica) {
+    List<Object> expected = describeDirectory(committed);
+    List<Object> actual = describeDirectory(replica);
+    Invariant.REPLICAS_AGREE.check(
+        actual.equals(expected), () -> name + " has " + actual + "; expected " + expected);
+  }
+
+  private List<Object> describeDirectory(Directory directory) {
+    PageTable pages = directory.getPages();
+    List<Object> description = new ArrayList<>();
+    description.add(listLivePages(directory));
+    description.add(directory.getClockMillis());
+    description.add(directory.getRecords().estimateLivePages());
+    description.add(pages.getPageCount());
+    description.add(Arrays.toString(pages.getRecentlyRetiredPages()));
+    description.add(Arrays.toString(pages.getQuarantinedPages()));
+    storedTags.forEach(tag -> description.add(directory.getRecords().findRecord(tag)));
+    for (Extent extent : pages.getExtents()) {
+      description.add(
+          List.of(
+              extent.getNumber(),
+              extent.getState(),
+              extent.isReferenced(),
+              extent.getWrittenSlotCount(),
+              extent.getUnreadPageCount(),
+              extent.getWrappedSeed() != null));
+    }
+    return description;
+  }
+}

@@ -1,0 +1,53 @@
+package com.vadelma.vault.simulation;
+
+import java.util.function.Supplier;
+
+/** What the simulation checks beside the history rules. The numbers are the design's invariants. */
+enum Invariant {
+  /** 1: no slot is proposed before two nodes of each provider have acknowledged its share. */
+  SHARES_DURABLE_BEFORE_PROPOSAL,
+  /** 2: each entry that the directory names lies in a page whose four shares are stored. */
+  LIVE_ENTRIES_ARE_STORED,
+  /** 3: between a request and its answer, an entry commits and each provider replies. */
+  ANSWER_FOLLOWS_BARRIER,
+  /** 4: no operation has two answers. The history rules check that a refusal has no effect. */
+  ANSWERED_AT_MOST_ONCE,
+  /** 5: an extent is released only after its fence, and deleted only after its release. */
+  NO_DELETE_WHILE_REFERENCED,
+  /** 6: all shares have one size. */
+  ONE_ITEM_SIZE,
+  /** 6: no label, extent name or owner reaches two providers. */
+  NO_IDENTIFIER_AT_TWO_PROVIDERS,
+  /** 1 and 7: a label is written in one round, so shares are immutable. */
+  LABEL_WRITTEN_ONCE,
+  /** 7: in a run without faults, a label is read in at most one round. */
+  LABEL_READ_ONCE,
+  /** 8: no two shares are equal, so no pad is sent twice. */
+  SHARES_ARE_DISTINCT,
+  /** A node replaces another only if two of the new replicas have reported each share. */
+  REPLACEMENT_KEEPS_COPIES,
+  /** Replicas that applied one log, through any checkpoints, hold one directory. */
+  REPLICAS_AGREE,
+  /** Without faults, nothing is refused. After faults end, service resumes. */
+  MAKES_PROGRESS,
+  /** After faults end, every share of a live page returns to three copies. */
+  REDUNDANCY_RETURNS,
+  /** The sweep keeps the stored slots bounded. */
+  SPACE_IS_BOUNDED;
+
+  /** A broken invariant, which ends the run. */
+  static final class ViolatedException extends RuntimeException {
+    final Invariant invariant;
+
+    ViolatedException(Invariant invariant, String message) {
+      super(message);
+      this.invariant = invariant;
+    }
+  }
+
+  void check(boolean holds, Supplier<String> message) {
+    if (!holds) {
+      throw new ViolatedException(this, message.get());
+    }
+  }
+}

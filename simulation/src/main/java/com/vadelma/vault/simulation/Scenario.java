@@ -1,0 +1,66 @@
+package com.vadelma.vault.simulation;
+
+import com.vadelma.vault.common.ShardSettings;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * The configuration that a seed draws.
+ *
+ * @param cacheRecordCount the capacity of each gateway's cache
+ * @param thinkNanos the mean pause of a client between requests
+ */
+record Scenario(
+    Kind kind,
+    ShardSettings settings,
+    int gatewayCount,
+    int nodesPerProvider,
+    int recordCount,
+    int clientCount,
+    int cacheRecordCount,
+    long meanLatencyNanos,
+    long thinkNanos) {
+
+  /** Which faults occur. */
+  enum Kind {
+    /** None, so nothing may be refused and no label is read twice. */
+    NO_FAULTS,
+    /** Any, but only one node of each provider loses data between two repairs. */
+    SURVIVABLE_FAULTS,
+    /** Also the disks of a whole provider. Records may become unreadable, but never wrong. */
+    PROVIDER_DATA_LOSS
+  }
+
+  static Scenario drawScenario(RandomGenerator random) {
+    Kind kind =
+        switch (random.nextInt(10)) {
+          case 0 -> Kind.NO_FAULTS;
+          case 1 -> Kind.PROVIDER_DATA_LOSS;
+          default -> Kind.SURVIVABLE_FAULTS;
+        };
+    int latencyMicros = random.nextInt(4000, 20_000);
+    var settings =
+        new ShardSettings(
+            512,
+            random.nextBoolean() ? 2 : 3,
+            random.nextInt(latencyMicros, 4 * latencyMicros),
+            random.nextInt(4) == 0 ? 12 : 86_400,
+            random.nextBoolean() ? 1 : 60,
+            64,
+            random.nextInt(1, 24));
+    return new Scenario(
+        kind,
+        settings,
+        random.nextInt(5) == 0 ? 5 : 3,
+        random.nextInt(3, 6),
+        random.nextInt(8, 120),
+        random.nextInt(1, 13),
+        random.nextInt(0, 8),
+        TimeUnit.MICROSECONDS.toNanos(latencyMicros),
+        TimeUnit.MILLISECONDS.toNanos(random.nextInt(1, 80)));
+  }
+
+  boolean hasFaults() {
+    return kind != Kind.NO_FAULTS;
+  }
+}

@@ -1,0 +1,208 @@
+package com.vadelma.vault.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.history.Answer;
+import com.vadelma.vault.history.Answer.Status;
+import com.vadelma.vault.history.Bodies;
+import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.history.Invocation;
+import com.vadelma.vault.history.Workload;
+import com.vadelma.vault.history.Workload.Request;
+import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.RecordLocator;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the {@link Workload} against the gateways' shard replicas and records the history. */
+final class SimulatedClients {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int SCAN_CLIENT_COUNT = 32;
+
+  private final SimulatedCluster cluster;
+  private final HistoryRecorder recorder;
+  private final Workload workload;
+  private final RecordLocator locator;
+  private boolean running;
+  private int activeClientCount;
+
+  SimulatedClients(SimulatedCluster cluster, HistoryRecorder recorder) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    Scenario scenario = cluster.scenario;
+    workload =
+        new Workload(
+            cluster.random.nextLong(),
+            "r",
+            scenario.recordCount(),
+            scenario.settings().pageBytes());
+    locator = new RecordLocator(cluster.getKeyring());
+  }
+
+  void startClients() {
+    running = true;
+    for (; activeClientCount < cluster.scenario.clientCount(); activeClientCount++) {
+      sendAttempt(workload.drawRequest(), 1);
+    }
+  }
+
+  /** Stops the clients and runs the simulation until their calls have ended. */
+  void stopClients() {
+    running = false;
+    cluster.events.runUntil(2 * TIMEOUT_NANOS, () -> activeClientCount == 0);
+  }
+
+  /** Runs the simulation until every record is stored; returns false at the timeout. */
+  boolean storeAllRecords(long timeoutNanos) {
+    return sendToAllRecords(workload::createStore, timeoutNanos);
+  }
+
+  /** Runs the simulation until every record is fetched; returns false at the timeout. */
+  boolean fetchAllRecords(long timeoutNanos) {
+    return sendToAllRecords(Request::createFetch, timeoutNanos);
+  }
+
+  private boolean sendToAllRecords(Function<String, Request> createRequest, long timeoutNanos) {
+    var pendingIds = new ArrayDeque<>(workload.getRecordIds());
+    running = true;
+    activeClientCount = SCAN_CLIENT_COUNT;
+    for (int index = 0; index < SCAN_CLIENT_COUNT; index++) {
+      sendToNextRecord(pendingIds, createRequest);
+    }
+    cluster.events.runUntil(timeoutNanos, () -> activeClientCount == 0);
+    stopClients();
+    return pendingIds.isEmpty();
+  }
+
+  private void sendToNextRecord(Queue<String> pendingIds, Function<String, Request> createRequest) {
+    if (!running || pendingIds.isEmpty()) {
+      activeClientCount--;
+      return;
+    }
+    String recordId = pendingIds.remove();
+    sendRequest(
+        createRequest.apply(recordId),
+        answer -> {
+          if (!answer.status().isDefinite()) {
+            pendingIds.add(recordId);
+          }
+          sendToNextRecord(pendingIds, createRequest);
+        });
+  }
+
+  private void sendAttempt(Request request, int attemptNumber) {
+    if (!running) {
+      activeClientCount--;
+      return;
+    }
+    sendRequest(
+        request,
+        answer -> {
+          boolean repeats = workload.acceptAnswer(request.invocation(), answer, attemptNumber);
+          cluster.events.schedule(
+              cluster.random.nextLong(2 * cluster.scenario.thinkNanos()),
+              () ->
+                  sendAttempt(
+                      repeats ? request : workload.drawRequest(), repeats ? attemptNumber + 1 : 1));
+        });
+  }
+
+  private void sendRequest(Request request, Consumer<Answer> callback) {
+    var attempt = new Attempt(request.invocation(), callback);
+    SimulatedGateway gateway = cluster.drawLeader();
+    cluster.events.schedule(
+        TIMEOUT_NANOS, () -> attempt.finish(Answer.createFailure(Status.UNKNOWN, "timeout")));
+    gateway.submitOperation(
+        toOperation(request),
+        outcome -> {
+          Invariant.ANSWERED_AT_MOST_ONCE.check(!attempt.answered, outcome::toString);
+          attempt.answered = true;
+          attempt.finish(toAnswer(gateway.getName(), outcome));
+        });
+  }
+
+  private final class Attempt {
+    private final long startNanos = recorder.getElapsedNanos();
+    private final Invocation invocation;
+    private final Consumer<Answer> callback;
+    private boolean answered;
+    private boolean finished;
+
+    Attempt(Invocation invocation, Consumer<Answer> callback) {
+      this.invocation = invocation;
+      this.callback = callback;
+    }
+
+    void finish(Answer answer) {
+      if (!finished) {
+        finished = true;
+        recorder.recordCall(startNanos, invocation, answer);
+        long delayNanos = answer.status().isDefinite() ? 1 : FAILURE_BACKOFF_NANOS;
+        cluster.events.schedule(delayNanos, () -> callback.accept(answer));
+      }
+    }
+  }
+
+  private Operation toOperation(Request request) {
+    Invocation invocation = request.invocation();
+    byte[] id = invocation.recordId().getBytes(UTF_8);
+    RecordTag tag = locator.computeTag(id);
+    var precondition =
+        new Precondition(toVersions(invocation.ifMatch()), toVersions(invocation.ifNoneMatch()));
+    IdempotencyKey key = null;
+    if (invocation.idempotencyKey() != null) {
+      RecordTag hash = locator.computeTag(invocation.idempotencyKey().getBytes(UTF_8));
+      key = new IdempotencyKey(hash.high(), hash.low(), 0);
+    }
+    return switch (invocation.method()) {
+      case GET -> new Operation.Fetch(tag, precondition, false);
+      case HEAD -> new Operation.Fetch(tag, precondition, true);
+      case PUT -> new Operation.Store(tag, precondition, key, id, request.body());
+      case DELETE -> new Operation.Delete(tag, precondition, key);
+    };
+  }
+
+  private static long @Nullable [] toVersions(@Nullable String etag) {
+    if (etag == null) {
+      return null;
+    }
+    return new long[] {
+      etag.equals(Invocation.ANY_ETAG) ? Precondition.ANY_VERSION : Long.parseLong(etag)
+    };
+  }
+
+  private static Answer toAnswer(String gateway, Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Found found ->
+          new Answer(
+              Status.FOUND,
+              Long.toString(found.version()),
+              Bodies.computeDigest(found.body()),
+              gateway);
+      case Outcome.Metadata metadata -> createAnswer(Status.FOUND, metadata.version(), gateway);
+      case Outcome.NotModified(long version) -> createAnswer(Status.NOT_MODIFIED, version, gateway);
+      case Outcome.Stored(long version, boolean created) ->
+          createAnswer(created ? Status.CREATED : Status.REPLACED, version, gateway);
+      case Outcome.NotFound _ -> Answer.of(Status.NOT_FOUND);
+      case Outcome.Deleted _ -> Answer.of(Status.DELETED);
+      case Outcome.PreconditionFailed _ -> Answer.of(Status.PRECONDITION_FAILED);
+      case Outcome.IdempotencyConflict _ -> Answer.of(Status.UNEXPECTED);
+      case Outcome.Refused refused ->
+          Answer.createFailure(Status.REFUSED, gateway + " " + refused.cause());
+      case Outcome.Unknown _ -> Answer.createFailure(Status.UNKNOWN, gateway);
+    };
+  }
+
+  private static Answer createAnswer(Status status, long version, String gateway) {
+    return new Answer(status, Long.toString(version), null, gateway);
+  }
+}

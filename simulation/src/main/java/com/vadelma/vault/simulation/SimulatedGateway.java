@@ -1,0 +1,129 @@
+package com.vadelma.vault.simulation;
+
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.RecordCache;
+import com.vadelma.vault.shard.ShardEnvironment;
+import com.vadelma.vault.shard.ShardMetrics;
+import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.shard.ShardReplica;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway that runs the production replica of one shard. */
+final class SimulatedGateway implements SimulatedNode {
+  static final int SHARD = 0;
+
+  private final String name;
+  private final SimulatedCluster cluster;
+  private Incarnation current;
+
+  private record Incarnation(
+      SimulatedProcess process, ShardReplica replica, SimulatedLog.Member member) {}
+
+  /** Evicts in insertion order; the production cache draws from an unseeded generator. */
+  private record FifoCache(int capacity, SequencedMap<RecordTag, Outcome.Found> records)
+      implements RecordCache {
+    @Override
+    public Outcome.@Nullable Found get(RecordTag tag) {
+      return records.get(tag);
+    }
+
+    @Override
+    public void put(RecordTag tag, Outcome.Found record) {
+      records.put(tag, record);
+      if (records.size() > capacity) {
+        records.pollFirstEntry();
+      }
+    }
+
+    @Override
+    public void remove(RecordTag tag) {
+      records.remove(tag);
+    }
+  }
+
+  SimulatedGateway(String name, SimulatedCluster cluster) {
+    this.name = name;
+    this.cluster = cluster;
+    current = createIncarnation(name, cluster);
+  }
+
+  private static Incarnation createIncarnation(String name, SimulatedCluster cluster) {
+    SimulatedProcess process = cluster.createProcess();
+    var replica =
+        new ShardReplica(
+            new ShardEnvironment(
+                SHARD,
+                cluster.scenario.settings(),
+                process,
+                cluster.secureRandom,
+                cluster::getKeyring,
+                cluster::getMembership,
+                cluster.network.createTransport(name, process),
+                new FifoCache(cluster.scenario.cacheRecordCount(), new LinkedHashMap<>()),
+                ShardMetrics.NONE,
+                ShardObserver.NONE,
+                Set.of()));
+    return new Incarnation(process, replica, cluster.log.addMember(name, process, replica));
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public SimulatedProcess getProcess() {
+    return current.process();
+  }
+
+  @Override
+  public void crash() {
+    current.process().kill();
+  }
+
+  @Override
+  public void start() {
+    if (!current.process().isAlive()) {
+      current = createIncarnation(name, cluster);
+    }
+  }
+
+  boolean believesItLeads() {
+    return current.member().believesItLeads();
+  }
+
+  ShardReplica getReplica() {
+    return current.replica();
+  }
+
+  /** Returns the directory after applying every committed entry. */
+  Directory catchUpDirectory() {
+    current.member().applyCommittedEntries();
+    return current.replica().getDirectory();
+  }
+
+  void submitOperation(Operation operation, Consumer<Outcome> callback) {
+    Incarnation serving = current;
+    long arrivalEventNumber = cluster.events.getEventNumber();
+    serving
+        .replica()
+        .submit(
+            operation,
+            outcome -> {
+              Invariant.ANSWER_FOLLOWS_BARRIER.check(
+                  outcome instanceof Outcome.Refused
+                      || outcome instanceof Outcome.Unknown
+                      || (serving.member().hasCommittedSince(arrivalEventNumber)
+                          && cluster.traffic.hasContactedAllProviders(name, arrivalEventNumber)),
+                  () -> name + " answered " + outcome.getClass().getSimpleName());
+              callback.accept(outcome);
+            });
+  }
+}

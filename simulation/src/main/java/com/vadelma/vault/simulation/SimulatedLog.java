@@ -1,0 +1,231 @@
+package com.vadelma.vault.simulation;
+
+import com.vadelma.vault.consensus.LogStateMachine;
+import com.vadelma.vault.consensus.ReplicatedLog;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a correct Raft group may do to its state machines, without Raft's messages.
+ *
+ * <p>There is one true log. A leader's entries commit in order while it reaches a majority. An
+ * election keeps a random prefix of the uncommitted entries. A deposed leader is told late, and not
+ * at all while it is cut off; its proposals vanish. Members apply entries with a lag, take
+ * checkpoints, restart from them, and install those of others.
+ */
+final class SimulatedLog {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int ELECTION_ODDS = 4;
+  private static final int CHECKPOINT_ODDS = 30;
+
+  private final EventQueue events;
+  private final RandomGenerator random;
+  private final SimulatedNetwork network;
+  private final DirectoryChecker checker;
+  private final List<Member> members = new ArrayList<>();
+  private final List<Entry> entries = new ArrayList<>();
+  private int committedCount;
+  private long term;
+  private @Nullable Member leader;
+  private @Nullable StoredCheckpoint latestCheckpoint;
+  private double proposalFailureProbability;
+
+  private record Entry(long term, byte[] bytes, Member proposer, long proposedEventNumber) {}
+
+  private record StoredCheckpoint(int appliedCount, byte[] bytes) {}
+
+  SimulatedLog(
+      EventQueue events,
+      RandomGenerator random,
+      SimulatedNetwork network,
+      DirectoryChecker checker) {
+    this.events = events;
+    this.random = random;
+    this.network = network;
+    this.checker = checker;
+    events.schedule(0, this::runTick);
+  }
+
+  /** Makes each proposal, with {@code probability}, report a failure, lost or not. */
+  void setProposalFailureProbability(double probability) {
+    proposalFailureProbability = probability;
+  }
+
+  /** Joins a gateway's new process, in place of its previous one if {@code name} is known. */
+  Member addMember(String name, SimulatedProcess process, LogStateMachine stateMachine) {
+    var member = new Member(name, process, stateMachine);
+    for (Member previous : List.copyOf(members)) {
+      if (previous.name.equals(name)) {
+        members.remove(previous);
+        member.installCheckpoint(random.nextInt(4) == 0 ? null : previous.checkpoint);
+      }
+    }
+    members.add(member);
+    return member;
+  }
+
+  /** Starts a new term, led by any member that reaches a majority. */
+  void electLeader() {
+    List<Member> candidates = members.stream().filter(this::reachesMajority).toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    entries.subList(random.nextInt(committedCount, entries.size() + 1), entries.size()).clear();
+    Member elected = candidates.get(random.nextInt(candidates.size()));
+    long electedTerm = ++term;
+    leader = elected;
+    elected.process.schedule(network.drawLatency(), () -> elected.startLeading(electedTerm));
+  }
+
+  private boolean reachesMajority(Member member) {
+    long reachableCount = members.stream().filter(other -> areConnected(member, other)).count();
+    return reachableCount * 2 > members.size();
+  }
+
+  private boolean areConnected(Member first, Member second) {
+    return first.process.isRunning()
+        && second.process.isRunning()
+        && network.areConnected(first.name, second.name);
+  }
+
+  private void runTick() {
+    if (leader != null && reachesMajority(leader)) {
+      commitEntries(term, entries.size());
+    } else if (random.nextInt(ELECTION_ODDS) == 0 || term == 0) {
+      electLeader();
+    }
+    for (Member member : members) {
+      if (leader != null && areConnected(member, leader) && random.nextBoolean()) {
+        member.followLeader();
+      }
+      if (member.process.isRunning() && random.nextInt(CHECKPOINT_ODDS) == 0) {
+        member.takeCheckpoint();
+      }
+    }
+    events.schedule(TICK_NANOS, this::runTick);
+  }
+
+  private void commitEntries(long expectedTerm, int count) {
+    Member current = leader;
+    if (expectedTerm != term || current == null || !reachesMajority(current)) {
+      return;
+    }
+    for (; committedCount < count; committedCount++) {
+      Entry entry = entries.get(committedCount);
+      entry.proposer().lastCommittedEventNumber = entry.proposedEventNumber();
+      checker.onEntryCommitted(entry.term(), entry.bytes());
+    }
+    int applicableCount = committedCount;
+    current.process.execute(() -> current.applyEntries(applicableCount));
+  }
+
+  /** One process's membership. */
+  final class Member implements ReplicatedLog {
+    private final String name;
+    private final SimulatedProcess process;
+    private final LogStateMachine stateMachine;
+    private @Nullable StoredCheckpoint checkpoint;
+    private int appliedCount;
+    private long lastCommittedEventNumber;
+
+    /** The term in which this member believes that it leads, or 0. */
+    private long leadingTerm;
+
+    private Member(String name, SimulatedProcess process, LogStateMachine stateMachine) {
+      this.name = name;
+      this.process = process;
+      this.stateMachine = stateMachine;
+    }
+
+    boolean believesItLeads() {
+      return process.isAlive() && leadingTerm != 0;
+    }
+
+    /** Returns whether an entry that this member proposed since {@code eventNumber} committed. */
+    boolean hasCommittedSince(long eventNumber) {
+      return lastCommittedEventNumber >= eventNumber;
+    }
+
+    void applyCommittedEntries() {
+      applyEntries(committedCount);
+    }
+
+    @Override
+    public void propose(long proposalTerm, byte[] entry, Runnable onFailure) {
+      checker.onEntryProposed(entry);
+      boolean fails = random.nextDouble() < proposalFailureProbability;
+      if (fails || proposalTerm != leadingTerm) {
+        events.schedule(network.drawLatency(), onFailure);
+      }
+      if (proposalTerm == term && !(fails && random.nextBoolean())) {
+        entries.add(new Entry(term, entry, this, events.getEventNumber()));
+        int count = entries.size();
+        events.schedule(2 * network.drawLatency(), () -> commitEntries(proposalTerm, count));
+      }
+    }
+
+    private void startLeading(long electedTerm) {
+      if (electedTerm > leadingTerm) {
+        leadingTerm = electedTerm;
+        stateMachine.startLeading(this, electedTerm);
+      }
+    }
+
+    private void followLeader() {
+      // The notice that a leader is deposed may come after its successor's entries.
+      if (leadingTerm != 0 && leadingTerm != term && random.nextBoolean()) {
+        leadingTerm = 0;
+        stateMachine.stopLeading();
+      }
+      if (leadingTerm == 0 && !equals(leader) && random.nextInt(CHECKPOINT_ODDS) == 0) {
+        installCheckpoint(latestCheckpoint);
+      }
+      applyCommittedEntries();
+    }
+
+    private void applyEntries(int count) {
+      while (appliedCount < count) {
+        Entry entry = entries.get(appliedCount++);
+        stateMachine.applyEntry(entry.term(), entry.bytes());
+      }
+    }
+
+    /** Writes the checkpoint later, while the state machine goes on. */
+    private void takeCheckpoint() {
+      LogStateMachine.Checkpoint captured = stateMachine.captureCheckpoint();
+      int capturedCount = appliedCount;
+      process.schedule(
+          random.nextLong(5 * TICK_NANOS),
+          () -> {
+            var output = new ByteArrayOutputStream();
+            try {
+              captured.writeTo(output);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+            checkpoint = new StoredCheckpoint(capturedCount, output.toByteArray());
+            latestCheckpoint = checkpoint;
+          });
+    }
+
+    private void installCheckpoint(@Nullable StoredCheckpoint stored) {
+      if (stored == null) {
+        return;
+      }
+      try {
+        stateMachine.readCheckpoint(new ByteArrayInputStream(stored.bytes())).run();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      checkpoint = stored;
+      appliedCount = stored.appliedCount();
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package com.vadelma.vault.simulation;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.provider.MemoryDisk;
+import com.vadelma.vault.provider.StorageEnvironment;
+import com.vadelma.vault.provider.StorageService;
+import com.vadelma.vault.provider.StorageSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node that runs the production storage engine on a disk in memory. */
+final class SimulatedStorageNode implements SimulatedNode {
+  private static final int SEGMENT_BYTES = 64 << 10;
+  private static final StorageSettings SETTINGS =
+      new StorageSettings(
+          SEGMENT_BYTES,
+          Long.MAX_VALUE,
+          2 * SEGMENT_BYTES,
+          Duration.ofSeconds(8),
+          1 << 20,
+          8 << 20);
+  private static final int FLIPPED_BIT_COUNT = 20;
+
+  private final StorageMember member;
+  private final SimulatedCluster cluster;
+  private MemoryDisk disk = new MemoryDisk();
+  private MemoryDisk diskImage = new MemoryDisk();
+  private SimulatedProcess process;
+  private @Nullable StorageService service;
+  private boolean failsNextSync;
+  private boolean forgesShares;
+
+  SimulatedStorageNode(StorageMember member, SimulatedCluster cluster) {
+    this.member = member;
+    this.cluster = cluster;
+    process = cluster.createProcess();
+    process.kill();
+  }
+
+  @Override
+  public String getName() {
+    return member.name();
+  }
+
+  @Override
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Half of the crashes end only the process, so the page cache survives until a later one. */
+  @Override
+  public void crash() {
+    process.kill();
+    setSyncFailure(false);
+    if (cluster.random.nextBoolean()) {
+      disk.losePower(cluster.random);
+    }
+  }
+
+  @Override
+  public void start() {
+    setSyncFailure(false);
+    if (process.isAlive()) {
+      return;
+    }
+    process = cluster.createProcess();
+    try {
+      service =
+          StorageService.open(
+              new StorageEnvironment(
+                  member.provider(),
+                  cluster.random.nextLong(),
+                  SETTINGS,
+                  disk,
+                  new DiskThread(process),
+                  new DiskThread(process),
+                  Runnable::run,
+                  cluster.network.createTransport(member.name(), process)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Makes the node crash between a write and its sync. */
+  void setSyncFailure(boolean enabled) {
+    failsNextSync = enabled;
+    disk.setSyncFailure(enabled);
+  }
+
+  void saveDiskImage() {
+    diskImage = disk.copyDurableState();
+  }
+
+  void restoreDiskImage() {
+    disk = diskImage.copyDurableState();
+  }
+
+  void wipeDisk() {
+    disk = new MemoryDisk();
+  }
+
+  void corruptDisk() {
+    for (int count = 0; count < FLIPPED_BIT_COUNT; count++) {
+      disk.flipBit(cluster.random);
+    }
+  }
+
+  void setDiskFull(boolean full) {
+    long freeBytes = cluster.random.nextInt(4 * SEGMENT_BYTES);
+    disk.setCapacityBytes(full ? disk.getUsedBytes() + freeBytes : Long.MAX_VALUE);
+  }
+
+  /** Makes the node send altered shares to gateways, as a dishonest operator could. */
+  void setForgingShares(boolean enabled) {
+    forgesShares = enabled;
+  }
+
+  boolean holdsShare(Label label) {
+    List<Response.Reply> replies = new ArrayList<>();
+    Objects.requireNonNull(service).handleRequest(new Request.Get(List.of(label)), replies::add);
+    return replies.getFirst() instanceof Response.Shares reply && reply.shares().getFirst() != null;
+  }
+
+  void handleRequest(Request request, boolean isFromGateway, Consumer<Response> callback) {
+    if (!process.isAlive()) {
+      callback.accept(new Response.Unreachable("connection refused"));
+      return;
+    }
+    StorageService current = Objects.requireNonNull(service);
+    process.runTask(
+        () ->
+            current.handleRequest(
+                request,
+                reply -> {
+                  if (forgesShares && isFromGateway && reply instanceof Response.Shares shares) {
+                    shares.shares().stream().filter(Objects::nonNull).forEach(this::alterShare);
+                  }
+                  callback.accept(reply);
+                }));
+  }
+
+  private void alterShare(byte[] share) {
+    share[cluster.random.nextInt(share.length)] ^= 1;
+  }
+
+  /** Runs tasks in order, each after a delay that stands for the disk's latency. */
+  private final class DiskThread implements Scheduler {
+    private final SimulatedProcess owner;
+    private long lastDueNanos;
+
+    DiskThread(SimulatedProcess owner) {
+      this.owner = owner;
+    }
+
+    @Override
+    public long nanoTime() {
+      return owner.nanoTime();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      long nowNanos = cluster.events.getNowNanos();
+      long delayNanos = cluster.random.nextLong(cluster.scenario.meanLatencyNanos());
+      lastDueNanos = Math.max(lastDueNanos, nowNanos + delayNanos);
+      schedule(lastDueNanos - nowNanos, task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      owner.schedule(
+          delayNanos,
+          () -> {
+            try {
+              task.run();
+            } catch (UncheckedIOException e) {
+              if (!failsNextSync) {
+                throw e;
+              }
+              crash();
+            }
+          });
+    }
+  }
+}

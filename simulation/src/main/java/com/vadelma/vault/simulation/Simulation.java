@@ -1,0 +1,179 @@
+package com.vadelma.vault.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.history.Call;
+import com.vadelma.vault.history.History;
+import com.vadelma.vault.history.HistoryChecker;
+import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.history.Violation;
+import com.vadelma.vault.protocol.Label;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One deterministic run: load the records, then twice inject faults under load, end them, read
+ * everything back and wait for repair.
+ */
+final class Simulation {
+  private static final int EPISODE_COUNT = 2;
+  private static final long EPISODE_NANOS = SECONDS.toNanos(4);
+  private static final long SERVICE_TIMEOUT_NANOS = SECONDS.toNanos(20);
+
+  /** A repair request to a node that then crashes is retried after its timeout of 120 s. */
+  private static final int REPAIR_TIMEOUT_SECONDS = 180;
+
+  private final SimulatedCluster cluster;
+  private final HistoryRecorder recorder;
+  private final SimulatedClients clients;
+
+  /** The outcome of a seed, with counts that show how much of the engine it exercised. */
+  record Report(
+      Scenario scenario,
+      List<Violation> violations,
+      History history,
+      long eventCount,
+      long relocationCount,
+      long releaseCount) {}
+
+  private Simulation(long seed) {
+    cluster = new SimulatedCluster(seed);
+    recorder = new HistoryRecorder(seed, cluster.events::getNowNanos);
+    clients = new SimulatedClients(cluster, recorder);
+  }
+
+  static Report runSeed(long seed) {
+    var simulation = new Simulation(seed);
+    List<Violation> violations = new ArrayList<>();
+    try {
+      simulation.runEpisodes();
+      violations.addAll(HistoryChecker.findViolations(simulation.recorder.getHistory()));
+    } catch (Invariant.ViolatedException e) {
+      violations.add(simulation.toViolation(e.invariant.name(), e));
+    } catch (RuntimeException e) {
+      violations.add(simulation.toViolation("NO_UNCAUGHT_EXCEPTION", e));
+    }
+    SimulatedCluster cluster = simulation.cluster;
+    return new Report(
+        cluster.scenario,
+        violations,
+        simulation.recorder.getHistory(),
+        cluster.events.getEventNumber(),
+        cluster.directoryChecker.getRelocationCount(),
+        cluster.directoryChecker.getReleaseCount());
+  }
+
+  private Violation toViolation(String rule, RuntimeException cause) {
+    var trace = new StringWriter();
+    cause.printStackTrace(new PrintWriter(trace));
+    return new Violation(rule, "at " + recorder.getElapsedNanos() + " ns: " + trace, List.of());
+  }
+
+  private void runEpisodes() {
+    cluster.startNodes();
+    cluster.events.runFor(SECONDS.toNanos(1));
+    checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "the first stores");
+    for (int episode = 0; episode < EPISODE_COUNT; episode++) {
+      clients.startClients();
+      if (cluster.scenario.hasFaults()) {
+        new FaultInjector(cluster, recorder).runEpisode(EPISODE_NANOS);
+      } else {
+        cluster.events.runFor(EPISODE_NANOS);
+      }
+      cluster.events.runFor(SECONDS.toNanos(1));
+      clients.stopClients();
+      if (cluster.scenario.kind() == Scenario.Kind.PROVIDER_DATA_LOSS) {
+        clients.fetchAllRecords(SECONDS.toNanos(2));
+        checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "overwriting lost records");
+      }
+      checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back");
+      waitForRedundancy();
+    }
+    for (SimulatedGateway gateway : cluster.gateways) {
+      cluster.directoryChecker.checkReplica(gateway.getName(), gateway.catchUpDirectory());
+    }
+    checkSpace();
+    if (!cluster.scenario.hasFaults()) {
+      checkService(
+          recorder.getHistory().calls().stream().allMatch(Call::hasDefiniteAnswer),
+          "a call in a run without faults");
+    }
+  }
+
+  private void checkService(boolean served, String activity) {
+    Invariant.MAKES_PROGRESS.check(
+        served,
+        () ->
+            activity
+                + " failed; last failure "
+                + recorder.getHistory().calls().reversed().stream()
+                    .filter(call -> !call.hasDefiniteAnswer())
+                    .findFirst());
+  }
+
+  private void waitForRedundancy() {
+    for (int seconds = 0; seconds < REPAIR_TIMEOUT_SECONDS; seconds++) {
+      if (findMissingCopy().isEmpty()) {
+        return;
+      }
+      cluster.events.runFor(SECONDS.toNanos(1));
+    }
+    Optional<String> missingCopy = findMissingCopy();
+    Invariant.REDUNDANCY_RETURNS.check(missingCopy.isEmpty(), missingCopy::orElseThrow);
+  }
+
+  /** Looks at the nodes' disks for the shares of live pages and for the unused pads. */
+  private Optional<String> findMissingCopy() {
+    PageTable pages = cluster.committed.getPages();
+    List<Long> livePages = cluster.directoryChecker.listLivePages(cluster.committed);
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      List<Long> slots = new ArrayList<>();
+      for (long page : livePages) {
+        slots.add(pages.getShareSlot(page, provider));
+      }
+      for (Extent extent : pages.getExtents()) {
+        for (int offset = 0; offset < extent.getCapacity(); offset++) {
+          if (extent.hasUnusedPad(offset, provider)) {
+            slots.add(Slots.of(extent.getNumber(), offset));
+          }
+        }
+      }
+      for (long slot : slots) {
+        Extent extent = pages.getExtentOf(slot);
+        Label label = cluster.names.computeShareLabel(provider, extent, slot);
+        for (int nodeId : extent.getReplicas(provider)) {
+          SimulatedStorageNode node = cluster.storageNodes.get(nodeId - 1);
+          if (!node.holdsShare(label)) {
+            return Optional.of(
+                "%s lacks slot %d of %s extent %d with replicas %s"
+                    .formatted(
+                        node.getName(),
+                        slot,
+                        extent.getState(),
+                        extent.getNumber(),
+                        Arrays.toString(extent.getReplicas(provider))));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Allows twice the sweep's target, for the pools and for extents that wait for their release. */
+  private void checkSpace() {
+    long livePages = cluster.committed.getRecords().estimateLivePages();
+    var settings = cluster.scenario.settings();
+    long limit = (long) (2 * settings.spaceFactor() * livePages) + 16L * settings.minPadPoolSize();
+    long pageCount = cluster.committed.getPages().getPageCount();
+    Invariant.SPACE_IS_BOUNDED.check(
+        pageCount <= limit, () -> pageCount + " stored pages for " + livePages + " live pages");
+  }
+}

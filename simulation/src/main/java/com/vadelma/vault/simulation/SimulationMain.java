@@ -1,0 +1,64 @@
+package com.vadelma.vault.simulation;
+
+import com.vadelma.vault.history.History;
+import com.vadelma.vault.history.HistoryChecker;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+
+/** Runs a range of seeds on all cores. With one seed, it also prints the faults of the run. */
+public final class SimulationMain {
+  private static final int PROGRESS_SEEDS = 5000;
+
+  private SimulationMain() {}
+
+  /** Takes the first seed and the number of seeds. The exit code is 0 only if all pass. */
+  public static void main(String[] arguments) {
+    if (arguments.length != 2) {
+      System.err.println("expected two arguments: FIRST_SEED SEED_COUNT");
+      System.exit(2);
+    }
+    long firstSeed = Long.parseLong(arguments[0]);
+    long seedCount = Long.parseLong(arguments[1]);
+    Map<String, Long> totals = new ConcurrentSkipListMap<>();
+    var failedCount = new LongAdder();
+    LongStream.range(firstSeed, firstSeed + seedCount)
+        .parallel()
+        .forEach(
+            seed -> {
+              Simulation.Report report = Simulation.runSeed(seed);
+              if (seedCount == 1) {
+                printDetails(report);
+              }
+              if (!report.violations().isEmpty()) {
+                failedCount.increment();
+                System.out.printf(
+                    "seed %d (%s) FAILED %s%n",
+                    seed, report.scenario().kind(), report.violations().getFirst().formatReport());
+              }
+              addTotals(totals, report);
+            });
+    System.out.printf("%d of %d seeds failed; %s%n", failedCount.sum(), seedCount, totals);
+    System.exit(failedCount.sum() == 0 ? 0 : 1);
+  }
+
+  private static void printDetails(Simulation.Report report) {
+    System.out.println(report.scenario());
+    for (History.Event event : report.history().events()) {
+      System.out.printf("%8.3f s  %s%n", event.timeNanos() / 1e9, event.description());
+    }
+  }
+
+  private static void addTotals(Map<String, Long> totals, Simulation.Report report) {
+    HistoryChecker.countStatuses(report.history())
+        .forEach((status, count) -> totals.merge(status.name(), count, Long::sum));
+    totals.merge("events", report.eventCount(), Long::sum);
+    totals.merge("relocations", report.relocationCount(), Long::sum);
+    totals.merge("released extents", report.releaseCount(), Long::sum);
+    long finishedCount = totals.merge("seeds", 1L, Long::sum);
+    if (finishedCount % PROGRESS_SEEDS == 0) {
+      System.err.println(finishedCount + " seeds finished");
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package com.vadelma.vault.simulation;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Watches the traffic between gateways and storage nodes and checks the invariants that concern it.
+ */
+final class TrafficChecker {
+  private final Directory committed;
+  private final ItemNames names;
+  private final Scenario scenario;
+  private final Map<Label, Share> shares = new HashMap<>();
+  private final Long2IntMap providersByIdentifier = new Long2IntOpenHashMap();
+  private final LongSet sharePrefixes = new LongOpenHashSet();
+
+  /** Per gateway and provider, the event that sent the latest request to have been answered. */
+  private final Map<String, long[]> contactEventNumbers = new HashMap<>();
+
+  /** The node sets are bit masks of node ids. */
+  private static final class Share {
+    final Request.Put put;
+    long acknowledgingNodes;
+    long readNodes;
+
+    Share(Request.Put put) {
+      this.put = put;
+    }
+  }
+
+  TrafficChecker(Directory committed, ItemNames names, Scenario scenario) {
+    this.committed = committed;
+    this.names = names;
+    this.scenario = scenario;
+  }
+
+  void onRequestSent(StorageMember node, Request request) {
+    switch (request) {
+      case Request.Put put -> checkPut(node, put);
+      case Request.Get get when !scenario.hasFaults() ->
+          get.labels().forEach(label -> checkRead(node, label));
+      case Request.Delete delete -> delete.extents().forEach(label -> checkDelete(node, label));
+      default -> {}
+    }
+  }
+
+  void onResponseSent(StorageMember node, Request request, Response response) {
+    List<Label> durableLabels = List.of();
+    if (request instanceof Request.Put put && response instanceof Response.Done) {
+      durableLabels = put.labels();
+    } else if (response instanceof Response.Labels listing) {
+      durableLabels = listing.labels();
+    }
+    durableLabels.forEach(label -> getShare(label).acknowledgingNodes |= 1L << node.id());
+  }
+
+  void onReplyReceived(String receiver, StorageMember node, long sentEventNumber) {
+    long[] numbers = getContactEventNumbers(receiver);
+    numbers[node.provider()] = Math.max(numbers[node.provider()], sentEventNumber);
+  }
+
+  /** Returns whether each provider answered a request that was sent since {@code eventNumber}. */
+  boolean hasContactedAllProviders(String gateway, long eventNumber) {
+    return Arrays.stream(getContactEventNumbers(gateway)).allMatch(sent -> sent >= eventNumber);
+  }
+
+  /** Returns how many of {@code nodeIds} have ever reported the share as durable. */
+  int countCopies(Label label, int[] nodeIds) {
+    Share share = shares.get(label);
+    long nodes = share == null ? 0 : share.acknowledgingNodes;
+    int count = 0;
+    for (int nodeId : nodeIds) {
+      count += (int) (nodes >> nodeId & 1);
+    }
+    return count;
+  }
+
+  private long[] getContactEventNumbers(String name) {
+    return contactEventNumbers.computeIfAbsent(name, _ -> new long[Membership.PROVIDER_COUNT]);
+  }
+
+  private Share getShare(Label label) {
+    return Objects.requireNonNull(shares.get(label), "label that was never written");
+  }
+
+  @SuppressWarnings("ReferenceEquality") // One round sends one object to all replicas.
+  private void checkPut(StorageMember node, Request.Put put) {
+    int pageBytes = scenario.settings().pageBytes();
+    Invariant.ONE_ITEM_SIZE.check(
+        put.shares().length == put.labels().size() * pageBytes,
+        () -> put.shares().length + " bytes for " + put.labels().size() + " labels");
+    checkIdentifier(node, put.owner());
+    checkIdentifier(node, put.extent().high());
+    for (int index = 0; index < put.labels().size(); index++) {
+      Label label = put.labels().get(index);
+      checkIdentifier(node, label.high());
+      Share earlier = shares.putIfAbsent(label, new Share(put));
+      Invariant.LABEL_WRITTEN_ONCE.check(earlier == null || earlier.put == put, label::toString);
+      Invariant.SHARES_ARE_DISTINCT.check(
+          earlier != null
+              || sharePrefixes.add(ByteBuffer.wrap(put.shares()).getLong(index * pageBytes)),
+          label::toString);
+    }
+  }
+
+  private void checkIdentifier(StorageMember node, long identifier) {
+    int provider = providersByIdentifier.computeIfAbsent(identifier, _ -> node.provider());
+    Invariant.NO_IDENTIFIER_AT_TWO_PROVIDERS.check(
+        provider == node.provider(), () -> Long.toHexString(identifier));
+  }
+
+  /** A hedge asks other nodes, so a second round shows as a second request to one node. */
+  private void checkRead(StorageMember node, Label label) {
+    Share share = getShare(label);
+    Invariant.LABEL_READ_ONCE.check((share.readNodes & 1L << node.id()) == 0, label::toString);
+    share.readNodes |= 1L << node.id();
+  }
+
+  private void checkDelete(StorageMember node, Label label) {
+    ItemId id = names.decodeExtentLabel(node.provider(), label);
+    Extent extent = committed.getPages().findExtent(id.sequence());
+    Invariant.NO_DELETE_WHILE_REFERENCED.check(
+        id.kind() != ItemId.KIND_DATA
+            || extent == null
+            || Arrays.stream(extent.getReplicas(node.provider())).noneMatch(n -> n == node.id()),
+        () -> "extent " + id.sequence() + " is deleted at its replica " + node.name());
+  }
+}
