@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard;
 
-import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership;
@@ -12,6 +11,7 @@ import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.HedgedRead.ShareRead;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -140,10 +140,12 @@ final class PageReader {
     }
 
     private @Nullable List<PageEntry> openPage(List<byte[]> candidate) {
-byte[][] expanded = new byte[Slots.SHARE_COUNT][];
-Arrays.setAll(expanded, index -> keys.expandShare(candidate.get(index), context.settings.pageBytes()));
-return cipher.openPage(slot, XorShares.combineShares(expanded[0], expanded[1], expanded[2], expanded[3]));
-}
+      byte[][] expanded = new byte[Slots.SHARE_COUNT][];
+      Arrays.setAll(
+          expanded, index -> keys.expandShare(candidate.get(index), context.settings.pageBytes()));
+      return cipher.openPage(
+          slot, XorShares.combineShares(expanded[0], expanded[1], expanded[2], expanded[3]));
+    }
 
     private void finishRead(@Nullable List<PageEntry> entries) {
       pagesInFlight--;

@@ -201,7 +201,13 @@ final class PageWriter {
         long padSlot = padPool.takePad(provider, slot);
         shareSlots[index][provider] = padSlot;
         byte[] output = scratch[step % scratch.length];
-        keys.applyPad(context.pages.getExtentOf(padSlot), provider, padSlot, context.settings.padSeedBytes(), share, output);
+        keys.applyPad(
+            context.pages.getExtentOf(padSlot),
+            provider,
+            padSlot,
+            context.settings.padSeedBytes(),
+            share,
+            output);
         share = output;
       }
       if (!context.environment.observer().equals(ShardObserver.NONE)) {

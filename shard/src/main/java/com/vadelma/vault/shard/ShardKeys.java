@@ -96,7 +96,8 @@ final class ShardKeys {
   }
 
   /** Writes {@code input} XOR the full-length pad of a slot in {@code extent} to {@code output}. */
-  void applyPad(Extent extent, int provider, long slot, int seedBytes, byte[] input, byte[] output) {
+  void applyPad(
+      Extent extent, int provider, long slot, int seedBytes, byte[] input, byte[] output) {
     if (seedBytes == 0) {
       getPadGenerator(extent).applyPad(provider, slot, input, output, 0);
     } else {
