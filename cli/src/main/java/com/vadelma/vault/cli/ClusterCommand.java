@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "cluster",
     description = "Run a cluster on this machine, one process per node.",
-    subcommands = ClusterStartCommand.class)
+    subcommands = {ClusterStartCommand.class, ClusterRestartCommand.class})
 final class ClusterCommand {
   @Command(name = "stop", description = "Stop all nodes. Their data stays.")
   void stopCluster(@Mixin DirectoryOption directory) throws IOException {

@@ -26,7 +26,7 @@ final class FailureHandler implements CommandLine.IExecutionExceptionHandler {
     return switch (failure) {
       case PreconditionFailedException _ -> ExitCode.PRECONDITION_FAILED;
       case OutcomeUnknownException _ -> ExitCode.OUTCOME_UNKNOWN;
-      case VaultException _ -> ExitCode.REFUSED;
+      case VaultException _, ClusterObserver.UnreachableException _ -> ExitCode.REFUSED;
       case ConfigException _, IllegalArgumentException _, NoSuchFileException _ -> ExitCode.USAGE;
       case IOException _ -> ExitCode.FAILURE;
       default -> {

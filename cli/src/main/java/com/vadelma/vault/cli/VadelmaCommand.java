@@ -23,19 +23,25 @@ import picocli.CommandLine.Command;
 public final class VadelmaCommand {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
-          // One command on each line, in the order of the help text.
-          ClusterCommand.class, //
-          PutCommand.class, //
-          GetCommand.class, //
-          DeleteCommand.class, //
-          ImportCommand.class, //
-          ExportCommand.class, //
-          BenchCommand.class, //
-          VerifyCommand.class, //
-          RecoverCommand.class, //
-          OverrideVoteFloorCommand.class, //
-          InitCommand.class //
-          );
+          // In the order of the help text.
+          DemoCommand.class,
+          ClusterCommand.class,
+          PutCommand.class,
+          GetCommand.class,
+          DeleteCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          BenchCommand.class,
+          VerifyCommand.class,
+          StatusCommand.class,
+          InitCommand.class,
+          GatewayCommand.class,
+          ProviderCommand.class,
+          MembershipCommand.class,
+          SafeToStopCommand.class,
+          CertificatesCommand.class,
+          RecoverCommand.class,
+          OverrideVoteFloorCommand.class);
 
   private VadelmaCommand() {}
 

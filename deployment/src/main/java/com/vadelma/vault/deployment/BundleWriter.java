@@ -64,12 +64,12 @@ final class BundleWriter {
         nodes);
   }
 
-  List<Path> renewCertificates(int validityDays) throws IOException {
+  List<Path> renewCertificates() throws IOException {
     var files = new ArrayList<Path>();
     for (var entry : listCertificateHosts().entrySet()) {
       Path file = getTlsFile(entry.getKey(), NodeTls.CERTIFICATE_FILE);
       PublicKey publicKey = PemFiles.readCertificate(file).getPublicKey();
-      issueCertificate(entry.getKey(), publicKey, entry.getValue(), validityDays);
+      issueCertificate(entry.getKey(), publicKey, entry.getValue());
       files.add(file);
     }
     return files;
@@ -102,11 +102,10 @@ final class BundleWriter {
     copyIfAbsent(NodeTls.GATEWAY_AUTHORITY_FILE, getTlsFile(node, ""));
     copyIfAbsent(NodeTls.PROVIDER_AUTHORITY_FILE, getTlsFile(node, ""));
     PublicKey publicKey = CertificateAuthority.writeNewKey(getTlsFile(node, NodeTls.KEY_FILE));
-    issueCertificate(node, publicKey, hosts, topology.resolveCertificateDays());
+    issueCertificate(node, publicKey, hosts);
   }
 
-  private void issueCertificate(
-      NodeIdentity node, PublicKey publicKey, List<String> hosts, int validityDays)
+  private void issueCertificate(NodeIdentity node, PublicKey publicKey, List<String> hosts)
       throws IOException {
     String authorityFile =
         node.isGateway() ? NodeTls.GATEWAY_AUTHORITY_FILE : NodeTls.PROVIDER_AUTHORITY_FILE;
@@ -116,7 +115,7 @@ final class BundleWriter {
             node,
             publicKey,
             hosts,
-            Duration.ofDays(validityDays));
+            Duration.ofDays(topology.resolveCertificateDays()));
   }
 
   private ClusterFile.Node writeProviderBundle(Topology.Node node) throws IOException {

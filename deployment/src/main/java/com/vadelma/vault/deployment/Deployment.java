@@ -7,9 +7,6 @@ import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.KeyWrapping;
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.Membership.GatewayMember;
-import com.vadelma.vault.common.Membership.StorageKind;
-import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.crypto.Keyring;
 import java.io.IOException;
@@ -17,8 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -103,6 +100,7 @@ public final class Deployment {
   public Membership replaceTopology(Topology topology) throws IOException {
     new TopologyValidator(getTopologyFile(), topology).validateTopology();
     checkFixedKeys(topology, readState());
+    checkRemovals(topology, readState().membership());
     DurableFiles.writeAtomically(getTopologyFile(), topology.toToml());
     return writeBundles();
   }
@@ -116,15 +114,25 @@ public final class Deployment {
     Topology topology = readTopology();
     DeploymentState state = readState();
     checkFixedKeys(topology, state);
-    state = updateMembership(state, topology);
+    checkRemovals(topology, state.membership());
+    var nodeNames = new LinkedHashSet<>(state.storageNodeNames());
+    topology.nodes().forEach(node -> nodeNames.add(node.name()));
+    Membership target = topology.toMembership(List.copyOf(nodeNames));
+    state = state.withMembers(List.copyOf(nodeNames), state.membership());
     Json.writeFileDurably(getStateFile(), state);
     Json.writeFileDurably(getClusterFile(), new BundleWriter(this, topology, state).writeBundles());
-    return state.membership();
+    return target;
+  }
+
+  /** Remembers a membership that the cluster has committed, for the bundles of new gateways. */
+  public void recordMembership(Membership committed) throws IOException {
+    DeploymentState state = readState();
+    Json.writeFileDurably(getStateFile(), state.withMembers(state.storageNodeNames(), committed));
   }
 
   /** Issues every node a new certificate for its existing key, and returns the files written. */
-  public List<Path> renewCertificates(int validityDays) throws IOException {
-    return new BundleWriter(this, readTopology(), readState()).renewCertificates(validityDays);
+  public List<Path> renewCertificates() throws IOException {
+    return new BundleWriter(this, readTopology(), readState()).renewCertificates();
   }
 
   Path getAuthorityFile(String name) {
@@ -180,6 +188,7 @@ public final class Deployment {
         new Credentials.Credential("admin", Credentials.hashToken(token), rights, List.of(), 0);
     new Credentials(1, List.of(admin)).writeDurably(getAuthorityFile(CREDENTIALS_FILE));
 
+    List<String> nodeNames = topology.nodes().stream().map(Topology.Node::name).toList();
     Json.writeFileDurably(
         getStateFile(),
         new DeploymentState(
@@ -189,8 +198,8 @@ public final class Deployment {
             topology.resolveSettings().toSettings().padSeedBytes(),
             topology.resolveShardCount(),
             topology.resolveReplicaCount(),
-            List.of(),
-            new Membership(0, List.of(), List.of())));
+            nodeNames,
+            topology.toMembership(nodeNames)));
   }
 
   private void checkFixedKeys(Topology topology, DeploymentState state) {
@@ -215,48 +224,23 @@ public final class Deployment {
     }
   }
 
-  private static DeploymentState updateMembership(DeploymentState state, Topology topology) {
-    var names = new ArrayList<>(state.storageNodeNames());
-    var nodes = new ArrayList<StorageMember>();
-    for (Topology.Node node : topology.nodes()) {
-      if (!names.contains(node.name())) {
-        names.add(node.name());
-      }
-      nodes.add(
-          new StorageMember(
-              names.indexOf(node.name()) + 1,
-              node.name(),
-              node.provider(),
-              node.resolveOperator(),
-              node.postgresql() == null ? StorageKind.NATIVE : StorageKind.POSTGRESQL,
-              Objects.requireNonNullElse(node.machine(), node.host()),
-              node.host(),
-              node.port(),
-              Boolean.TRUE.equals(node.draining())));
+  private void checkRemovals(Topology topology, Membership committed) {
+    var activeNames = new LinkedHashSet<String>();
+    committed.gateways().stream()
+        .filter(gateway -> !gateway.draining())
+        .forEach(gateway -> activeNames.add(gateway.name()));
+    committed.nodes().stream()
+        .filter(node -> !node.draining())
+        .forEach(node -> activeNames.add(node.name()));
+    topology.gateways().forEach(gateway -> activeNames.remove(gateway.name()));
+    topology.nodes().forEach(node -> activeNames.remove(node.name()));
+    if (!activeNames.isEmpty()) {
+      throw new ConfigException(
+          getTopologyFile(),
+          "name",
+          "%s must be drained before removal; restore each entry with draining = true, and run 'vadelma membership apply'"
+              .formatted(activeNames));
     }
-    List<GatewayMember> gateways =
-        topology.gateways().stream()
-            .map(
-                gateway ->
-                    new GatewayMember(
-                        gateway.name(),
-                        gateway.host(),
-                        gateway.port(),
-                        gateway.resolveForwardPort(),
-                        gateway.resolveRaftPort(),
-                        Boolean.TRUE.equals(gateway.draining())))
-            .toList();
-    Membership previous = state.membership();
-    boolean isUnchanged = previous.gateways().equals(gateways) && previous.nodes().equals(nodes);
-    return new DeploymentState(
-        state.formatVersion(),
-        state.clusterId(),
-        state.pageBytes(),
-        state.padSeedBytes(),
-        state.shardCount(),
-        state.replicaCount(),
-        names,
-        isUnchanged ? previous : new Membership(previous.version() + 1, gateways, nodes));
   }
 
   private static List<Path> listDirectory(Path path) throws IOException {

@@ -4,9 +4,11 @@ import com.vadelma.vault.common.Membership;
 import java.util.List;
 
 /**
- * The file {@code authority/deployment.json}: what {@code init} fixed, and what was deployed last.
+ * The file {@code authority/deployment.json}: what {@code init} fixed, and what has changed since.
  *
  * @param storageNodeNames every storage node that ever existed; a node's id is its index plus one
+ * @param membership the last one that the cluster is known to have committed. A new gateway starts
+ *     from it, because gateways take each other's membership files for committed.
  */
 record DeploymentState(
     int formatVersion,
@@ -18,4 +20,16 @@ record DeploymentState(
     List<String> storageNodeNames,
     Membership membership) {
   static final int FORMAT_VERSION = 1;
+
+  DeploymentState withMembers(List<String> newNodeNames, Membership newMembership) {
+    return new DeploymentState(
+        formatVersion,
+        clusterId,
+        pageBytes,
+        padSeedBytes,
+        shardCount,
+        replicaCount,
+        newNodeNames,
+        newMembership);
+  }
 }

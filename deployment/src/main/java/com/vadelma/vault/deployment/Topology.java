@@ -10,6 +10,10 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.vadelma.vault.common.ConfigFiles;
 import com.vadelma.vault.common.KeyWrapping;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.PostgresqlConnection;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,6 +64,11 @@ public record Topology(
       return Objects.requireNonNullElse(raftPort, port + 2);
     }
 
+    GatewayMember toMember() {
+      return new GatewayMember(
+          name, host, port, resolveForwardPort(), resolveRaftPort(), Boolean.TRUE.equals(draining));
+    }
+
     String formatUrl() {
       return "https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     }
@@ -80,6 +89,19 @@ public record Topology(
       @Nullable Long reserveMib,
       @Nullable PostgresqlConnection postgresql,
       @Nullable Boolean draining) {
+    StorageMember toMember(int id) {
+      return new StorageMember(
+          id,
+          name,
+          provider,
+          resolveOperator(),
+          postgresql == null ? StorageKind.NATIVE : StorageKind.POSTGRESQL,
+          Objects.requireNonNullElse(machine, host),
+          host,
+          port,
+          Boolean.TRUE.equals(draining));
+    }
+
     String resolveOperator() {
       return Objects.requireNonNullElse(operator, "provider-" + provider);
     }
@@ -111,6 +133,14 @@ public record Topology(
   public Topology withMembers(List<Gateway> newGateways, List<Node> newNodes) {
     return new Topology(
         shards, replicas, cacheMib, certificateDays, settings, keyring, newGateways, newNodes);
+  }
+
+  /** Returns the members at version 1. A node's id is its index in {@code nodeNames} plus one. */
+  Membership toMembership(List<String> nodeNames) {
+    return new Membership(
+        1,
+        gateways.stream().map(Gateway::toMember).toList(),
+        nodes.stream().map(node -> node.toMember(nodeNames.indexOf(node.name()) + 1)).toList());
   }
 
   int resolveShardCount() {

@@ -61,10 +61,17 @@ class DeploymentTest {
 
   @Test
   void nodeIdIsNeverGivenToAnotherNode() throws IOException {
-    assertThat(replaceLastNode("first").nodes().getLast().id()).isEqualTo(13);
-    Membership membership = replaceLastNode("second");
+    assertThat(addNode("first").nodes().getLast().id()).isEqualTo(13);
+    Membership membership = addNode("second");
     assertThat(membership.nodes().getLast().id()).isEqualTo(14);
     assertThat(membership.nodes().getFirst().id()).isEqualTo(1);
+  }
+
+  @Test
+  void memberCannotLeaveTheTopologyUndrained() throws IOException {
+    deployment.recordMembership(addNode("first"));
+    assertThatThrownBy(() -> deployment.replaceTopology(topology))
+        .hasMessageContaining("[first] must be drained");
   }
 
   @Test
@@ -74,9 +81,9 @@ class DeploymentTest {
     assertThatThrownBy(deployment::writeBundles).hasMessageContainingAll("'shards'", "set it to 6");
   }
 
-  private Membership replaceLastNode(String name) throws IOException {
+  private Membership addNode(String name) throws IOException {
     var nodes = new ArrayList<>(topology.nodes());
-    nodes.set(nodes.size() - 1, LocalTopology.createNode(name, 3, 7100));
+    nodes.add(LocalTopology.createNode(name, 3, 7100));
     return deployment.replaceTopology(topology.withMembers(topology.gateways(), nodes));
   }
 }

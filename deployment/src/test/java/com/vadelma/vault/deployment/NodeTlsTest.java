@@ -112,7 +112,7 @@ class NodeTlsTest {
     runHandshake(loadTls("g0").createClientContext(PROVIDER_NODE), server);
     Instant oldExpiry = tls.getCertificateExpiry();
 
-    deployment.renewCertificates(1000);
+    renewCertificates();
 
     Polling.waitUntil(Duration.ofSeconds(30), () -> tls.getCertificateExpiry().isAfter(oldExpiry));
     SSLSession session =
@@ -125,7 +125,7 @@ class NodeTlsTest {
   void certificateOfAnotherNodeIsIgnoredOnReload() throws Exception {
     NodeTls tls = loadTls("p0-n0");
     Instant expiry = tls.getCertificateExpiry();
-    deployment.renewCertificates(1000);
+    renewCertificates();
     copyFile(
         getTlsFile("p0-n1", NodeTls.CERTIFICATE_FILE),
         getTlsFile("p0-n0", NodeTls.CERTIFICATE_FILE));
@@ -133,6 +133,12 @@ class NodeTlsTest {
     Thread.sleep(1100);
 
     assertThat(tls.getCertificateExpiry()).isEqualTo(expiry);
+  }
+
+  private void renewCertificates() throws IOException {
+    Path file = deployment.getTopologyFile();
+    Files.writeString(file, "certificate_days = 1000\n" + Files.readString(file));
+    deployment.renewCertificates();
   }
 
   private NodeTls loadTls(String name) {

@@ -17,6 +17,7 @@ import com.vadelma.vault.gateway.http.ExportRoutes;
 import com.vadelma.vault.gateway.http.HttpServer;
 import com.vadelma.vault.gateway.http.RequestMetrics;
 import com.vadelma.vault.gateway.http.Route;
+import com.vadelma.vault.gateway.membership.MembershipRoutes;
 import com.vadelma.vault.gateway.monitoring.GatewayMetrics;
 import com.vadelma.vault.gateway.routing.CallHandlers;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
@@ -111,6 +112,9 @@ final class FrontEnd {
     routes.addAll(new ExportRoutes(shards, routerList, callHandlers, environment).getRoutes());
     routes.addAll(new CredentialRoutes(documents.getCredentials()).getRoutes());
     routes.addAll(new KeyRoutes(documents, routerList.getFirst(), config.shardCount()).getRoutes());
+    routes.addAll(
+        new MembershipRoutes(config, documents.getMembership(), routerList.getFirst(), tls)
+            .getRoutes());
     return List.copyOf(routes);
   }
 

@@ -67,7 +67,7 @@ public final class GatewayRecovery {
       var transport =
           resources.add(
               new NettyStorageTransport(
-                  resources.addEventLoops("storage", 2), NodeTls.load(config.tlsDirectory())));
+                  resources.addEventLoops("storage"), NodeTls.load(config.tlsDirectory())));
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
         if (Placement.selectMembers(membership, shard, config.replicaCount())

@@ -246,7 +246,7 @@ final class Leader {
                 node ->
                     new NodeStatus(
                         node.member.name(),
-                        node.reachable,
+                        node.reachable && node.verified,
                         node.lowSpace,
                         parts.inventory.findExtentsOf(node).size()
                             + parts.backup.countExtentsOn(node)))

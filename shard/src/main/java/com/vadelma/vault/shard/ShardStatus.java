@@ -36,6 +36,11 @@ public record ShardStatus(
       int repairBacklogExtents,
       List<NodeStatus> nodes) {}
 
-  /** One storage node as the leader sees it; {@code extentCount} counts this shard's extents. */
+  /**
+   * One storage node as the leader sees it.
+   *
+   * @param reachable whether it replies, and its extents were checked since it last started
+   * @param extentCount this shard's extents on it
+   */
   public record NodeStatus(String name, boolean reachable, boolean lowSpace, int extentCount) {}
 }

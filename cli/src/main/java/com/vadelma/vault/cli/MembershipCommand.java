@@ -1,0 +1,104 @@
+package com.vadelma.vault.cli;
+
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.deployment.Deployment;
+import com.vadelma.vault.gateway.membership.ClusterReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
+import com.vadelma.vault.gateway.membership.MembershipChange;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "membership",
+    description = "Add, drain and remove gateways and storage nodes, by editing DIR/topology.toml.")
+final class MembershipCommand {
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(60);
+
+  @Command(
+      name = "prepare",
+      description = "Write bundles for new nodes, and update the configuration in the others.")
+  void prepareBundles(@Mixin DirectoryOption directory) throws IOException {
+    Deployment deployment = directory.openDeployment();
+    deployment.writeBundles();
+    System.out.printf(
+        "The bundles in %s match the topology.%n"
+            + "Start the new nodes, then run 'vadelma membership apply'.%n",
+        deployment.getBundleDirectory(""));
+  }
+
+  @Command(
+      name = "apply",
+      description = {
+        "Make the running cluster's members those of the topology. It is safe to repeat.",
+        "Exit code: 0 when all data has moved, 7 while it still moves, 5 if the change is refused."
+      })
+  int applyTopology(@Mixin DirectoryOption directory, @Mixin WaitOption waitOption)
+      throws IOException, InterruptedException {
+    Deployment deployment = directory.openDeployment();
+    Membership target = deployment.writeBundles();
+    try (var observer =
+        new ClusterObserver(ClientConfig.readClusterFile(deployment.getClusterFile()))) {
+      Membership current = observer.fetchReport().membership();
+      deployment.recordMembership(current);
+      for (Optional<MembershipChange> step = MembershipChange.planStep(current, target);
+          step.isPresent();
+          step = MembershipChange.planStep(current, target)) {
+        current = step.get().next();
+        applyStep(observer, step.get());
+        deployment.recordMembership(current);
+      }
+      long version = current.version();
+      System.out.println("The cluster has the topology's members (version " + version + ").");
+      List<String> moves =
+          observer.waitUntilClear(waitOption.getTimeout(), report -> listMoves(report, version));
+      System.out.println(
+          moves.isEmpty()
+              ? "Nothing is left to move."
+              : "Still moving: " + String.join("; ", moves) + ". Repeat with --wait SECONDS.");
+      return moves.isEmpty() ? ExitCode.OK : ExitCode.DEGRADED;
+    }
+  }
+
+  /** Waits for added nodes, because the next step may drain the ones that they replace. */
+  private static void applyStep(ClusterObserver observer, MembershipChange step)
+      throws IOException, InterruptedException {
+    observer
+        .getClient()
+        .call(ApiRequest.of("PUT", "/v1/admin/membership").withBody(Json.toBytes(step.next())));
+    observer.waitUntilClear(
+        JOIN_TIMEOUT,
+        report ->
+            step.listAddedNodes().stream()
+                .map(StorageMember::name)
+                .filter(name -> report.findNode(name).filter(NodeReport::inService).isEmpty())
+                .map(name -> name + " is not in service")
+                .toList());
+  }
+
+  private static List<String> listMoves(ClusterReport report, long version) {
+    var moves = new ArrayList<String>();
+    if (report.membership().version() < version) {
+      moves.add("a gateway lacks the new membership");
+    }
+    report.nodes().stream()
+        .filter(node -> node.draining() && !node.drained())
+        .forEach(node -> moves.add(node.name() + " holds " + node.extentCount() + " extents"));
+    report.gateways().stream()
+        .filter(gateway -> gateway.draining() && !gateway.drained())
+        .forEach(each -> moves.add(each.name() + " holds " + each.replicaCount() + " replicas"));
+    long unbalancedCount = report.shards().stream().filter(shard -> !shard.balanced()).count();
+    if (unbalancedCount > 0) {
+      moves.add(unbalancedCount + " shards are not yet on their gateways");
+    }
+    return moves;
+  }
+}

@@ -1,0 +1,58 @@
+package com.vadelma.vault.cli;
+
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.gateway.membership.ClusterReport;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = {
+      "Show every node, shard and provider, and whether redundancy is complete.",
+      "Exit code: 0 if healthy, 7 if degraded, 5 if requests are refused."
+    })
+final class StatusCommand implements Callable<Integer> {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+  @Mixin private WaitOption waitOption = new WaitOption();
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var lastReport = new ClusterReport[1];
+    try (var observer = new ClusterObserver(cluster.readClientConfig())) {
+      observer.waitUntilClear(
+          waitOption.getTimeout(),
+          report -> {
+            lastReport[0] = report;
+            return report.problems();
+          });
+    } catch (ClusterObserver.UnreachableException e) {
+      if (json) {
+        System.out.println(
+            Json.toText(
+                Map.of(
+                    "health",
+                    ClusterReport.Health.UNAVAILABLE,
+                    "redundancy_complete",
+                    false,
+                    "problems",
+                    List.of("no gateway answers"))));
+      }
+      throw e;
+    }
+    ClusterReport report = lastReport[0];
+    System.out.println(json ? Json.toText(report) : StatusFormat.formatReport(report));
+    return switch (report.health()) {
+      case HEALTHY -> ExitCode.OK;
+      case DEGRADED -> ExitCode.DEGRADED;
+      case UNAVAILABLE -> ExitCode.REFUSED;
+    };
+  }
+}

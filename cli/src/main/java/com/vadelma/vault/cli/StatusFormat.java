@@ -1,0 +1,120 @@
+package com.vadelma.vault.cli;
+
+import com.vadelma.vault.gateway.membership.ClusterReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.ProviderReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Renders a {@link ClusterReport} as tables, with the verdict last. */
+final class StatusFormat {
+  private StatusFormat() {}
+
+  static String formatReport(ClusterReport report) {
+    var lines = new ArrayList<String>();
+    lines.add(
+        formatTable(
+            List.of("GATEWAY", "STATE", "REPLICAS", "LEADS", "CERTIFICATE EXPIRES"),
+            report.gateways(),
+            StatusFormat::listGatewayCells));
+    lines.add(
+        formatTable(
+            List.of("SHARD", "STATE", "LEADER", "REPLICAS", "RECORDS", "BYTES", "REPAIR", "SWEEP"),
+            report.shards(),
+            StatusFormat::listShardCells));
+    lines.add(
+        formatTable(
+            List.of("PROVIDER", "STATE", "NODES UP"),
+            report.providers(),
+            provider -> listProviderCells(provider, report.nodes())));
+    lines.add(
+        formatTable(
+            List.of("NODE", "STATE", "PROVIDER", "EXTENTS", "CERTIFICATE EXPIRES"),
+            report.nodes(),
+            StatusFormat::listNodeCells));
+    report.warnings().forEach(warning -> lines.add("Warning: " + warning));
+    report.problems().forEach(problem -> lines.add("Problem: " + problem));
+    lines.add(
+        "The cluster is %s. Redundancy is %s."
+            .formatted(
+                formatConstant(report.health()),
+                report.redundancyComplete() ? "complete" : "incomplete"));
+    return String.join("\n", lines);
+  }
+
+  private static List<Object> listGatewayCells(GatewayReport gateway) {
+    return List.of(
+        gateway.name(),
+        (gateway.reachable() ? "up" : "down") + formatDrain(gateway.draining(), gateway.drained()),
+        gateway.replicaCount(),
+        gateway.leaderCount(),
+        Objects.toString(gateway.certificateExpiry(), "-"));
+  }
+
+  private static List<Object> listShardCells(ShardReport shard) {
+    return List.of(
+        shard.shard(),
+        shard.refusalCause() == null ? "serving" : formatConstant(shard.refusalCause()),
+        Objects.toString(shard.leader(), "-"),
+        shard.currentMembers().size() + "/" + shard.members().size(),
+        shard.recordCount(),
+        shard.liveBytes(),
+        shard.repairBacklogExtents(),
+        shard.sweepBacklogPages());
+  }
+
+  private static List<Object> listProviderCells(ProviderReport provider, List<NodeReport> all) {
+    List<NodeReport> nodes =
+        all.stream().filter(node -> node.provider() == provider.provider()).toList();
+    return List.of(
+        provider.provider(),
+        provider.available() ? "available" : "unavailable",
+        nodes.stream().filter(NodeReport::reachable).count() + "/" + nodes.size());
+  }
+
+  private static List<Object> listNodeCells(NodeReport node) {
+    return List.of(
+        node.name(),
+        (node.reachable() ? "up" : "down")
+            + formatDrain(node.draining(), node.drained())
+            + (node.lowSpace() ? ", low space" : ""),
+        node.provider(),
+        node.extentCount(),
+        Objects.toString(node.certificateExpiry(), "-"));
+  }
+
+  private static String formatDrain(boolean draining, boolean drained) {
+    return drained ? ", drained" : draining ? ", draining" : "";
+  }
+
+  private static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static <T> String formatTable(
+      List<Object> header, List<T> items, Function<T, List<Object>> listCells) {
+    var rows = new ArrayList<>(List.of(header));
+    items.forEach(item -> rows.add(listCells.apply(item)));
+    int[] widths = new int[header.size()];
+    for (List<Object> row : rows) {
+      for (int column = 0; column < widths.length; column++) {
+        widths[column] = Math.max(widths[column], row.get(column).toString().length());
+      }
+    }
+    var text = new StringBuilder();
+    for (List<Object> row : rows) {
+      var line = new StringBuilder();
+      for (int column = 0; column < widths.length; column++) {
+        String cell = row.get(column).toString();
+        line.append(cell).repeat(' ', widths[column] - cell.length() + 2);
+      }
+      text.append(line.toString().stripTrailing()).append('\n');
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,97 @@
+package com.vadelma.vault.gateway.membership;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.shard.Outcome.RefusalCause;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code GET /v1/cluster}: the whole cluster as one gateway sees it. Times are ISO
+ * 8601.
+ *
+ * @param problems why the health is not HEALTHY
+ * @param warnings what needs attention soon, such as a certificate that expires
+ */
+public record ClusterReport(
+    Health health,
+    boolean redundancyComplete,
+    List<String> problems,
+    List<String> warnings,
+    List<GatewayReport> gateways,
+    List<ShardReport> shards,
+    List<ProviderReport> providers,
+    List<NodeReport> nodes,
+    Membership membership) {
+
+  /** Best first. */
+  public enum Health {
+    HEALTHY,
+    /** Every shard serves fetches, but something has a problem. */
+    DEGRADED,
+    /** Some shard refuses all operations. */
+    UNAVAILABLE
+  }
+
+  /**
+   * A gateway.
+   *
+   * @param drained whether it is draining and no shard needs it any more
+   */
+  public record GatewayReport(
+      String name,
+      boolean reachable,
+      boolean draining,
+      boolean drained,
+      int replicaCount,
+      int leaderCount,
+      @Nullable String certificateExpiry) {}
+
+  /**
+   * A shard. The counts are its leader's, and zero without one.
+   *
+   * @param currentMembers the members that follow the leader closely, and the leader
+   * @param balanced whether the members and the leader are those that the membership prescribes
+   */
+  public record ShardReport(
+      int shard,
+      @Nullable String leader,
+      @Nullable RefusalCause refusalCause,
+      List<String> members,
+      List<String> currentMembers,
+      boolean balanced,
+      long recordCount,
+      long liveBytes,
+      int repairBacklogExtents,
+      long sweepBacklogPages,
+      int quarantinedPages) {}
+
+  /** A provider; it is available if each shard leader reaches one of its nodes. */
+  public record ProviderReport(int provider, boolean available) {}
+
+  /**
+   * A storage node.
+   *
+   * @param reachable whether it accepted a connection from the reporting gateway
+   * @param inService whether each shard leader reaches it and has checked its extents
+   * @param drained whether it is draining and every shard has moved its extents away
+   */
+  public record NodeReport(
+      String name,
+      int provider,
+      boolean reachable,
+      boolean inService,
+      boolean draining,
+      boolean drained,
+      boolean lowSpace,
+      int extentCount,
+      @Nullable String certificateExpiry) {}
+
+  public Optional<GatewayReport> findGateway(String name) {
+    return gateways.stream().filter(gateway -> gateway.name().equals(name)).findFirst();
+  }
+
+  public Optional<NodeReport> findNode(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+}

@@ -1,0 +1,196 @@
+package com.vadelma.vault.gateway.membership;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.consensus.GroupStatus;
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import com.vadelma.vault.consensus.Placement;
+import com.vadelma.vault.gateway.endpoints.GatewayStatus;
+import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.ProviderReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
+import com.vadelma.vault.shard.Outcome.RefusalCause;
+import com.vadelma.vault.shard.ShardStatus;
+import com.vadelma.vault.shard.ShardStatus.LeaderStatus;
+import com.vadelma.vault.shard.ShardStatus.NodeStatus;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Merges the gateways' own views into one {@link ClusterReport}. */
+final class ClusterSnapshot {
+  /** The statuses are not simultaneous, and a busy shard commits hundreds of entries a second. */
+  private static final int MAX_COMMIT_LAG = 500;
+
+  private final Membership membership;
+  private final int replicaCount;
+  private final Map<String, GatewayStatus> statuses;
+  private final Map<String, NodeProbe.Result> probes;
+  private final List<Optional<Leader>> leadersByShard;
+
+  private record Leader(
+      GatewayStatus gateway, GroupStatus group, ShardStatus shard, LeaderStatus status) {}
+
+  /** {@code statuses} and {@code probes} hold, by name, the members that answered. */
+  ClusterSnapshot(
+      Membership membership,
+      int shardCount,
+      int replicaCount,
+      Map<String, GatewayStatus> statuses,
+      Map<String, NodeProbe.Result> probes) {
+    this.membership = membership;
+    this.replicaCount = replicaCount;
+    this.statuses = statuses;
+    this.probes = probes;
+    leadersByShard = IntStream.range(0, shardCount).mapToObj(this::findLeader).toList();
+  }
+
+  ClusterReport createReport(Instant now) {
+    List<ShardReport> shards =
+        IntStream.range(0, leadersByShard.size()).mapToObj(this::describeShard).toList();
+    var gateways =
+        membership.gateways().stream().map(each -> describeGateway(each, shards)).toList();
+    var providers =
+        IntStream.range(0, Membership.PROVIDER_COUNT).mapToObj(this::describeProvider).toList();
+    var nodes = membership.nodes().stream().map(this::describeNode).toList();
+    var diagnosis = new Diagnosis(now, replicaCount);
+    gateways.forEach(gateway -> diagnosis.checkGateway(gateway, statuses.get(gateway.name())));
+    providers.forEach(diagnosis::checkProvider);
+    boolean hasLeader = streamLeaders().findAny().isPresent();
+    nodes.forEach(node -> diagnosis.checkNode(node, hasLeader));
+    shards.forEach(diagnosis::checkShard);
+    return new ClusterReport(
+        diagnosis.getHealth(),
+        diagnosis.isRedundancyComplete(),
+        diagnosis.getProblems(),
+        diagnosis.getWarnings(),
+        gateways,
+        shards,
+        providers,
+        nodes,
+        membership);
+  }
+
+  private Optional<Leader> findLeader(int shard) {
+    return statuses.values().stream()
+        .flatMap(gateway -> findLeadership(gateway, shard).stream())
+        .max(Comparator.comparingLong(leader -> leader.group().term()));
+  }
+
+  private static Optional<Leader> findLeadership(GatewayStatus gateway, int shard) {
+    Optional<GroupStatus> group = findGroup(gateway, shard).filter(it -> it.role() == Role.LEADER);
+    for (ShardStatus status : gateway.shards()) {
+      if (status.shard() == shard && status.leader() != null && group.isPresent()) {
+        return Optional.of(new Leader(gateway, group.get(), status, status.leader()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<GroupStatus> findGroup(GatewayStatus gateway, int shard) {
+    return gateway.raft().stream().filter(group -> group.shard() == shard).findFirst();
+  }
+
+  private Stream<Leader> streamLeaders() {
+    return leadersByShard.stream().flatMap(Optional::stream);
+  }
+
+  /** Only then does "no shard uses this member" also hold for the future. */
+  private boolean areAllLeadersCurrent() {
+    return streamLeaders()
+            .filter(leader -> leader.gateway().membershipVersion() == membership.version())
+            .filter(leader -> leader.status().refusalCause() != RefusalCause.NO_QUORUM)
+            .count()
+        == leadersByShard.size();
+  }
+
+  private ShardReport describeShard(int shard) {
+    List<String> desired = Placement.selectMembers(membership, shard, replicaCount);
+    Leader leader = leadersByShard.get(shard).orElse(null);
+    if (leader == null) {
+      return new ShardReport(
+          shard, null, RefusalCause.NOT_LEADER, desired, List.of(), false, 0, 0, 0, 0, 0);
+    }
+    List<String> members = leader.group().members().stream().sorted().toList();
+    return new ShardReport(
+        shard,
+        leader.gateway().name(),
+        leader.status().refusalCause(),
+        members,
+        members.stream().filter(member -> isCurrent(member, leader.group())).toList(),
+        members.equals(desired.stream().sorted().toList())
+            && desired.getFirst().equals(leader.gateway().name()),
+        leader.shard().recordCount(),
+        leader.shard().liveBytes(),
+        leader.status().repairBacklogExtents(),
+        leader.status().sweepBacklogPages(),
+        leader.shard().quarantinedPages());
+  }
+
+  private boolean isCurrent(String member, GroupStatus leader) {
+    return Optional.ofNullable(statuses.get(member))
+        .flatMap(gateway -> findGroup(gateway, leader.shard()))
+        .filter(group -> group.role() != Role.WAITING && group.leader() != null)
+        .filter(group -> group.term() == leader.term())
+        .filter(group -> group.commitIndex() >= leader.commitIndex() - MAX_COMMIT_LAG)
+        .isPresent();
+  }
+
+  private GatewayReport describeGateway(GatewayMember member, List<ShardReport> shards) {
+    String name = member.name();
+    GatewayStatus status = statuses.get(name);
+    int hostedCount = (int) shards.stream().filter(shard -> shard.members().contains(name)).count();
+    boolean areSuccessorsCurrent =
+        shards.stream().allMatch(shard -> shard.currentMembers().size() >= replicaCount);
+    return new GatewayReport(
+        name,
+        status != null,
+        member.draining(),
+        member.draining() && hostedCount == 0 && areAllLeadersCurrent() && areSuccessorsCurrent,
+        hostedCount,
+        (int) shards.stream().filter(shard -> name.equals(shard.leader())).count(),
+        status == null ? null : status.certificateExpiry());
+  }
+
+  private ProviderReport describeProvider(int provider) {
+    boolean hasReachableNode =
+        membership.nodes().stream()
+            .anyMatch(node -> node.provider() == provider && probes.containsKey(node.name()));
+    return new ProviderReport(
+        provider,
+        hasReachableNode
+            && streamLeaders()
+                .noneMatch(leader -> leader.status().unreachableProviders().contains(provider)));
+  }
+
+  private NodeReport describeNode(StorageMember member) {
+    List<NodeStatus> views =
+        streamLeaders()
+            .flatMap(leader -> leader.status().nodes().stream())
+            .filter(node -> node.name().equals(member.name()))
+            .toList();
+    int extentCount = views.stream().mapToInt(NodeStatus::extentCount).sum();
+    NodeProbe.Result probe = probes.get(member.name());
+    return new NodeReport(
+        member.name(),
+        member.provider(),
+        probe != null,
+        probe != null
+            && !views.isEmpty()
+            && views.stream().filter(NodeStatus::reachable).count() == streamLeaders().count(),
+        member.draining(),
+        member.draining()
+            && extentCount == 0
+            && views.size() == leadersByShard.size()
+            && areAllLeadersCurrent(),
+        views.stream().anyMatch(NodeStatus::lowSpace),
+        extentCount,
+        probe == null ? null : probe.certificateExpiry());
+  }
+}

@@ -1,0 +1,137 @@
+package com.vadelma.vault.gateway.membership;
+
+import com.vadelma.vault.consensus.GroupStatus;
+import com.vadelma.vault.gateway.endpoints.GatewayStatus;
+import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.Health;
+import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.ProviderReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
+import com.vadelma.vault.shard.Outcome.RefusalCause;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Collects what is wrong with a cluster, as sentences for its operator. */
+final class Diagnosis {
+  private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
+
+  private final Instant now;
+  private final int replicaCount;
+  private final List<String> problems = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
+  private boolean available = true;
+  private boolean redundancyComplete = true;
+
+  Diagnosis(Instant now, int replicaCount) {
+    this.now = now;
+    this.replicaCount = replicaCount;
+  }
+
+  void checkGateway(GatewayReport gateway, @Nullable GatewayStatus status) {
+    String subject = "gateway " + gateway.name();
+    if (gateway.drained()) {
+      warnDrained(subject);
+    } else if (status == null) {
+      addRedundancyProblem(subject + " is unreachable");
+    } else {
+      if (!status.problems().isEmpty()) {
+        problems.add(subject + " is not ready: " + String.join("; ", status.problems()));
+      }
+      status.raft().stream()
+          .map(GroupStatus::detail)
+          .filter(detail -> !detail.isEmpty())
+          .distinct()
+          .forEach(detail -> warnings.add(subject + ": " + detail));
+      checkCertificate(subject, gateway.certificateExpiry());
+    }
+  }
+
+  void checkProvider(ProviderReport provider) {
+    if (!provider.available()) {
+      available = false;
+      addRedundancyProblem("provider " + provider.provider() + " is unavailable");
+    }
+  }
+
+  void checkNode(NodeReport node, boolean hasLeader) {
+    String subject = "node " + node.name();
+    if (node.drained()) {
+      warnDrained(subject);
+      return;
+    }
+    if (!node.reachable()) {
+      addRedundancyProblem(subject + " is unreachable");
+    } else if (!node.inService() && hasLeader) {
+      addRedundancyProblem(subject + " is not in service for every shard");
+    }
+    if (node.lowSpace()) {
+      problems.add(subject + " is low on space");
+    }
+    checkCertificate(subject, node.certificateExpiry());
+  }
+
+  void checkShard(ShardReport shard) {
+    String subject = "shard " + shard.shard();
+    RefusalCause cause = shard.refusalCause();
+    if (shard.leader() == null) {
+      available = false;
+      addRedundancyProblem(subject + " has no leader");
+      return;
+    }
+    if (cause != null) {
+      available &= cause == RefusalCause.DISK_FULL;
+      problems.add(subject + " refuses requests: " + cause.name().toLowerCase(Locale.ROOT));
+    }
+    if (shard.currentMembers().size() < replicaCount) {
+      addRedundancyProblem(
+          "%s has %d of %d replicas up to date"
+              .formatted(subject, shard.currentMembers().size(), replicaCount));
+    }
+    if (shard.repairBacklogExtents() > 0) {
+      addRedundancyProblem(subject + " has " + shard.repairBacklogExtents() + " extents to copy");
+    }
+    if (shard.quarantinedPages() > 0) {
+      addRedundancyProblem(subject + " has " + shard.quarantinedPages() + " unreadable pages");
+    }
+  }
+
+  Health getHealth() {
+    if (!available) {
+      return Health.UNAVAILABLE;
+    }
+    return problems.isEmpty() ? Health.HEALTHY : Health.DEGRADED;
+  }
+
+  boolean isRedundancyComplete() {
+    return redundancyComplete;
+  }
+
+  List<String> getProblems() {
+    return List.copyOf(problems);
+  }
+
+  List<String> getWarnings() {
+    return List.copyOf(warnings);
+  }
+
+  private void addRedundancyProblem(String problem) {
+    redundancyComplete = false;
+    problems.add(problem);
+  }
+
+  private void warnDrained(String subject) {
+    warnings.add(subject + " is drained; stop it and remove it from the topology");
+  }
+
+  private void checkCertificate(String subject, @Nullable String expiry) {
+    if (expiry != null && Instant.parse(expiry).isBefore(now.plus(CERTIFICATE_WARNING_PERIOD))) {
+      warnings.add(
+          "the certificate of %s expires at %s; run 'vadelma certificates renew'"
+              .formatted(subject, expiry));
+    }
+  }
+}

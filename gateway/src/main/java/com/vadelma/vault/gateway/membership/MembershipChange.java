@@ -1,0 +1,205 @@
+package com.vadelma.vault.gateway.membership;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One step from a membership to the next.
+ *
+ * <p>A member's life is: added, draining, drained, removed. A step adds or removes at most one
+ * gateway, so that the majorities of consecutive memberships overlap.
+ */
+public record MembershipChange(Membership current, Membership next) {
+  private static final int MAX_PORT = 65_535;
+
+  /** Returns the next step towards {@code target}: additions, then attributes, then removals. */
+  public static Optional<MembershipChange> planStep(Membership current, Membership target) {
+    var whole = new MembershipChange(current, target);
+    var gateways = new ArrayList<>(current.gateways());
+    var nodes = new ArrayList<>(current.nodes());
+    nodes.addAll(whole.listAddedNodes());
+    whole.listAddedGateways().stream().findFirst().ifPresent(gateways::add);
+    if (gateways.equals(current.gateways()) && nodes.equals(current.nodes())) {
+      gateways.replaceAll(old -> findGateway(target, old.name()).orElse(old));
+      nodes.replaceAll(old -> findNode(target, old.name()).orElse(old));
+    }
+    if (gateways.equals(current.gateways()) && nodes.equals(current.nodes())) {
+      nodes.removeAll(whole.listRemovedNodes());
+      whole.listRemovedGateways().stream().findFirst().ifPresent(gateways::remove);
+    }
+    if (gateways.equals(current.gateways()) && nodes.equals(current.nodes())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new MembershipChange(current, new Membership(current.version() + 1, gateways, nodes)));
+  }
+
+  public List<GatewayMember> listAddedGateways() {
+    return subtractByName(next.gateways(), current.gateways(), GatewayMember::name);
+  }
+
+  public List<StorageMember> listAddedNodes() {
+    return subtractByName(next.nodes(), current.nodes(), StorageMember::name);
+  }
+
+  private List<GatewayMember> listRemovedGateways() {
+    return subtractByName(current.gateways(), next.gateways(), GatewayMember::name);
+  }
+
+  private List<StorageMember> listRemovedNodes() {
+    return subtractByName(current.nodes(), next.nodes(), StorageMember::name);
+  }
+
+  /** Returns why this step is malformed or unsafe in the state {@code report}. */
+  List<String> listObstacles(ClusterReport report, int replicaCount) {
+    var obstacles = new ArrayList<String>();
+    checkForm(obstacles);
+    if (obstacles.isEmpty()) {
+      checkGateways(report, replicaCount, obstacles);
+      checkNodes(report, obstacles);
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        checkProvider(report, provider, obstacles);
+      }
+    }
+    return obstacles;
+  }
+
+  private void checkForm(List<String> obstacles) {
+    List<String> names =
+        Stream.concat(
+                next.gateways().stream().map(GatewayMember::name),
+                next.nodes().stream().map(StorageMember::name))
+            .toList();
+    if (names.stream().distinct().filter(NodeIdentity.NAME_PATTERN.asMatchPredicate()).count()
+        < names.size()) {
+      obstacles.add("names must be unique, of lowercase letters, digits and hyphens");
+    }
+    if (next.nodes().stream().mapToInt(StorageMember::id).filter(id -> id > 0).distinct().count()
+        < next.nodes().size()) {
+      obstacles.add("node ids must be positive and unique");
+    }
+    if (next.nodes().stream()
+        .anyMatch(node -> node.provider() < 0 || node.provider() >= Membership.PROVIDER_COUNT)) {
+      obstacles.add("a node's provider must be from 0 to 3");
+    }
+    if (Stream.concat(
+            next.nodes().stream().map(StorageMember::port),
+            next.gateways().stream()
+                .flatMap(each -> Stream.of(each.httpPort(), each.forwardPort(), each.raftPort())))
+        .anyMatch(port -> port < 1 || port > MAX_PORT)) {
+      obstacles.add("ports must be from 1 to " + MAX_PORT);
+    }
+  }
+
+  private void checkGateways(ClusterReport report, int replicaCount, List<String> obstacles) {
+    if (listAddedGateways().size() + listRemovedGateways().size() > 1) {
+      obstacles.add("add or remove one gateway at a time");
+    }
+    if (next.gateways().stream().filter(gateway -> !gateway.draining()).count() < replicaCount) {
+      obstacles.add("keep at least " + replicaCount + " gateways that are not draining");
+    }
+    for (GatewayMember removed : listRemovedGateways()) {
+      if (report.findGateway(removed.name()).filter(GatewayReport::drained).isEmpty()) {
+        obstacles.add(describeUndrained(removed.name()));
+      }
+    }
+    for (GatewayMember gateway : next.gateways()) {
+      findGateway(current, gateway.name())
+          .filter(
+              old ->
+                  !old.equals(
+                      new GatewayMember(
+                          gateway.name(),
+                          gateway.host(),
+                          gateway.httpPort(),
+                          gateway.forwardPort(),
+                          gateway.raftPort(),
+                          old.draining())))
+          .ifPresent(old -> obstacles.add(describeFixed(old.name(), "host and ports")));
+    }
+  }
+
+  private void checkNodes(ClusterReport report, List<String> obstacles) {
+    for (StorageMember removed : listRemovedNodes()) {
+      if (report.findNode(removed.name()).filter(NodeReport::drained).isEmpty()) {
+        obstacles.add(describeUndrained(removed.name()));
+      }
+    }
+    for (StorageMember node : next.nodes()) {
+      for (StorageMember old : current.nodes()) {
+        boolean isSameNode = old.id() == node.id() || old.name().equals(node.name());
+        if (isSameNode && !listFixedValues(old).equals(listFixedValues(node))) {
+          obstacles.add(describeFixed(old.name(), "id, provider, operator, kind, host and port"));
+        }
+        if (old.provider() != node.provider() && old.operator().equals(node.operator())) {
+          obstacles.add("the operator of " + node.name() + " also runs " + old.name());
+        }
+      }
+    }
+  }
+
+  /** A drain takes nodes out of use for writes at once, so the others must be able to take over. */
+  private void checkProvider(ClusterReport report, int provider, List<String> obstacles) {
+    List<StorageMember> active = listActiveNodes(next, provider);
+    boolean startsDrain =
+        !subtractByName(listActiveNodes(current, provider), active, StorageMember::name).isEmpty();
+    long servingCount =
+        active.stream()
+            .filter(node -> report.findNode(node.name()).filter(NodeReport::inService).isPresent())
+            .count();
+    if (startsDrain
+        && (active.isEmpty() || servingCount < active.getLast().kind().getReplicaCount())) {
+      obstacles.add(
+          "provider %d would keep only %d nodes in service; add or start nodes first"
+              .formatted(provider, servingCount));
+    }
+  }
+
+  private static List<Object> listFixedValues(StorageMember node) {
+    return List.of(
+        node.id(),
+        node.name(),
+        node.provider(),
+        node.operator(),
+        node.kind(),
+        node.host(),
+        node.port());
+  }
+
+  private static List<StorageMember> listActiveNodes(Membership membership, int provider) {
+    return membership.nodes().stream()
+        .filter(node -> node.provider() == provider && !node.draining())
+        .toList();
+  }
+
+  private static String describeUndrained(String name) {
+    return name + " is not drained yet; keep it in the topology with draining = true until it is";
+  }
+
+  private static String describeFixed(String name, String keys) {
+    return "the " + keys + " of " + name + " cannot change; add a member with a new name instead";
+  }
+
+  private static Optional<GatewayMember> findGateway(Membership membership, String name) {
+    return membership.gateways().stream().filter(each -> each.name().equals(name)).findFirst();
+  }
+
+  private static Optional<StorageMember> findNode(Membership membership, String name) {
+    return membership.nodes().stream().filter(each -> each.name().equals(name)).findFirst();
+  }
+
+  private static <T> List<T> subtractByName(
+      List<T> members, List<T> excluded, Function<T, String> getName) {
+    List<String> excludedNames = excluded.stream().map(getName).toList();
+    return members.stream().filter(each -> !excludedNames.contains(getName.apply(each))).toList();
+  }
+}

@@ -1,0 +1,86 @@
+package com.vadelma.vault.gateway.membership;
+
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.documents.ReplicatedDocument;
+import com.vadelma.vault.gateway.http.Problem;
+import com.vadelma.vault.gateway.http.ProblemException;
+import com.vadelma.vault.gateway.http.Reply;
+import com.vadelma.vault.gateway.http.Route;
+import com.vadelma.vault.gateway.routing.PeerCaller;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reports on the whole cluster, and changes its membership. */
+public final class MembershipRoutes {
+  private final ReplicatedDocument<Membership> membership;
+  private final int replicaCount;
+  private final NodeProbe probe;
+  private final ClusterInspector inspector;
+
+  public MembershipRoutes(
+      GatewayConfig config,
+      ReplicatedDocument<Membership> membership,
+      PeerCaller caller,
+      NodeTls tls) {
+    this.membership = membership;
+    replicaCount = config.replicaCount();
+    probe = new NodeProbe(tls);
+    inspector = new ClusterInspector(config, membership, caller, probe);
+  }
+
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.ofAuthenticated("/v1/cluster", _ -> Reply.ofJson(200, inspector.inspectCluster())),
+        Route.ofAdmin(
+            "PUT",
+            "membership",
+            Action.CHANGE_MEMBERSHIP,
+            request -> Reply.ofJson(200, changeMembership(request.parseBody(Membership.class)))));
+  }
+
+  /** A compare-and-swap on the version. Repeating a successful change succeeds. */
+  private Membership changeMembership(Membership next) throws InterruptedException {
+    ClusterReport report = inspector.inspectCluster();
+    var change = new MembershipChange(report.membership(), next);
+    List<String> obstacles = listObstacles(change, report);
+    return membership.updateValue(
+        current -> {
+          if (current.equals(next)) {
+            return current;
+          }
+          if (!current.equals(change.current()) || next.version() != current.version() + 1) {
+            throw new ProblemException(
+                Problem.CONFLICT,
+                "The membership has version %d, so a change must have version %d. Read it again from /v1/cluster."
+                    .formatted(current.version(), current.version() + 1));
+          }
+          if (!obstacles.isEmpty()) {
+            throw new ProblemException(
+                Problem.CONFLICT, "The change is refused: " + String.join("; ", obstacles) + ".");
+          }
+          return next;
+        });
+  }
+
+  private List<String> listObstacles(MembershipChange change, ClusterReport report) {
+    var obstacles = new ArrayList<>(change.listObstacles(report, replicaCount));
+    if (obstacles.isEmpty()) {
+      change.listAddedGateways().stream()
+          .filter(gateway -> probe.probeGateway(gateway).isEmpty())
+          .findFirst()
+          .ifPresent(gateway -> obstacles.add(describeUnreachable(gateway.name())));
+      change.listAddedNodes().stream()
+          .filter(node -> probe.probeNode(node).isEmpty())
+          .findFirst()
+          .ifPresent(node -> obstacles.add(describeUnreachable(node.name())));
+    }
+    return obstacles;
+  }
+
+  private static String describeUnreachable(String name) {
+    return "the new member " + name + " does not answer; start it from its bundle first";
+  }
+}

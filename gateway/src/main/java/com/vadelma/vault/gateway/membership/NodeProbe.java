@@ -1,0 +1,71 @@
+package com.vadelma.vault.gateway.membership;
+
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.NodeTls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens a new connection to a node, which shows that it runs and which certificate it presents now.
+ * An established connection would still show the certificate from before a renewal. Blocks.
+ */
+record NodeProbe(NodeTls tls) {
+  private static final int TIMEOUT_MILLIS = 2000;
+
+  /** {@code certificateExpiry} is null for PostgreSQL, whose certificate is not the cluster's. */
+  record Result(@Nullable String certificateExpiry) {}
+
+  Optional<Result> probeNode(StorageMember node) {
+    NodeIdentity identity = NodeIdentity.ofProviderNode(node.provider(), node.name());
+    return probeAddress(
+        node.host(), node.port(), node.kind() == StorageKind.NATIVE ? identity : null);
+  }
+
+  Optional<Result> probeGateway(GatewayMember gateway) {
+    return probeAddress(gateway.host(), gateway.httpPort(), NodeIdentity.ofGateway(gateway.name()));
+  }
+
+  private Optional<Result> probeAddress(String host, int port, @Nullable NodeIdentity expected) {
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(host, port), TIMEOUT_MILLIS);
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      return Optional.of(new Result(expected == null ? null : fetchExpiry(socket, expected)));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  private String fetchExpiry(Socket socket, NodeIdentity expected) throws IOException {
+    SSLContext context;
+    try {
+      context = SSLContext.getInstance("TLSv1.3");
+      context.init(
+          new KeyManager[] {tls.getKeyManager()},
+          new TrustManager[] {tls.createTrustManager(expected::equals)},
+          null);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK lacks TLS 1.3", e);
+    }
+    try (var tlsSocket =
+        (SSLSocket)
+            context
+                .getSocketFactory()
+                .createSocket(socket, expected.name(), socket.getPort(), true)) {
+      tlsSocket.startHandshake();
+      var certificate = (X509Certificate) tlsSocket.getSession().getPeerCertificates()[0];
+      return certificate.getNotAfter().toInstant().toString();
+    }
+  }
+}

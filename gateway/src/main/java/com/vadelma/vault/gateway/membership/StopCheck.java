@@ -1,0 +1,79 @@
+package com.vadelma.vault.gateway.membership;
+
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
+import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decides whether one more node can stop, and start again, without a refused request. */
+public final class StopCheck {
+  private StopCheck() {}
+
+  /**
+   * Returns why {@code name} must not stop now; throws IllegalArgumentException if it is unknown.
+   */
+  public static List<String> listObstacles(ClusterReport report, String name) {
+    return report
+        .findGateway(name)
+        .map(gateway -> checkGateway(report, gateway))
+        .or(() -> report.findNode(name).map(node -> checkNode(report, node)))
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the cluster has no member '" + name + "'; 'vadelma status' lists them"));
+  }
+
+  /** A restarted replica needs the vote floor from a majority of its group without itself. */
+  private static List<String> checkGateway(ClusterReport report, GatewayReport gateway) {
+    var obstacles = new ArrayList<String>();
+    long otherCount =
+        report.gateways().stream()
+            .filter(other -> other.reachable() && !other.equals(gateway))
+            .count();
+    if (2 * otherCount <= report.gateways().size()) {
+      obstacles.add(
+          "only %d of %d gateways would remain".formatted(otherCount, report.gateways().size()));
+    }
+    for (ShardReport shard : report.shards()) {
+      long remainingCount =
+          shard.currentMembers().stream().filter(member -> !member.equals(gateway.name())).count();
+      if (shard.members().contains(gateway.name())
+          && 2 * remainingCount <= shard.members().size()) {
+        obstacles.add(
+            "shard %d would keep %d of %d replicas up to date"
+                .formatted(shard.shard(), remainingCount, shard.members().size()));
+      }
+    }
+    return obstacles;
+  }
+
+  private static List<String> checkNode(ClusterReport report, NodeReport node) {
+    if (node.drained()) {
+      return List.of();
+    }
+    var obstacles = new ArrayList<String>();
+    if (report.membership().nodes().stream()
+        .anyMatch(
+            each -> each.name().equals(node.name()) && each.kind() == StorageKind.POSTGRESQL)) {
+      obstacles.add(node.name() + " is a PostgreSQL server, and holds the only copy of its shares");
+    }
+    for (NodeReport peer : report.nodes()) {
+      boolean isPeer = peer.provider() == node.provider() && !peer.equals(node);
+      if (isPeer && !peer.inService() && !peer.drained()) {
+        obstacles.add("node " + peer.name() + " of the same provider is not in service");
+      }
+    }
+    for (ShardReport shard : report.shards()) {
+      if (shard.leader() == null) {
+        obstacles.add("shard " + shard.shard() + " has no leader");
+      } else if (shard.repairBacklogExtents() > 0) {
+        obstacles.add(
+            "shard %d has %d extents to copy"
+                .formatted(shard.shard(), shard.repairBacklogExtents()));
+      }
+    }
+    return obstacles;
+  }
+}
