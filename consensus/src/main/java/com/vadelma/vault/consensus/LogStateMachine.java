@@ -3,6 +3,7 @@ package com.vadelma.vault.consensus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** The state that a {@link ReplicatedLog} replicates. */
@@ -18,6 +19,14 @@ public interface LogStateMachine {
 
   /** This member no longer leads. May be called when it did not lead. */
   void stopLeading();
+
+  /** Leadership is about to be handed over; the transfer starts when the result completes. */
+  default CompletableFuture<?> prepareTransfer() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** The transfer that {@link #prepareTransfer} announced has succeeded or failed. */
+  default void finishTransfer() {}
 
   /** Captures the applied state quickly. The result is written on another thread, once. */
   Checkpoint captureCheckpoint();

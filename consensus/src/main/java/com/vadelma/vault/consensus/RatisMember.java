@@ -221,15 +221,23 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
             .build());
   }
 
-  CompletableFuture<RaftClientReply> transferLeadership(String target) throws IOException {
-    return server.transferLeadershipAsync(
+  CompletableFuture<RaftClientReply> transferLeadership(String target) {
+    var request =
         new TransferLeadershipRequest(
             clientId,
             server.getId(),
             groupId,
             CallId.getAndIncrement(),
             RaftPeerId.valueOf(target),
-            TRANSFER_TIMEOUT_MILLIS));
+            TRANSFER_TIMEOUT_MILLIS);
+    return driver.runTransfer(
+        () -> {
+          try {
+            return server.transferLeadershipAsync(request);
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        });
   }
 
   /** Changes the configuration. Ratis first replicates the log to new members, without a vote. */

@@ -10,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -104,6 +105,14 @@ final class StateMachineDriver {
             stateMachine.startLeading(log, term);
           }
         });
+  }
+
+  /** Runs {@code transfer} on another thread, once the state machine has prepared for it. */
+  <T> CompletableFuture<T> runTransfer(Supplier<CompletableFuture<T>> transfer) {
+    return CompletableFuture.supplyAsync(stateMachine::prepareTransfer, this::submitTask)
+        .thenCompose(prepared -> prepared)
+        .thenComposeAsync(_ -> transfer.get(), Thread::startVirtualThread)
+        .whenComplete((_, _) -> submitTask(stateMachine::finishTransfer));
   }
 
   void stopLeading() {

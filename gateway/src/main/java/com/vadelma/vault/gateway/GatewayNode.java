@@ -5,11 +5,9 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.ConsensusServer;
 import com.vadelma.vault.gateway.http.HttpServer;
-import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +15,7 @@ import org.slf4j.LoggerFactory;
 /** A running gateway. */
 public final class GatewayNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
-  private static final Duration QUIESCE_TIMEOUT = Duration.ofMillis(700);
-  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DISCONNECT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
@@ -60,14 +57,9 @@ public final class GatewayNode implements AutoCloseable {
   /** Sends clients elsewhere, hands over each leadership and finishes the requests in progress. */
   public void drainRequests() throws InterruptedException {
     frontEnd.startDraining();
-    List<HostedShard> shards = frontEnd.getShards().getShards();
-    shards.forEach(shard -> shard.setSuspended(true));
-    waitUntil(
-        () -> shards.stream().allMatch(shard -> shard.getPendingCount() == 0), QUIESCE_TIMEOUT);
     if (!consensus.drain(TRANSFER_TIMEOUT)) {
       LOG.warn("No other gateway took over the leadership of every shard");
     }
-    shards.forEach(shard -> shard.setSuspended(false));
     HttpServer server = frontEnd.getHttpServer();
     waitUntil(() -> server.getConnectionCount() == 0, DISCONNECT_TIMEOUT);
     waitUntil(() -> server.getActiveRequestCount() == 0, REQUEST_TIMEOUT);

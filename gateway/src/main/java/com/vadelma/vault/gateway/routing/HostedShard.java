@@ -9,9 +9,9 @@ import com.vadelma.vault.shard.Shard;
 import com.vadelma.vault.shard.ShardStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +21,15 @@ public final class HostedShard implements LogStateMachine {
   private static final long NOT_LEADING = -1;
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long START_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long QUIESCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+  private static final long QUIESCE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final int index;
   private final Shard shard;
   private final Scheduler scheduler;
   private final BooleanSupplier mayLead;
   private final Runnable onClaimChanged;
-  private final AtomicInteger pendingCount = new AtomicInteger();
+  private int pendingCount;
   private volatile long term = NOT_LEADING;
   private long electedTerm = NOT_LEADING;
   private volatile boolean suspended;
@@ -59,19 +61,6 @@ public final class HostedShard implements LogStateMachine {
     return status;
   }
 
-  /**
-   * While suspended, new operations wait in the routers. A transfer of leadership that begins when
-   * {@link #getPendingCount} is zero therefore leaves no outcome unknown.
-   */
-  public void setSuspended(boolean suspended) {
-    this.suspended = suspended;
-    onClaimChanged.run();
-  }
-
-  public int getPendingCount() {
-    return pendingCount.get();
-  }
-
   Scheduler getScheduler() {
     return scheduler;
   }
@@ -85,17 +74,17 @@ public final class HostedShard implements LogStateMachine {
 
   /** Must be called on the shard thread, where it also calls {@code callback}. */
   void submit(Operation operation, Consumer<Outcome> callback) {
-    pendingCount.incrementAndGet();
-    Consumer<Outcome> countingCallback =
-        outcome -> {
-          pendingCount.decrementAndGet();
-          callback.accept(outcome);
-        };
     if (suspended) {
-      countingCallback.accept(Router.NOT_LEADER);
-    } else {
-      shard.submit(operation, countingCallback);
+      callback.accept(Router.NOT_LEADER);
+      return;
     }
+    pendingCount++;
+    shard.submit(
+        operation,
+        outcome -> {
+          pendingCount--;
+          callback.accept(outcome);
+        });
   }
 
   void pollStatus() {
@@ -149,6 +138,30 @@ public final class HostedShard implements LogStateMachine {
     term = NOT_LEADING;
     onClaimChanged.run();
     shard.stopLeading();
+  }
+
+  /** New operations wait in the routers and running ones finish, so no outcome becomes unknown. */
+  @Override
+  public CompletableFuture<?> prepareTransfer() {
+    suspended = true;
+    onClaimChanged.run();
+    var idle = new CompletableFuture<Boolean>();
+    completeWhenIdle(idle, scheduler.nanoTime() + QUIESCE_TIMEOUT_NANOS);
+    return idle;
+  }
+
+  private void completeWhenIdle(CompletableFuture<Boolean> idle, long deadlineNanos) {
+    if (pendingCount == 0 || scheduler.nanoTime() - deadlineNanos > 0) {
+      idle.complete(pendingCount == 0);
+    } else {
+      scheduler.schedule(QUIESCE_POLL_NANOS, () -> completeWhenIdle(idle, deadlineNanos));
+    }
+  }
+
+  @Override
+  public void finishTransfer() {
+    suspended = false;
+    onClaimChanged.run();
   }
 
   @Override

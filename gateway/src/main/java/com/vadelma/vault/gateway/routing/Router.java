@@ -175,7 +175,8 @@ public final class Router implements PeerCaller {
   private final class RoutedOperation implements Consumer<Outcome> {
     private final Operation operation;
     private final Consumer<Outcome> callback;
-    private final long startNanos = loop.nanoTime();
+    private long startNanos = loop.nanoTime();
+    private int attemptCount;
     private boolean mayHaveTakenEffect;
 
     RoutedOperation(Operation operation, Consumer<Outcome> callback) {
@@ -184,6 +185,7 @@ public final class Router implements PeerCaller {
     }
 
     void startAttempt() {
+      attemptCount++;
       OperationSink sink = leaderSinks[selectShard(operation)];
       if (sink == null) {
         accept(NOT_LEADER);
@@ -200,6 +202,12 @@ public final class Router implements PeerCaller {
       }
       boolean unknown = outcome instanceof Outcome.Unknown;
       mayHaveTakenEffect |= unknown && !(operation instanceof Operation.Fetch);
+      if (attemptCount == 1
+          && loop.nanoTime() - startNanos > ROUTING_DEADLINE_NANOS
+          && outcome.equals(NOT_LEADER)) {
+        // Only a large record runs this long. Its progress must not count as time spent routing.
+        startNanos = loop.nanoTime();
+      }
       if (loop.nanoTime() - startNanos < getRetryDeadline(outcome)) {
         waitingOperations.add(this);
         if (waitingOperations.size() == 1) {
