@@ -1,5 +1,7 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.ConfigException;
@@ -46,5 +48,12 @@ final class ClusterOption {
 
   VaultClient openClient() throws IOException {
     return new VaultClient(readClientConfig());
+  }
+
+  /** Makes one API call with a client of its own, failing over between gateways. */
+  ApiResponse callApi(ApiRequest request) throws IOException {
+    try (VaultClient client = openClient()) {
+      return client.call(request);
+    }
   }
 }

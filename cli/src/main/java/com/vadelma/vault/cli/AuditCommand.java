@@ -1,0 +1,121 @@
+package com.vadelma.vault.cli;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.gateway.audit.AuditEntry;
+import com.vadelma.vault.gateway.audit.AuditReader;
+import com.vadelma.vault.gateway.http.EntityTags;
+import com.vadelma.vault.shard.RecordLocator;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "audit", description = "Verify and search the gateways' audit logs.")
+final class AuditCommand {
+  private record Line(
+      String time,
+      String gateway,
+      String caller,
+      String action,
+      @Nullable String idHash,
+      @Nullable String etag,
+      int status) {}
+
+  @Command(name = "verify", description = "Check the hash chain. Exit code 1 means it is broken.")
+  int verifyLogs(
+      @Option(
+              names = "--head",
+              paramLabel = "COUNT:MAC",
+              description = "With --bundle: an earlier head that the log must still contain.")
+          @Nullable String knownHead,
+      @Mixin AuditSource source)
+      throws IOException {
+    List<AuditSource.Log> logs = source.openLogs();
+    if (knownHead != null && logs.size() > 1) {
+      throw new ConfigException("--head belongs to one gateway's log; add its --bundle");
+    }
+    boolean intact = true;
+    for (AuditSource.Log log : logs) {
+      AuditReader.Report report = readLog(log, knownHead, _ -> {});
+      intact &= report.errors().isEmpty();
+      System.out.printf(
+          "%s: %s, %d entries, head %s%n",
+          log.gateway(),
+          report.errors().isEmpty() ? "intact" : "BROKEN",
+          report.entryCount(),
+          report.head());
+    }
+    return intact ? ExitCode.OK : ExitCode.FAILURE;
+  }
+
+  @Command(name = "list", description = "Print the accesses to one record as lines of JSON.")
+  int listEntries(
+      @Parameters(
+              paramLabel = "ID",
+              arity = "0..1",
+              description = "Without it, every entry is printed, gateway by gateway.")
+          @Nullable String id,
+      @Mixin AuditSource source)
+      throws IOException {
+    var matches = new ArrayList<Line>();
+    boolean intact = true;
+    for (AuditSource.Log log : source.openLogs()) {
+      RecordTag tag =
+          id == null
+              ? null
+              : new RecordLocator(log.keyring()).computeTag(id.getBytes(StandardCharsets.UTF_8));
+      Consumer<AuditEntry> collector =
+          entry -> {
+            if (tag == null) {
+              printLine(toLine(log, entry));
+            } else if (tag.equals(entry.tag())) {
+              matches.add(toLine(log, entry));
+            }
+          };
+      intact &= readLog(log, null, collector).errors().isEmpty();
+    }
+    matches.sort(Comparator.comparing(line -> Instant.parse(line.time())));
+    matches.forEach(AuditCommand::printLine);
+    return intact ? ExitCode.OK : ExitCode.FAILURE;
+  }
+
+  private static AuditReader.Report readLog(
+      AuditSource.Log log, @Nullable String knownHead, Consumer<AuditEntry> consumer)
+      throws IOException {
+    AuditReader.Report report =
+        AuditReader.readLog(log.directory(), log.keyring(), log.gateway(), knownHead, consumer);
+    report.warnings().forEach(text -> System.err.println(log.gateway() + ": warning: " + text));
+    report.errors().forEach(text -> System.err.println(log.gateway() + ": error: " + text));
+    return report;
+  }
+
+  private static Line toLine(AuditSource.Log log, AuditEntry entry) {
+    RecordTag tag = entry.tag();
+    return new Line(
+        Instant.ofEpochMilli(entry.timeMillis()).toString(),
+        log.gateway(),
+        entry.caller(),
+        entry.action().name().toLowerCase(Locale.ROOT),
+        tag == null
+            ? null
+            : HexFormat.of().toHexDigits(tag.high()) + HexFormat.of().toHexDigits(tag.low()),
+        tag == null || entry.version() == 0 ? null : EntityTags.formatTag(entry.version()),
+        entry.status());
+  }
+
+  private static void printLine(Line line) {
+    System.out.println(Json.toText(line));
+  }
+}

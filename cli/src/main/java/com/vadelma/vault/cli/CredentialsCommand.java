@@ -1,0 +1,70 @@
+package com.vadelma.vault.cli;
+
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
+import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Grant;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes.IssuedToken;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Listing;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "credentials", description = "Issue, list and revoke the callers' tokens.")
+final class CredentialsCommand {
+  private static final String PATH = "/v1/admin/credentials";
+
+  @Command(name = "issue", description = "Print a new token. It cannot be shown again.")
+  void issueCredential(
+      @Parameters(paramLabel = "NAME", description = "The caller's name in the audit log.")
+          String name,
+      @Option(
+              names = "--rights",
+              required = true,
+              split = ",",
+              paramLabel = "RIGHT",
+              description = "Any of read, write, delete and admin.")
+          Set<Right> rights,
+      @Option(
+              names = "--id-prefix",
+              paramLabel = "PREFIX",
+              description = "Allow only ids that start with PREFIX. Repeatable.")
+          @Nullable List<String> idPrefixes,
+      @Option(
+              names = "--rate",
+              paramLabel = "N",
+              description = "Allow N requests a second at each gateway (default: no limit).")
+          int requestsPerSecond,
+      @Mixin ClusterOption cluster)
+      throws IOException {
+    byte[] grant = Json.toBytes(new Grant(name, rights, idPrefixes, requestsPerSecond));
+    ApiResponse response = cluster.callApi(ApiRequest.of("POST", PATH).withBody(grant));
+    System.out.println(Json.fromBytes(response.getBody(), IssuedToken.class).token());
+  }
+
+  @Command(name = "list", description = "Print one line of JSON for each credential.")
+  void listCredentials(@Mixin ClusterOption cluster) throws IOException {
+    Json.fromBytes(cluster.callApi(ApiRequest.of("GET", PATH)).getBody(), Listing.class)
+        .credentials()
+        .forEach(grant -> System.out.println(Json.toText(grant)));
+  }
+
+  @Command(name = "revoke", description = "Make a token invalid at every gateway.")
+  void revokeCredential(
+      @Parameters(paramLabel = "NAME", description = "The name given when it was issued.")
+          String name,
+      @Mixin ClusterOption cluster)
+      throws IOException {
+    cluster.callApi(
+        ApiRequest.of("DELETE", PATH + "/" + URLEncoder.encode(name, StandardCharsets.UTF_8)));
+    System.out.println("Credential " + name + " is revoked.");
+  }
+}

@@ -1,0 +1,124 @@
+# Prometheus alert rules. They expect the gateways to be scraped as the job "vadelma".
+groups:
+  - name: vadelma
+    rules:
+      - alert: VadelmaGatewayDown
+        expr: up{job="vadelma"} == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Gateway {{ $labels.instance }} does not answer."
+          description: "Start it again before a second gateway fails."
+      - alert: VadelmaGatewayNotReady
+        expr: vadelma_ready == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Gateway {{ $labels.instance }} refuses some requests."
+          description: "Its /readyz names what is missing."
+      - alert: VadelmaProviderUnreachable
+        expr: max by (provider) (vadelma_provider_unreachable) == 1
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: "No node of provider {{ $labels.provider }} replies, so every operation is refused."
+          description: "Restore the provider or the network to it."
+      - alert: VadelmaAuditLogUnwritable
+        expr: vadelma_audit_available == 0
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: "Gateway {{ $labels.instance }} cannot write its audit log and refuses requests."
+          description: "Move old files out of its audit directory."
+      - alert: VadelmaPagesQuarantined
+        expr: max by (shard) (vadelma_quarantined_pages) > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Shard {{ $labels.shard }} has pages that no replica of a provider returns intact."
+          description: "Bring back the provider's missing nodes or disks."
+      - alert: VadelmaRequestsFailing
+        expr: sum(rate(vadelma_request_errors_total{status=~"500|503|504"}[5m])) > 0.001 * sum(rate(vadelma_request_duration_seconds_count[5m]))
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Over 0.1% of requests are refused or have an unknown outcome."
+          description: "Look at the errors by cause."
+      - alert: VadelmaLatencyHigh
+        expr: histogram_quantile(0.99, sum by (le, operation) (rate(vadelma_request_duration_seconds_bucket{operation=~"fetch|store"}[5m]))) > 0.05
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The p99 of {{ $labels.operation }} exceeds 50 ms."
+          description: "Compare the providers' latencies and the gateways' CPU."
+      - alert: VadelmaNodeUnreachable
+        expr: max by (node) (vadelma_node_unreachable) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Storage node {{ $labels.node }} does not reply."
+          description: "Start it again or replace it."
+      - alert: VadelmaNodeLowOnSpace
+        expr: max by (node) (vadelma_node_low_space) == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Storage node {{ $labels.node }} is nearly full."
+          description: "Add space or nodes before stores are refused."
+      - alert: VadelmaBadShares
+        expr: sum by (node) (increase(vadelma_bad_shares_total[15m])) > 0
+        for: 0m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Storage node {{ $labels.node }} corrupted or lost shares."
+          description: "Check its disk and its log."
+      - alert: VadelmaRepairBehind
+        expr: sum(vadelma_repair_backlog_extents) > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Extents have lacked a copy for 30 minutes."
+          description: "Run vadelma status to find the missing nodes."
+      - alert: VadelmaSweepBehind
+        expr: sum(vadelma_sweep_backlog_pages) > 0.2 * sum(vadelma_stored_slots)
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The sweep frees space more slowly than stores use it."
+          description: "Lower the store rate, or add provider nodes."
+      - alert: VadelmaOldKeyInUse
+        expr: min(vadelma_oldest_key_generation) < max(vadelma_key_generation)
+        for: 48h
+        labels:
+          severity: warning
+        annotations:
+          summary: "Pages still use an old key two days after a rotation."
+          description: "Run vadelma keys status."
+      - alert: VadelmaDenialsHigh
+        expr: sum(rate(vadelma_request_errors_total{status=~"401|403"}[5m])) > 1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Requests keep being denied."
+          description: "Find the caller with vadelma audit list."
+      - alert: VadelmaCertificateExpiring
+        expr: vadelma_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          description: "Renew the cluster's certificates."
