@@ -13,6 +13,12 @@ at a time. They count pages; they are not timings.
 | no read-once and no round floor | 0.178 | 0.344 | 4.0 |
 | round delay 2 ms | 0.375 | 0.373 | 3.9 |
 | round delay 8 ms | 0.293 | 0.294 | 3.9 |
+| LRU cache instead of W-TinyLFU (hit rate 0.74 against 0.80) | 0.356 | 0.358 | 4.0 |
+| later relocation: floor 2,000, taken from the cache's budget | 0.383 | 0.382 | 3.9 |
+| earlier relocation: floor 100, given to the cache | 0.291 | 0.292 | 4.0 |
+
+The directory backup adds 0.012 pages per operation. A byte of memory saves far more in the cache than
+in the pool, so the pool stays at the floor that unlinkability needs.
 
 ## Decisions
 
