@@ -1,0 +1,81 @@
+package com.vadelma.vault.acceptance;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.acceptance.ObservedGatewayMain.Page;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ErasureTest {
+  private static final Duration DEADLINE = Duration.ofSeconds(20);
+  private static final int PATTERN_BYTES = 32;
+
+  @Test
+  void sharesOfDeletedAndReplacedRecordsLeaveEveryDiskOfAnIdleCluster() throws Exception {
+    try (var cluster = TestCluster.start(ProviderDisks.createOptions(DEADLINE.toSeconds()))) {
+      var disks = new ProviderDisks(cluster.nodes);
+      Map<String, byte[]> kept = TestCluster.generateRecords("kept", 200, 1000, 1);
+      cluster.storeRecords(kept);
+      Map<String, byte[]> erased = TestCluster.generateRecords("erased", 2, 1000, 2);
+      cluster.storeRecords(erased);
+
+      // The first bytes of each share: the search must find them while the records are alive.
+      var patterns = new HashSet<String>();
+      for (String id : erased.keySet()) {
+        Page page = disks.findPages(id).getLast();
+        List<byte[]> shares = disks.readShares(page);
+        assertThat(disks.openPage(page, shares).orElseThrow())
+            .anySatisfy(entry -> assertThat(entry.data()).isEqualTo(erased.get(id)));
+        shares.forEach(share -> patterns.add(new String(share, 0, PATTERN_BYTES, ISO_8859_1)));
+      }
+      assertThat(countFoundPatterns(disks, patterns)).isEqualTo(patterns.size());
+
+      // Relocation may have copied the old versions into more pages.
+      var oldPages = new HashSet<>(disks.findPages("erased/1"));
+      kept.put("erased/1", new byte[] {1});
+      cluster.client.put("erased/1", kept.get("erased/1"));
+      cluster.client.delete("erased/0");
+      Thread.sleep(DEADLINE);
+
+      var providerNames =
+          cluster.nodes.getNodes().stream()
+              .filter(node -> !node.hasGatewayRole())
+              .map(node -> node.name())
+              .toList();
+      for (String name : providerNames) {
+        cluster.nodes.pauseNode(name);
+      }
+      assertThat(countFoundPatterns(disks, patterns)).as("shares left in any file").isZero();
+      oldPages.addAll(disks.findPages("erased/0"));
+      for (Page page : oldPages) {
+        assertThat(disks.readShares(page)).as("shares left of slot %d", page.slot()).isEmpty();
+      }
+      cluster.restoreNodes();
+      cluster.assertRecords(kept);
+    }
+  }
+
+  /** Searches every byte of every file, recycled ones included. */
+  private static int countFoundPatterns(ProviderDisks disks, Set<String> patterns)
+      throws IOException {
+    var found = new HashSet<String>();
+    for (File file : disks.listFiles()) {
+      try {
+        String content = Files.readString(file.toPath(), ISO_8859_1);
+        patterns.stream().filter(content::contains).forEach(found::add);
+      } catch (NoSuchFileException deleted) {
+        continue;
+      }
+    }
+    return found.size();
+  }
+}

@@ -1,0 +1,170 @@
+package com.vadelma.vault.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+@ExtendWith(SharedCluster.class)
+class ImportRoundTripTest {
+  /** Synthea records, which are not part of the repository. */
+  private static final Path FHIR_DIRECTORY =
+      Path.of(System.getenv().getOrDefault("VADELMA_FHIR_DIRECTORY", "../shared/data/fhir"));
+
+  /** Each {@code get} starts a JVM, so it reads a sample, while curl reads every record. */
+  private static final int CLI_SAMPLE_COUNT = 4;
+
+  @TempDir Path directory;
+  private final TestCluster cluster;
+
+  ImportRoundTripTest(TestCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Test
+  void importedRecordsReturnByteForByteAlsoAfterEveryProcessIsKilled() throws IOException {
+    List<Path> files =
+        Files.isDirectory(FHIR_DIRECTORY)
+            ? listFiles(FHIR_DIRECTORY, ".ndjson.gz")
+            : List.of(generateSamples());
+    Map<String, byte[]> expected = readResources(files);
+    System.out.println(
+        "importing " + expected.size() + " records from " + files.getFirst().getParent());
+
+    importFiles(files);
+    assertFetchedWithCurlAndCli(expected);
+
+    cluster.nodes.killAll();
+    cluster.nodes.startAll();
+    assertFetchedWithCurlAndCli(expected);
+  }
+
+  @Test
+  void exportThenImportRestoresResourcesAndArbitraryBytes() throws IOException {
+    Map<String, byte[]> expected = TestCluster.generateRecords("export/ä \"", 100, 3000, 1);
+    String resource = "{\"resourceType\":\"Basic\",\"id\":\"export\"}";
+    expected.put("Basic/export", resource.getBytes(UTF_8));
+    expected.put("export/empty", new byte[0]);
+    cluster.storeRecords(expected);
+
+    Path outputDirectory = directory.resolve("export");
+    cluster.runCli("export", "--output-directory", outputDirectory.toString()).assertSuccess();
+    var ownLines = new ArrayList<String>();
+    for (Path file : listFiles(outputDirectory, ".ndjson")) {
+      Files.readAllLines(file).stream()
+          .filter(line -> line.equals(resource) || line.startsWith("{\"id\":\"export/"))
+          .forEach(ownLines::add);
+    }
+    assertThat(ownLines).hasSize(expected.size());
+
+    TestCluster.runForEachId(expected.keySet(), cluster.client::deleteAsync);
+    cluster.runCli(String.join("\r\n", ownLines).getBytes(UTF_8), "import", "-").assertSuccess();
+    cluster.assertRecords(expected);
+  }
+
+  @Test
+  void badLineIsReportedAndSetsTheExitCode() throws IOException {
+    String line = "{\"resourceType\":\"Basic\",\"id\":\"repeated\",\"n\":%d}\n";
+    Path file =
+        Files.writeString(
+            directory.resolve("bad.ndjson"), line.formatted(1) + "{\n" + line.formatted(2));
+    assertThat(cluster.runCli("import", file.toString()).assertExitCode(1).errorText())
+        .contains("bad.ndjson:2: invalid JSON");
+    cluster.assertRecords(Map.of("Basic/repeated", line.formatted(2).strip().getBytes(UTF_8)));
+  }
+
+  private void importFiles(List<Path> files) throws IOException {
+    cluster
+        .runCli(
+            Stream.concat(Stream.of("import"), files.stream().map(Path::toString))
+                .toArray(String[]::new))
+        .assertSuccess();
+  }
+
+  private void assertFetchedWithCurlAndCli(Map<String, byte[]> expected) throws IOException {
+    List<String> ids = List.copyOf(expected.keySet());
+    Path outputDirectory = Files.createDirectory(directory.resolve("fetched"));
+    var curlConfig = new StringBuilder();
+    for (int index = 0; index < ids.size(); index++) {
+      String url = cluster.getUrl(index % 3, ApiRequest.forRecord("GET", ids.get(index)).path());
+      curlConfig.append("url = %s%noutput = %s/%d%n".formatted(url, outputDirectory, index));
+    }
+    cluster
+        .runCurl(
+            curlConfig.toString().getBytes(UTF_8),
+            "--fail",
+            "--retry",
+            "5",
+            "--parallel",
+            "--config",
+            "-")
+        .assertSuccess();
+    for (int index = 0; index < ids.size(); index++) {
+      assertThat(Files.readAllBytes(outputDirectory.resolve(Integer.toString(index))))
+          .as(ids.get(index))
+          .isEqualTo(expected.get(ids.get(index)));
+    }
+    DurableFiles.deleteRecursively(outputDirectory);
+
+    for (int sample = 0; sample < CLI_SAMPLE_COUNT; sample++) {
+      String id = ids.get(sample * ids.size() / CLI_SAMPLE_COUNT);
+      assertThat(cluster.runCli("get", id).assertSuccess().output()).isEqualTo(expected.get(id));
+    }
+  }
+
+  private static Map<String, byte[]> readResources(List<Path> files) throws IOException {
+    var resources = new LinkedHashMap<String, byte[]>();
+    for (Path file : files) {
+      try (var input = new GZIPInputStream(Files.newInputStream(file))) {
+        for (String line : new String(input.readAllBytes(), UTF_8).lines().toList()) {
+          JsonNode resource = Json.MAPPER.readTree(line);
+          resources.put(
+              resource.get("resourceType").asText() + "/" + resource.get("id").asText(),
+              line.getBytes(UTF_8));
+        }
+      }
+    }
+    assertThat(resources).hasSizeGreaterThan(1000);
+    return resources;
+  }
+
+  private Path generateSamples() throws IOException {
+    Path file = directory.resolve("samples.ndjson.gz");
+    var random = new Random(1);
+    try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      for (int index = 0; index < 3000; index++) {
+        String note =
+            "Verenpaine mitattu, 120/80 ± 5. "
+                .repeat((int) Math.exp(random.nextGaussian(3.5, 1.2)));
+        output.write(
+            "{\"resourceType\":\"Observation\",\"id\":\"sample-%d\",\"note\":[{\"text\":\"%s\"}]}\n"
+                .formatted(index, note)
+                .getBytes(UTF_8));
+      }
+    }
+    return file;
+  }
+
+  private static List<Path> listFiles(Path parent, String suffix) throws IOException {
+    try (var files = Files.list(parent)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+    }
+  }
+}
