@@ -43,6 +43,10 @@ run_jar() {
       read -ra extra_options <<<"${VADELMA_OPTS:-}"
       ;;
   esac
+  if [[ ${1:-} =~ ^(put|get|delete|status|safe-to-stop)$ && -w ${jar%/*} ]]; then
+    # The first run after a build saves its parsed classes for the later ones.
+    options+=(-XX:+AutoCreateSharedArchive "-XX:SharedArchiveFile=${jar%/*}/$1.jsa" -Xlog:disable)
+  fi
   # The JVM decodes arguments and file names in the locale's encoding, and ids are UTF-8.
   LC_ALL=C.UTF-8 exec "$JAVA_HOME/bin/java" "@$options_directory/common.jvm" \
     "${options[@]}" "${extra_options[@]}" -jar "$jar" "$@"

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class ClusterObserver implements AutoCloseable {
 
   private final VaultClient client;
   private int preferredIndex;
+  private @Nullable ClusterReport lastReport;
 
   ClusterObserver(ClientConfig config) throws IOException {
     client = new VaultClient(config.setThreadCount(1).setRouteCacheSize(0));
@@ -38,6 +40,11 @@ final class ClusterObserver implements AutoCloseable {
 
   VaultClient getClient() {
     return client;
+  }
+
+  /** Returns the report on which {@link #waitUntilClear} last returned. */
+  ClusterReport getLastReport() {
+    return Objects.requireNonNull(lastReport);
   }
 
   /** A gateway that is cut off reports an outage, so such a report is checked with the others. */
@@ -67,7 +74,17 @@ final class ClusterObserver implements AutoCloseable {
     long startNanos = System.nanoTime();
     Duration nextProgress = PROGRESS_INTERVAL;
     while (true) {
-      List<String> obstacles = listObstacles.apply(fetchReport());
+      List<String> obstacles;
+      try {
+        lastReport = fetchReport();
+        obstacles = listObstacles.apply(lastReport);
+      } catch (UnreachableException e) {
+        if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+          throw e;
+        }
+        Thread.sleep(POLL_INTERVAL);
+        continue;
+      }
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
       if (obstacles.isEmpty() || elapsed.compareTo(timeout) >= 0) {
         return obstacles;

@@ -25,14 +25,10 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var lastReport = new ClusterReport[1];
+    ClusterReport report;
     try (var observer = new ClusterObserver(cluster.readClientConfig())) {
-      observer.waitUntilClear(
-          waitOption.getTimeout(),
-          report -> {
-            lastReport[0] = report;
-            return report.problems();
-          });
+      observer.waitUntilClear(waitOption.getTimeout(), ClusterReport::problems);
+      report = observer.getLastReport();
     } catch (ClusterObserver.UnreachableException e) {
       if (json) {
         System.out.println(
@@ -47,7 +43,7 @@ final class StatusCommand implements Callable<Integer> {
       }
       throw e;
     }
-    ClusterReport report = lastReport[0];
+
     System.out.println(json ? Json.toText(report) : StatusFormat.formatReport(report));
     return switch (report.health()) {
       case HEALTHY -> ExitCode.OK;

@@ -1,6 +1,8 @@
 package com.vadelma.vault.common;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The nodes of a cluster.
@@ -9,6 +11,20 @@ import java.util.List;
  */
 public record Membership(long version, List<GatewayMember> gateways, List<StorageMember> nodes) {
   public static final int PROVIDER_COUNT = 4;
+
+  /** Returns each member's host and ports as text, by name. They never change. */
+  public Map<String, String> listAddresses() {
+    var addresses = new LinkedHashMap<String, String>();
+    for (GatewayMember gateway : gateways) {
+      addresses.put(
+          gateway.name(),
+          "%s:%d,%d,%d"
+              .formatted(
+                  gateway.host(), gateway.httpPort(), gateway.forwardPort(), gateway.raftPort()));
+    }
+    nodes.forEach(node -> addresses.put(node.name(), node.host() + ":" + node.port()));
+    return addresses;
+  }
 
   /**
    * A gateway.

@@ -17,6 +17,7 @@ import java.security.SecureRandom;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -205,6 +206,7 @@ public final class Deployment {
   private void checkFixedKeys(Topology topology, DeploymentState state) {
     int shardCount = Objects.requireNonNullElse(topology.shards(), state.shardCount());
     checkFixedKey("shards", shardCount, state.shardCount());
+    checkAddresses(topology, state.membership());
     checkFixedKey("replicas", topology.resolveReplicaCount(), state.replicaCount());
     int pageBytes = topology.resolveSettings().toSettings().pageBytes();
     checkFixedKey("settings.page_bytes", pageBytes, state.pageBytes());
@@ -212,6 +214,24 @@ public final class Deployment {
         "settings.pad_seed_bytes",
         topology.resolveSettings().toSettings().padSeedBytes(),
         state.padSeedBytes());
+  }
+
+  private void checkAddresses(Topology topology, Membership committed) {
+    Map<String, String> expectedAddresses = committed.listAddresses();
+    topology
+        .toMembership(List.of())
+        .listAddresses()
+        .forEach(
+            (name, address) -> {
+              String expected = expectedAddresses.getOrDefault(name, address);
+              if (!address.equals(expected)) {
+                throw new ConfigException(
+                    getTopologyFile(),
+                    "host",
+                    "the address of %s is %s, but was fixed when it joined; set it to %s, or add a member with a new name"
+                        .formatted(name, address, expected));
+              }
+            });
   }
 
   private void checkFixedKey(String key, int actual, int expected) {

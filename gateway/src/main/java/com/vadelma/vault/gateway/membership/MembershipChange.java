@@ -8,6 +8,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -64,6 +65,7 @@ public record MembershipChange(Membership current, Membership next) {
     var obstacles = new ArrayList<String>();
     checkForm(obstacles);
     if (obstacles.isEmpty()) {
+      checkAddresses(obstacles);
       checkGateways(report, replicaCount, obstacles);
       checkNodes(report, obstacles);
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
@@ -100,6 +102,18 @@ public record MembershipChange(Membership current, Membership next) {
     }
   }
 
+  private void checkAddresses(List<String> obstacles) {
+    Map<String, String> nextAddresses = next.listAddresses();
+    current
+        .listAddresses()
+        .forEach(
+            (name, address) -> {
+              if (!nextAddresses.getOrDefault(name, address).equals(address)) {
+                obstacles.add(describeFixed(name, "host and ports"));
+              }
+            });
+  }
+
   private void checkGateways(ClusterReport report, int replicaCount, List<String> obstacles) {
     if (listAddedGateways().size() + listRemovedGateways().size() > 1) {
       obstacles.add("add or remove one gateway at a time");
@@ -111,20 +125,6 @@ public record MembershipChange(Membership current, Membership next) {
       if (report.findGateway(removed.name()).filter(GatewayReport::drained).isEmpty()) {
         obstacles.add(describeUndrained(removed.name()));
       }
-    }
-    for (GatewayMember gateway : next.gateways()) {
-      findGateway(current, gateway.name())
-          .filter(
-              old ->
-                  !old.equals(
-                      new GatewayMember(
-                          gateway.name(),
-                          gateway.host(),
-                          gateway.httpPort(),
-                          gateway.forwardPort(),
-                          gateway.raftPort(),
-                          old.draining())))
-          .ifPresent(old -> obstacles.add(describeFixed(old.name(), "host and ports")));
     }
   }
 
@@ -138,7 +138,7 @@ public record MembershipChange(Membership current, Membership next) {
       for (StorageMember old : current.nodes()) {
         boolean isSameNode = old.id() == node.id() || old.name().equals(node.name());
         if (isSameNode && !listFixedValues(old).equals(listFixedValues(node))) {
-          obstacles.add(describeFixed(old.name(), "id, provider, operator, kind, host and port"));
+          obstacles.add(describeFixed(old.name(), "id, provider, operator and kind"));
         }
         if (old.provider() != node.provider() && old.operator().equals(node.operator())) {
           obstacles.add("the operator of " + node.name() + " also runs " + old.name());
@@ -165,14 +165,7 @@ public record MembershipChange(Membership current, Membership next) {
   }
 
   private static List<Object> listFixedValues(StorageMember node) {
-    return List.of(
-        node.id(),
-        node.name(),
-        node.provider(),
-        node.operator(),
-        node.kind(),
-        node.host(),
-        node.port());
+    return List.of(node.id(), node.name(), node.provider(), node.operator(), node.kind());
   }
 
   private static List<StorageMember> listActiveNodes(Membership membership, int provider) {

@@ -1,0 +1,63 @@
+package com.vadelma.vault.gateway.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.gateway.membership.ClusterReport.Health;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterReportTest {
+  private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void anyOneNodeOfAHealthyClusterMayStop() {
+    ClusterReport report = cluster.createReport();
+    assertThat(report.health()).isEqualTo(Health.HEALTHY);
+    assertThat(report.redundancyComplete()).isTrue();
+    assertThat(report.warnings()).isEmpty();
+    for (String name : report.membership().listAddresses().keySet()) {
+      assertThat(StopCheck.listObstacles(report, name)).isEmpty();
+    }
+  }
+
+  @Test
+  void stoppedMemberDegradesTheClusterAndBlocksItsPeers() {
+    cluster.stoppedNames.addAll(List.of("g2", "p1-n0"));
+    ClusterReport report = cluster.createReport();
+    assertThat(report.health()).isEqualTo(Health.DEGRADED);
+    assertThat(report.redundancyComplete()).isFalse();
+    assertThat(StopCheck.listObstacles(report, "g1")).contains("only 1 of 3 gateways would remain");
+    assertThat(StopCheck.listObstacles(report, "p1-n1"))
+        .containsExactly("node p1-n0 of the same provider is not in service");
+    assertThat(StopCheck.listObstacles(report, "p2-n1")).isEmpty();
+  }
+
+  @Test
+  void laggingFollowerOrRepairBacklogBlocksAStop() {
+    cluster.followerCommitIndex = 100;
+    cluster.repairBacklogExtents = 2;
+    ClusterReport report = cluster.createReport();
+    assertThat(StopCheck.listObstacles(report, "g0"))
+        .containsExactly("shard 0 would keep 0 of 3 replicas up to date");
+    assertThat(StopCheck.listObstacles(report, "p0-n0"))
+        .containsExactly("shard 0 has 2 extents to copy");
+  }
+
+  @Test
+  void lostLeaderOrProviderMakesTheClusterUnavailable() {
+    for (List<String> names : List.of(List.of("g0"), List.of("p3-n0", "p3-n1", "p3-n2"))) {
+      cluster.stoppedNames.clear();
+      cluster.stoppedNames.addAll(names);
+      assertThat(cluster.createReport().health()).isEqualTo(Health.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void certificateIsReportedAMonthBeforeItExpires() {
+    cluster.now = Instant.parse("2029-12-15T00:00:00Z");
+    assertThat(cluster.createReport().warnings())
+        .hasSize(15)
+        .allMatch(warning -> warning.contains("expires at " + TestCluster.EXPIRY));
+  }
+}

@@ -1,0 +1,96 @@
+package com.vadelma.vault.gateway.membership;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.consensus.GroupStatus;
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import com.vadelma.vault.gateway.endpoints.GatewayStatus;
+import com.vadelma.vault.shard.ShardStatus;
+import com.vadelma.vault.shard.ShardStatus.LeaderStatus;
+import com.vadelma.vault.shard.ShardStatus.NodeStatus;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The state of a one-shard cluster that g0 leads, from which reports are derived. */
+final class TestCluster {
+  static final String EXPIRY = "2030-01-01T00:00:00Z";
+
+  final List<GatewayMember> gateways = new ArrayList<>();
+  final List<StorageMember> nodes = new ArrayList<>();
+  final Set<String> stoppedNames = new HashSet<>();
+  final Set<String> emptyNodeNames = new HashSet<>();
+  List<String> raftMembers = List.of("g0", "g1", "g2");
+  long followerCommitIndex = 10_000;
+  long leaderMembershipVersion = 1;
+  int repairBacklogExtents;
+  Instant now = Instant.parse("2029-01-01T00:00:00Z");
+
+  TestCluster() {
+    for (int index = 0; index < 3; index++) {
+      gateways.add(createGateway(index, false));
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        nodes.add(createNode(provider, index, false));
+      }
+    }
+  }
+
+  static GatewayMember createGateway(int index, boolean draining) {
+    return new GatewayMember("g" + index, "g" + index, 1, 2, 3, draining);
+  }
+
+  static StorageMember createNode(int provider, int index, boolean draining) {
+    String name = "p" + provider + "-n" + index;
+    int id = 1 + provider + Membership.PROVIDER_COUNT * index;
+    return new StorageMember(
+        id, name, provider, "operator" + provider, StorageKind.NATIVE, name, name, 1, draining);
+  }
+
+  Membership getMembership() {
+    return new Membership(1, List.copyOf(gateways), List.copyOf(nodes));
+  }
+
+  ClusterReport createReport() {
+    var statuses = new HashMap<String, GatewayStatus>();
+    gateways.forEach(gateway -> statuses.put(gateway.name(), createStatus(gateway.name())));
+    var probes = new HashMap<String, NodeProbe.Result>();
+    nodes.forEach(node -> probes.put(node.name(), new NodeProbe.Result(EXPIRY)));
+    statuses.keySet().removeAll(stoppedNames);
+    probes.keySet().removeAll(stoppedNames);
+    return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes).createReport(now);
+  }
+
+  private GatewayStatus createStatus(String name) {
+    boolean isLeader = name.equals("g0");
+    List<NodeStatus> views =
+        nodes.stream()
+            .map(StorageMember::name)
+            .map(
+                node ->
+                    new NodeStatus(
+                        node,
+                        !stoppedNames.contains(node),
+                        false,
+                        emptyNodeNames.contains(node) ? 0 : 5))
+            .toList();
+    var leader = new LeaderStatus(null, List.of(), 0, 0, 0, repairBacklogExtents, views);
+    long index = isLeader ? 10_000 : followerCommitIndex;
+    Role role = isLeader ? Role.LEADER : Role.FOLLOWER;
+    return new GatewayStatus(
+        name,
+        List.of(),
+        EXPIRY,
+        1,
+        leaderMembershipVersion,
+        1,
+        List.of(1),
+        "",
+        List.of(new ShardStatus(0, 0, 0, 0, 0, 1, isLeader ? leader : null)),
+        List.of(new GroupStatus(0, role, 1, index, index, "g0", raftMembers, "")));
+  }
+}
