@@ -193,17 +193,17 @@ public final class ConsensusServer implements AutoCloseable {
     return switch (request.type()) {
       case STATUS -> Json.MAPPER.writeValueAsBytes(createReport());
       case APPEND_ENTRIES ->
-          getGroup(request)
+          getGroup(request.shard())
               .getRunningMember()
               .appendEntries(AppendEntriesRequestProto.parseFrom(payload))
               .toByteArray();
       case REQUEST_VOTE ->
-          getGroup(request)
+          getGroup(request.shard())
               .getRunningMember()
               .requestVote(RequestVoteRequestProto.parseFrom(payload))
               .toByteArray();
       case START_ELECTION ->
-          getGroup(request)
+          getGroup(request.shard())
               .getRunningMember()
               .startElection(StartLeaderElectionRequestProto.parseFrom(payload))
               .toByteArray();
@@ -211,22 +211,22 @@ public final class ConsensusServer implements AutoCloseable {
         // | required index (8) | the leader's name |
         ByteBuffer offer = ByteBuffer.wrap(payload);
         long requiredIndex = offer.getLong();
-        getGroup(request)
+        getGroup(request.shard())
             .offerCheckpoint(StandardCharsets.UTF_8.decode(offer).toString(), requiredIndex);
         yield new byte[0];
       }
       case FETCH_CHECKPOINT -> {
-        getGroup(request).sendCheckpoint(connection);
+        getGroup(request.shard()).sendCheckpoint(connection);
         yield new byte[0];
       }
       case REPLY, ERROR -> throw new ProtocolException(request.type() + " is not a request");
     };
   }
 
-  private GroupMember getGroup(Frame request) throws IOException {
-    GroupMember group = groups.get(request.shard());
+  GroupMember getGroup(int shard) throws IOException {
+    GroupMember group = groups.get(shard);
     if (group == null) {
-      throw new IOException(config.gatewayName() + " does not host shard " + request.shard());
+      throw new IOException(config.gatewayName() + " does not host shard " + shard);
     }
     return group;
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
@@ -35,6 +36,15 @@ final class FollowerAppender extends LogAppenderBase {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(80);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+  /** Followers learn the commit index this often, and so apply entries in batches. */
+  private static final Duration COMMIT_INTERVAL = Duration.ofMillis(20);
+
+  /**
+   * The pause after a batch that committed without this follower. It then gets fewer, larger
+   * batches, and a stall of a faster follower delays a commit by at most this much.
+   */
+  private static final Duration REDUNDANT_FOLLOWER_DELAY = Duration.ofMillis(6);
+
   /** How long a follower's fsync may take before Ratis counts the follower as silent. */
   private static final Duration SLOW_REPLY_ALLOWANCE = Duration.ofSeconds(1);
 
@@ -48,6 +58,7 @@ final class FollowerAppender extends LogAppenderBase {
   private volatile boolean isStopped;
   private volatile boolean isLogUnreadable;
   private volatile long lastReplyNanos = System.nanoTime();
+  private long lastCommitNanos = System.nanoTime();
 
   FollowerAppender(
       RaftServer.Division division,
@@ -175,10 +186,7 @@ final class FollowerAppender extends LogAppenderBase {
   private void sendEntries(@Nullable TermIndex previous, List<LogEntryProto> entries)
       throws IOException, InterruptedException {
     FollowerInfo follower = getFollower();
-    byte[] request =
-        getLeaderState()
-            .newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement())
-            .toByteArray();
+    byte[] request = createRequest(previous, entries).toByteArray();
     if (!isRunning() || (previous == null && entries.isEmpty())) {
       return;
     }
@@ -186,10 +194,15 @@ final class FollowerAppender extends LogAppenderBase {
     switch (reply.getResult()) {
       case SUCCESS -> {
         long matchIndex = (previous == null ? -1 : previous.getIndex()) + entries.size();
+        boolean wasRedundant =
+            !entries.isEmpty() && getRaftLog().getLastCommittedIndex() >= matchIndex;
         follower.setNextIndex(matchIndex + 1);
         follower.updateCommitIndex(reply.getFollowerCommit());
         if (follower.updateMatchIndex(matchIndex)) {
           getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+        if (wasRedundant) {
+          Thread.sleep(REDUNDANT_FOLLOWER_DELAY);
         }
       }
       case INCONSISTENCY ->
@@ -199,6 +212,21 @@ final class FollowerAppender extends LogAppenderBase {
         Thread.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  private AppendEntriesRequestProto createRequest(
+      @Nullable TermIndex previous, List<LogEntryProto> entries) {
+    AppendEntriesRequestProto.Builder request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(
+                getFollower(), entries, previous, CallId.getAndIncrement())
+            .toBuilder();
+    if (System.nanoTime() - lastCommitNanos < COMMIT_INTERVAL.toNanos()) {
+      request.setLeaderCommit(-1);
+    } else {
+      lastCommitNanos = System.nanoTime();
+    }
+    return request.clearCommitInfos().build();
   }
 
   /** Forgets the match index. Setting the snapshot index is the only way to lower it in Ratis. */

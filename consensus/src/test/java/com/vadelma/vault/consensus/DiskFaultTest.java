@@ -154,6 +154,29 @@ class DiskFaultTest {
     }
   }
 
+  @Test
+  void memberReopensItsLogAfterAFullDiskButStopsAfterAFailedFsync() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      cluster.appendValues(20);
+      GroupMember group = cluster.findLeader(0).server.getGroup(0);
+      RatisMember failed = group.getRunningMember();
+      var diskFull = new IOException("No space left on device");
+
+      failed.getStateMachine().notifyLogFailed(diskFull, null);
+      waitUntil("Ratis closes", () -> !failed.getLog().isOpened());
+      assertThat(cluster.findLostValues()).isEmpty();
+      assertThat(cluster.fatalErrors).isEmpty();
+
+      group
+          .getRunningMember()
+          .getStateMachine()
+          .notifyLogFailed(new IOException("Failed to flush", diskFull), null);
+      waitUntil("the host is told", () -> cluster.fatalErrors.size() == 1);
+      cluster.fatalErrors.clear();
+    }
+  }
+
   private static Node redirectNextCheckpoint(TestCluster cluster, String device) throws Exception {
     cluster.startAll();
     assertThat(cluster.findLostValues()).isEmpty();
