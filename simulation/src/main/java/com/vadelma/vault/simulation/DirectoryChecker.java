@@ -18,12 +18,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Watches the log, keeps the committed directory, and checks the invariants that concern it. */
 final class DirectoryChecker {
-  private final Directory committed;
+  private final Supplier<Directory> committed;
   private final TrafficChecker traffic;
   private final ItemNames names;
+  private final RecoveryChecker recovery;
   private final Set<RecordTag> storedTags = new LinkedHashSet<>();
   private final Set<Long> fencedExtents = new HashSet<>();
 
@@ -31,7 +33,12 @@ final class DirectoryChecker {
 
   private long releaseCount;
 
-  DirectoryChecker(Directory committed, TrafficChecker traffic, ItemNames names) {
+  DirectoryChecker(
+      Supplier<Directory> committed,
+      TrafficChecker traffic,
+      ItemNames names,
+      RecoveryChecker recovery) {
+    this.recovery = recovery;
     this.committed = committed;
     this.traffic = traffic;
     this.names = names;
@@ -54,7 +61,7 @@ final class DirectoryChecker {
   }
 
   private void checkDurability(long slot) {
-    Extent extent = committed.getPages().findExtent(Slots.getExtentNumber(slot));
+    Extent extent = committed.get().getPages().findExtent(Slots.getExtentNumber(slot));
     for (int provider = 0; extent != null && provider < Membership.PROVIDER_COUNT; provider++) {
       int count =
           traffic.countCopies(
@@ -66,11 +73,12 @@ final class DirectoryChecker {
 
   void onEntryCommitted(long term, byte[] bytes) {
     LogEntry entry = LogEntryCodec.decodeEntry(bytes);
-    List<Result> results = committed.applyEntry(term, entry);
+    List<Result> results = committed.get().applyEntry(term, entry);
     for (int index = 0; results != null && index < results.size(); index++) {
       if (results.get(index).status() == Result.Status.REJECTED) {
         continue;
       }
+      recovery.onCommandCommitted(entry.commands().get(index), results.get(index));
       switch (entry.commands().get(index)) {
         case Command.Store store -> storedTags.add(store.tag());
         case Command.Relocate _ -> relocationCount++;
@@ -83,7 +91,7 @@ final class DirectoryChecker {
 
   /** Without this check, a loss shows only after a second node of the extent is replaced. */
   private void checkReplicas(Command.SetReplicas set) {
-    Extent extent = committed.getPages().findExtent(set.number());
+    Extent extent = committed.get().getPages().findExtent(set.number());
     for (int offset = 0; extent != null && offset < extent.getCapacity(); offset++) {
       if (extent.isWritten(offset)) {
         long slot = Slots.of(set.number(), offset);
@@ -102,10 +110,11 @@ final class DirectoryChecker {
     } else if (state == Extent.State.RELEASED) {
       releaseCount++;
       Invariant.NO_DELETE_WHILE_REFERENCED.check(
-          fencedExtents.remove(number), () -> "extent " + number + " is released without a fence");
-      for (long slot : listLivePages(committed)) {
+          fencedExtents.contains(number),
+          () -> "extent " + number + " is released without a fence");
+      for (long slot : listLivePages(committed.get())) {
         Invariant.LIVE_ENTRIES_ARE_STORED.check(
-            committed.getPages().isStoredPage(slot),
+            committed.get().getPages().isStoredPage(slot),
             () -> "page " + slot + " lost a share with extent " + number);
       }
     }
@@ -126,7 +135,7 @@ final class DirectoryChecker {
 
   /** Compares a replica that has applied the whole log with the committed directory. */
   void checkReplica(String name, Directory replica) {
-    List<Object> expected = describeDirectory(committed);
+    List<Object> expected = describeDirectory(committed.get());
     List<Object> actual = describeDirectory(replica);
     Invariant.REPLICAS_AGREE.check(
         actual.equals(expected), () -> name + " has " + actual + "; expected " + expected);

@@ -55,7 +55,7 @@ final class FaultInjector {
             .toList();
   }
 
-  void runEpisode(long durationNanos) {
+  void injectFaults(long durationNanos) {
     var faults = new ArrayList<>(List.of(Fault.values()));
     Collections.shuffle(faults, cluster.random);
     List<Fault> enabledFaults = faults.subList(0, cluster.random.nextInt(1, faults.size() / 2));
@@ -67,10 +67,6 @@ final class FaultInjector {
       injectFault(cluster.drawElement(enabledFaults));
     }
     cluster.events.runFor(cluster.random.nextLong(maxGapNanos));
-    if (cluster.scenario.kind() == Scenario.Kind.PROVIDER_DATA_LOSS) {
-      loseProviderData();
-    }
-    endAllFaults();
   }
 
   private void injectFault(Fault fault) {
@@ -190,7 +186,7 @@ final class FaultInjector {
     }
   }
 
-  private void loseProviderData() {
+  void loseProviderData() {
     boolean wipes = cluster.random.nextBoolean();
     recorder.recordEvent(wipes ? "wipe a provider" : "roll back a provider");
     for (SimulatedStorageNode node : drawProviderNodes()) {
@@ -203,7 +199,7 @@ final class FaultInjector {
     }
   }
 
-  private void endAllFaults() {
+  void endAllFaults() {
     ended = true;
     recorder.recordEvent("end all faults");
     cluster.log.setProposalFailureProbability(0);

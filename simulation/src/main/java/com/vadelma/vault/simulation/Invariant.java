@@ -26,6 +26,10 @@ enum Invariant {
   SHARES_ARE_DISTINCT,
   /** A node replaces another only if two of the new replicas have reported each share. */
   REPLACEMENT_KEEPS_COPIES,
+  /** A directory rebuilt from the backup holds every acknowledged delete, and reports no damage. */
+  RECOVERY_KEEPS_DELETES,
+  /** The stores that such a directory lacks were acknowledged within one second. */
+  RECOVERY_LOSES_UNDER_A_SECOND,
   /** Replicas that applied one log, through any checkpoints, hold one directory. */
   REPLICAS_AGREE,
   /** Without faults, nothing is refused. After faults end, service resumes. */

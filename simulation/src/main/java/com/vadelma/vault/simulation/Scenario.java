@@ -28,7 +28,9 @@ record Scenario(
     /** Any, but only one node of each provider loses data between two repairs. */
     SURVIVABLE_FAULTS,
     /** Also the disks of a whole provider. Records may become unreadable, but never wrong. */
-    PROVIDER_DATA_LOSS
+    PROVIDER_DATA_LOSS,
+    /** Also the disks of all gateways, once, followed by a recovery from the backup. */
+    GATEWAY_DATA_LOSS
   }
 
   static Scenario drawScenario(RandomGenerator random) {
@@ -36,6 +38,7 @@ record Scenario(
         switch (random.nextInt(10)) {
           case 0 -> Kind.NO_FAULTS;
           case 1 -> Kind.PROVIDER_DATA_LOSS;
+          case 2, 3 -> Kind.GATEWAY_DATA_LOSS;
           default -> Kind.SURVIVABLE_FAULTS;
         };
     int latencyMicros = random.nextInt(4000, 20_000);

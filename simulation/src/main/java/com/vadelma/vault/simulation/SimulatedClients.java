@@ -32,17 +32,18 @@ final class SimulatedClients {
   private final HistoryRecorder recorder;
   private final Workload workload;
   private final RecordLocator locator;
+  private boolean recording = true;
   private boolean running;
   private int activeClientCount;
 
-  SimulatedClients(SimulatedCluster cluster, HistoryRecorder recorder) {
+  SimulatedClients(SimulatedCluster cluster, HistoryRecorder recorder, String idPrefix) {
     this.cluster = cluster;
     this.recorder = recorder;
     Scenario scenario = cluster.scenario;
     workload =
         new Workload(
             cluster.random.nextLong(),
-            "r",
+            idPrefix,
             scenario.recordCount(),
             scenario.settings().pageBytes());
     locator = new RecordLocator(cluster.getKeyring());
@@ -59,6 +60,11 @@ final class SimulatedClients {
   void stopClients() {
     running = false;
     cluster.events.runUntil(2 * TIMEOUT_NANOS, () -> activeClientCount == 0);
+  }
+
+  /** Ends the records' history, because a recovery may take them back to earlier versions. */
+  void stopRecording() {
+    recording = false;
   }
 
   /** Runs the simulation until every record is stored; returns false at the timeout. */
@@ -145,7 +151,9 @@ final class SimulatedClients {
     void finish(Answer answer) {
       if (!finished) {
         finished = true;
-        recorder.recordCall(startNanos, invocation, answer);
+        if (recording) {
+          recorder.recordCall(startNanos, invocation, answer);
+        }
         long delayNanos = answer.status().isDefinite() ? 1 : FAILURE_BACKOFF_NANOS;
         cluster.events.schedule(delayNanos, () -> callback.accept(answer));
       }

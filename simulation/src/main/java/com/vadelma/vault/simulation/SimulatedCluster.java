@@ -6,6 +6,13 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.BackupRestorer;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +25,7 @@ final class SimulatedCluster {
   final SplittableRandom random;
   final SecureRandom secureRandom;
   final Scenario scenario;
-  final Directory committed;
+  final RecoveryChecker recoveryChecker = new RecoveryChecker();
   final ItemNames names = new ItemNames(this::getKeyring);
   final TrafficChecker traffic;
   final DirectoryChecker directoryChecker;
@@ -26,6 +33,7 @@ final class SimulatedCluster {
   final SimulatedLog log;
   final List<SimulatedGateway> gateways = new ArrayList<>();
   final List<SimulatedStorageNode> storageNodes = new ArrayList<>();
+  private Directory committed;
   private Keyring keyring;
   private Membership membership;
 
@@ -49,8 +57,9 @@ final class SimulatedCluster {
     scenario = Scenario.drawScenario(random);
     keyring = Keyring.generate(secureRandom);
     committed = new Directory(PageCipher.getCapacity(scenario.settings().pageBytes()));
-    traffic = new TrafficChecker(committed, names, scenario);
-    directoryChecker = new DirectoryChecker(committed, traffic, names);
+    traffic = new TrafficChecker(this::getCommittedDirectory, names, scenario);
+    directoryChecker =
+        new DirectoryChecker(this::getCommittedDirectory, traffic, names, recoveryChecker);
     network = new SimulatedNetwork(events, random, traffic, scenario.meanLatencyNanos());
     log = new SimulatedLog(events, random, network, directoryChecker);
     List<StorageMember> members = new ArrayList<>();
@@ -82,6 +91,36 @@ final class SimulatedCluster {
 
   SimulatedProcess createProcess() {
     return new SimulatedProcess(events, random.nextLong());
+  }
+
+  Directory getCommittedDirectory() {
+    return committed;
+  }
+
+  /** Restores the directory from the providers, and restarts the crashed gateways from it. */
+  void recoverGateways() throws IOException {
+    StorageTransport transport = network.createTransport("recovery", createProcess());
+    BackupRestorer.RestoredShard restored =
+        BackupRestorer.restoreShard(
+            SimulatedGateway.SHARD,
+            scenario.settings().pageBytes(),
+            keyring,
+            membership,
+            (node, request, timeoutNanos, callback) -> {
+              List<Response> responses = new ArrayList<>();
+              transport.send(node, request, timeoutNanos, responses::add);
+              events.runUntil(timeoutNanos, () -> !responses.isEmpty());
+              callback.accept(responses.getFirst());
+            });
+    Invariant.RECOVERY_KEEPS_DELETES.check(
+        restored.damage().isEmpty(), restored.damage()::toString);
+    var checkpoint = new ByteArrayOutputStream();
+    restored.checkpoint().writeTo(checkpoint);
+    committed =
+        new Directory(new DataInputStream(new ByteArrayInputStream(checkpoint.toByteArray())));
+    recoveryChecker.checkRestoredDirectory(committed);
+    log.restartFrom(checkpoint.toByteArray());
+    gateways.forEach(SimulatedGateway::start);
   }
 
   Keyring getKeyring() {

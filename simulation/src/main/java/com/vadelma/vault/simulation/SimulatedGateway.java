@@ -123,6 +123,8 @@ final class SimulatedGateway implements SimulatedNode {
                       || (serving.member().hasCommittedSince(arrivalEventNumber)
                           && cluster.traffic.hasContactedAllProviders(name, arrivalEventNumber)),
                   () -> name + " answered " + outcome.getClass().getSimpleName());
+              cluster.recoveryChecker.onOperationAnswered(
+                  operation, outcome, cluster.events.getNowNanos());
               callback.accept(outcome);
             });
   }

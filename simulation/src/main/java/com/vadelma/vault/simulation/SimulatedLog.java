@@ -35,6 +35,7 @@ final class SimulatedLog {
   private long term;
   private @Nullable Member leader;
   private @Nullable StoredCheckpoint latestCheckpoint;
+  private @Nullable StoredCheckpoint initialCheckpoint;
   private double proposalFailureProbability;
 
   private record Entry(long term, byte[] bytes, Member proposer, long proposedEventNumber) {}
@@ -64,11 +65,22 @@ final class SimulatedLog {
     for (Member previous : List.copyOf(members)) {
       if (previous.name.equals(name)) {
         members.remove(previous);
-        member.installCheckpoint(random.nextInt(4) == 0 ? null : previous.checkpoint);
+        boolean isWiped = previous.checkpoint == null || random.nextInt(4) == 0;
+        member.installCheckpoint(isWiped ? initialCheckpoint : previous.checkpoint);
       }
     }
     members.add(member);
     return member;
+  }
+
+  /** Discards the log. All members must be dead; their successors start from {@code state}. */
+  void restartFrom(byte[] state) {
+    entries.clear();
+    committedCount = 0;
+    leader = null;
+    initialCheckpoint = new StoredCheckpoint(0, state);
+    latestCheckpoint = initialCheckpoint;
+    members.forEach(member -> member.checkpoint = null);
   }
 
   /** Starts a new term, led by any member that reaches a majority. */

@@ -10,8 +10,10 @@ import com.vadelma.vault.history.Call;
 import com.vadelma.vault.history.History;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.history.Rule;
 import com.vadelma.vault.history.Violation;
 import com.vadelma.vault.protocol.Label;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -33,7 +35,8 @@ final class Simulation {
 
   private final SimulatedCluster cluster;
   private final HistoryRecorder recorder;
-  private final SimulatedClients clients;
+  private SimulatedClients clients;
+  private long recoveryNanos;
 
   /** The outcome of a seed, with counts that show how much of the engine it exercised. */
   record Report(
@@ -47,7 +50,7 @@ final class Simulation {
   private Simulation(long seed) {
     cluster = new SimulatedCluster(seed);
     recorder = new HistoryRecorder(seed, cluster.events::getNowNanos);
-    clients = new SimulatedClients(cluster, recorder);
+    clients = new SimulatedClients(cluster, recorder, "r");
   }
 
   static Report runSeed(long seed) {
@@ -56,9 +59,10 @@ final class Simulation {
     try {
       simulation.runEpisodes();
       violations.addAll(HistoryChecker.findViolations(simulation.recorder.getHistory()));
+      violations.removeIf(simulation::isReadBackBeforeRecovery);
     } catch (Invariant.ViolatedException e) {
       violations.add(simulation.toViolation(e.invariant.name(), e));
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       violations.add(simulation.toViolation("NO_UNCAUGHT_EXCEPTION", e));
     }
     SimulatedCluster cluster = simulation.cluster;
@@ -71,20 +75,45 @@ final class Simulation {
         cluster.directoryChecker.getReleaseCount());
   }
 
-  private Violation toViolation(String rule, RuntimeException cause) {
+  private Violation toViolation(String rule, Exception cause) {
     var trace = new StringWriter();
     cause.printStackTrace(new PrintWriter(trace));
     return new Violation(rule, "at " + recorder.getElapsedNanos() + " ns: " + trace, List.of());
   }
 
-  private void runEpisodes() {
+  private boolean isReadBackBeforeRecovery(Violation violation) {
+    return violation.rule().equals(Rule.FINAL_READ_BACK.name())
+        && violation.calls().getFirst().endNanos() <= recoveryNanos;
+  }
+
+  private void runFaults(boolean isFirstEpisode) throws IOException {
+    var injector = new FaultInjector(cluster, recorder);
+    injector.injectFaults(EPISODE_NANOS);
+    Scenario.Kind kind = cluster.scenario.kind();
+    if (kind == Scenario.Kind.PROVIDER_DATA_LOSS) {
+      injector.loseProviderData();
+    }
+    injector.endAllFaults();
+    if (kind == Scenario.Kind.GATEWAY_DATA_LOSS && isFirstEpisode) {
+      recorder.recordEvent("lose all gateways");
+      cluster.gateways.forEach(SimulatedGateway::crash);
+      clients.stopClients();
+      clients.stopRecording();
+      recoveryNanos = recorder.getElapsedNanos();
+      cluster.recoverGateways();
+      checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "reading recovered records");
+      clients = new SimulatedClients(cluster, recorder, "recovered-r");
+    }
+  }
+
+  private void runEpisodes() throws IOException {
     cluster.startNodes();
     cluster.events.runFor(SECONDS.toNanos(1));
     checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "the first stores");
     for (int episode = 0; episode < EPISODE_COUNT; episode++) {
       clients.startClients();
       if (cluster.scenario.hasFaults()) {
-        new FaultInjector(cluster, recorder).runEpisode(EPISODE_NANOS);
+        runFaults(episode == 0);
       } else {
         cluster.events.runFor(EPISODE_NANOS);
       }
@@ -132,8 +161,8 @@ final class Simulation {
 
   /** Looks at the nodes' disks for the shares of live pages and for the unused pads. */
   private Optional<String> findMissingCopy() {
-    PageTable pages = cluster.committed.getPages();
-    List<Long> livePages = cluster.directoryChecker.listLivePages(cluster.committed);
+    PageTable pages = cluster.getCommittedDirectory().getPages();
+    List<Long> livePages = cluster.directoryChecker.listLivePages(cluster.getCommittedDirectory());
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       List<Long> slots = new ArrayList<>();
       for (long page : livePages) {
@@ -169,10 +198,10 @@ final class Simulation {
 
   /** Allows twice the sweep's target, for the pools and for extents that wait for their release. */
   private void checkSpace() {
-    long livePages = cluster.committed.getRecords().estimateLivePages();
+    long livePages = cluster.getCommittedDirectory().getRecords().estimateLivePages();
     var settings = cluster.scenario.settings();
     long limit = (long) (2 * settings.spaceFactor() * livePages) + 16L * settings.minPadPoolSize();
-    long pageCount = cluster.committed.getPages().getPageCount();
+    long pageCount = cluster.getCommittedDirectory().getPages().getPageCount();
     Invariant.SPACE_IS_BOUNDED.check(
         pageCount <= limit, () -> pageCount + " stored pages for " + livePages + " live pages");
   }

@@ -18,12 +18,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * Watches the traffic between gateways and storage nodes and checks the invariants that concern it.
  */
 final class TrafficChecker {
-  private final Directory committed;
+  private final Supplier<Directory> committed;
   private final ItemNames names;
   private final Scenario scenario;
   private final Map<Label, Share> shares = new HashMap<>();
@@ -44,7 +45,7 @@ final class TrafficChecker {
     }
   }
 
-  TrafficChecker(Directory committed, ItemNames names, Scenario scenario) {
+  TrafficChecker(Supplier<Directory> committed, ItemNames names, Scenario scenario) {
     this.committed = committed;
     this.names = names;
     this.scenario = scenario;
@@ -134,7 +135,7 @@ final class TrafficChecker {
 
   private void checkDelete(StorageMember node, Label label) {
     ItemId id = names.decodeExtentLabel(node.provider(), label);
-    Extent extent = committed.getPages().findExtent(id.sequence());
+    Extent extent = committed.get().getPages().findExtent(id.sequence());
     Invariant.NO_DELETE_WHILE_REFERENCED.check(
         id.kind() != ItemId.KIND_DATA
             || extent == null
