@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param tlsDirectory the argument of {@link NodeTls#load}
  * @param requestLog where to log each request item, or null for no log
  * @param capacityBytes the most disk space that the node uses; 0 for the whole file system
- * @param reserveBytes the free space below which the node reports low space
+ * @param reserveBytes the node reports low space below this much, or below half of what it stores
  * @param erasureTimeoutSeconds the time within which the bytes of a deleted extent are overwritten
  */
 public record ProviderConfig(

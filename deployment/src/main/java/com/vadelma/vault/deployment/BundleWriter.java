@@ -124,7 +124,7 @@ final class BundleWriter {
     // The sweep starts at half of the deadline; the node gets at most a quarter.
     long erasureDeadlineSeconds = topology.resolveSettings().toSettings().erasureDeadlineSeconds();
     long defaultReserveMib =
-        capacityMib == 0 ? DEFAULT_RESERVE_MIB : Math.min(DEFAULT_RESERVE_MIB, capacityMib / 4);
+        capacityMib == 0 ? DEFAULT_RESERVE_MIB : Math.min(DEFAULT_RESERVE_MIB, capacityMib / 32);
     Json.writeFileDurably(
         bundle.resolve(ProviderConfig.FILE_NAME),
         new ProviderConfig(

@@ -11,6 +11,7 @@ import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupSeeder;
 import com.vadelma.vault.consensus.Placement;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.shard.BackupRestorer;
 import com.vadelma.vault.shard.BackupRestorer.RestoredShard;
@@ -65,9 +66,13 @@ public final class GatewayRecovery {
       }
       Keyring keyring = Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
       var transport =
-          resources.add(
-              new NettyStorageTransport(
-                  resources.addEventLoops("storage"), NodeTls.load(config.tlsDirectory())));
+          resources
+              .add(new PostgresqlStorageTransport(config::readPostgresqlConnection))
+              .combineWith(
+                  resources.add(
+                      new NettyStorageTransport(
+                          resources.addEventLoops("storage"),
+                          NodeTls.load(config.tlsDirectory()))));
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
         if (Placement.selectMembers(membership, shard, config.replicaCount())

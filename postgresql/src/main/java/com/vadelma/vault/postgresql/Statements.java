@@ -13,7 +13,9 @@ final class Statements {
       """
       DO $$ BEGIN
         PERFORM pg_advisory_xact_lock(hashtext('vadelma_v1_shares'));
-        IF to_regclass('vadelma_v1_shares') IS NULL THEN
+        IF NOT EXISTS (SELECT FROM pg_class
+            WHERE relname = 'vadelma_v1_shares'
+              AND relnamespace = to_regnamespace(quote_ident(current_schema()))) THEN
           CREATE TABLE vadelma_v1_shares (
               label uuid PRIMARY KEY, extent uuid NOT NULL, share bytea NOT NULL)
             WITH (autovacuum_vacuum_scale_factor = 0.05, autovacuum_vacuum_cost_delay = 0,

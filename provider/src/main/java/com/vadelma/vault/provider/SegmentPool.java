@@ -20,6 +20,12 @@ import org.slf4j.LoggerFactory;
 final class SegmentPool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
 
+  /**
+   * A page's pads are older than the page, so a shard's sweep rewrites a fixed fraction of the
+   * store before it can delete the oldest extents. The reserve must therefore grow with the store.
+   */
+  private static final int LIVE_BYTES_PER_RESERVE_BYTE = 2;
+
   private final Disk disk;
   private final StorageSettings settings;
   private final List<Segment> segments;
@@ -131,17 +137,22 @@ final class SegmentPool implements Closeable {
   /** Frees the segments without live chunks and measures the available space again. */
   void refreshSpace() {
     long recyclableBytes = 0;
+    long liveBytes = 0;
     for (Segment segment : segments) {
       if (segment.state == Segment.State.SEALED && segment.liveBytes == 0) {
         segment.state = Segment.State.FREE;
         segment.chunks.clear();
       }
+      liveBytes += segment.liveBytes;
       if (segment.state == Segment.State.FREE && isRecyclable(segment)) {
         recyclableBytes += settings.segmentBytes();
       }
     }
     availableBytes = Math.min(computeGrowthBytes(), Long.MAX_VALUE / 2) + recyclableBytes;
-    boolean isLow = availableBytes < settings.reserveBytes() + 2L * settings.segmentBytes();
+    long reserveBytes = Math.max(settings.reserveBytes(), liveBytes / LIVE_BYTES_PER_RESERVE_BYTE);
+    // One segment of hysteresis keeps the state from changing with every file.
+    boolean isLow =
+        availableBytes < reserveBytes + (isLowOnSpace ? 3L : 2L) * settings.segmentBytes();
     if (isLow != isLowOnSpace) {
       isLowOnSpace = isLow;
       LOG.warn(

@@ -8,7 +8,7 @@ import java.time.Duration;
  *
  * @param segmentBytes the size of a segment file; a multiple of 4,096
  * @param capacityBytes the limit on the total size of the segment files
- * @param reserveBytes the free space below which the node reports low space
+ * @param reserveBytes the least free space below which the node reports low space
  * @param erasureTimeout the time within which a deleted share's bytes are overwritten
  * @param scrubBytesPerSecond the rate at which stored shares are checked
  * @param repairBytesPerSecond the limit on the rate at which shares are copied from peers

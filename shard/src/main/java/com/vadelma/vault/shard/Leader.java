@@ -178,6 +178,7 @@ final class Leader {
     if (phase == Phase.SERVING && outage == null) {
       parts.inventory.listUnverifiedNodes();
       parts.retirement.refuseBlockedFetches();
+      parts.sweeper.updateLowSpaceLimit();
       parts.sweeper.releaseExtents();
     }
   }
@@ -218,7 +219,7 @@ final class Leader {
       return RefusalCause.DISK_FULL;
     }
     if (!(operation instanceof Operation.Fetch) && !parts.nodes.isWritable()) {
-      return RefusalCause.PROVIDER_UNAVAILABLE;
+      return parts.nodes.isSpaceLow() ? RefusalCause.DISK_FULL : RefusalCause.PROVIDER_UNAVAILABLE;
     }
     return parts.tracker.size() >= MAX_PENDING_OPERATIONS ? RefusalCause.OVERLOADED : null;
   }

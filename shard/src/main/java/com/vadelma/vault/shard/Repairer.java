@@ -103,7 +103,11 @@ final class Repairer {
     return replicas.size() < extent.getReplicas(provider).length
         || replicas.stream()
             .anyMatch(
-                node -> !node.reachable || node.member.draining() || needsRefill(extent, node));
+                node ->
+                    !node.reachable
+                        || !node.verified
+                        || node.member.draining()
+                        || needsRefill(extent, node));
   }
 
   /** Starts repairs up to the limits, newest extents first: they hold the pads and live longest. */

@@ -25,6 +25,9 @@ final class Sweeper {
   /** The space factor while a provider is low on space. */
   private static final double EMERGENCY_SPACE_FACTOR = 1.75;
 
+  /** How far the pages may grow beyond their number when space became low. */
+  private static final double LOW_SPACE_GROWTH = 1.2;
+
   private static final long NO_EXTENT = -1;
 
   private final LeaderContext context;
@@ -37,6 +40,7 @@ final class Sweeper {
   private int cursorOffset;
   private long pagesBehindCursor;
   private long lastUrgentExtent = NO_EXTENT;
+  private long lowSpacePageLimit = Long.MAX_VALUE;
   private boolean fenceUncommitted;
   private boolean releaseUncommitted;
 
@@ -61,8 +65,21 @@ final class Sweeper {
     double factor =
         nodes.isSpaceLow() ? Math.min(spaceFactor, EMERGENCY_SPACE_FACTOR) : spaceFactor;
     return Math.max(
-        (long) (factor * context.records.estimateLivePages()),
+        Math.min(lowSpacePageLimit, (long) (factor * context.records.estimateLivePages())),
         (long) MIN_PAD_POOLS_PER_STORE * context.settings.minPadPoolSize());
+  }
+
+  /**
+   * Caps the pages while space is low. Fetches alone would otherwise grow a freshly loaded store up
+   * to the space factor, and use up the reserve that the sweep needs.
+   */
+  void updateLowSpaceLimit() {
+    if (!nodes.isSpaceLow()) {
+      lowSpacePageLimit = Long.MAX_VALUE;
+    } else if (lowSpacePageLimit == Long.MAX_VALUE) {
+      lowSpacePageLimit =
+          (long) (LOW_SPACE_GROWTH * (context.pages.getPageCount() - pagesBehindCursor));
+    }
   }
 
   /** Returns the pages ahead of the cursor beyond those allowed; negative if there are fewer. */
