@@ -1,0 +1,191 @@
+package com.vadelma.vault.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.gateway.http.Problem;
+import java.io.File;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Holds docs/openapi.yaml to a running gateway. */
+@ExtendWith(SharedCluster.class)
+class OpenApiTest {
+  private static final SchemaRegistry SCHEMAS =
+      SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+  private static final String RECORD = "/v1/records/openapi";
+
+  private final TestCluster cluster;
+  private final JsonNode document;
+  private final Set<String> calledOperations = new HashSet<>();
+
+  OpenApiTest(TestCluster cluster) throws IOException {
+    this.cluster = cluster;
+    document = new YAMLMapper().readTree(new File("docs/openapi.yaml"));
+  }
+
+  @Test
+  void everyOperationAnswersAsDocumented() throws IOException {
+    callRecordOperations();
+    for (String path :
+        List.of(
+            "/v1/export",
+            "/v1/export/0",
+            "/v1/routing",
+            "/v1/status",
+            "/livez",
+            "/readyz",
+            "/metrics",
+            "/v1/admin/keys")) {
+      assertResponse(200, ApiRequest.of("GET", path));
+    }
+    assertResponse(400, ApiRequest.of("GET", "/v1/export/x"));
+    JsonNode membership =
+        assertResponse(200, ApiRequest.of("GET", "/v1/cluster")).parseJson().get("membership");
+    assertResponse(
+        200, ApiRequest.of("PUT", "/v1/admin/membership").withBody(Json.toBytes(membership)));
+
+    byte[] grant =
+        Json.toBytes(
+            Map.of("name", "openapi", "rights", List.of("READ"), "requests_per_second", 0));
+    String token =
+        assertResponse(201, ApiRequest.of("POST", "/v1/admin/credentials").withBody(grant))
+            .parseJson()
+            .get("token")
+            .asText();
+    assertResponse(200, ApiRequest.of("GET", "/v1/admin/credentials"));
+    // A rotation would rewrite the whole shared cluster, and answers with the schema of GET keys.
+    for (String path : List.of("/v1/admin/keys/rotate", "/v1/admin/keys/retire")) {
+      assertResponse(
+          403, ApiRequest.of("POST", path).withHeader("Authorization", "Bearer " + token));
+    }
+    assertResponse(204, ApiRequest.of("DELETE", "/v1/admin/credentials/openapi"));
+
+    assertThat(calledOperations)
+        .containsExactlyInAnyOrderElementsOf(document.findValuesAsText("operationId"));
+  }
+
+  private void callRecordOperations() throws IOException {
+    ApiRequest store = ApiRequest.of("PUT", RECORD).withBody(new byte[10]);
+    assertResponse(201, store.withHeader("Idempotency-Key", "openapi"));
+    assertResponse(422, store.withHeader("Idempotency-Key", "openapi").withBody(new byte[11]));
+    String etag = assertResponse(200, store).getHeader("etag");
+    for (String method : List.of("GET", "HEAD")) {
+      assertResponse(200, ApiRequest.of(method, RECORD));
+      assertResponse(304, ApiRequest.of(method, RECORD).withHeader("If-None-Match", etag));
+      assertResponse(404, ApiRequest.of(method, RECORD + "-absent"));
+    }
+    for (String method : List.of("GET", "PUT", "DELETE")) {
+      assertResponse(412, ApiRequest.of(method, RECORD).withHeader("If-Match", "\"0\""));
+      assertResponse(400, ApiRequest.of(method, RECORD + "%ff"));
+      assertResponse(
+          401, ApiRequest.of(method, RECORD).withHeader("Authorization", "Bearer unknown"));
+    }
+    assertResponse(204, ApiRequest.of("DELETE", RECORD));
+  }
+
+  @Test
+  void serverHasNoUndocumentedMethodOrProblemCode() {
+    for (var path : document.get("paths").properties()) {
+      ApiResponse response =
+          cluster.client.send(0, ApiRequest.of("PATCH", path.getKey().replaceAll("\\{\\w+}", "0")));
+      List<String> documented =
+          path.getValue()
+              .propertyStream()
+              .filter(entry -> entry.getValue().has("operationId"))
+              .map(entry -> entry.getKey().toUpperCase(Locale.ROOT))
+              .toList();
+      assertThat(response.getStatus()).as(path.getKey()).isEqualTo(405);
+      assertThat(response.getHeader("allow").split(", *"))
+          .as(path.getKey())
+          .containsExactlyInAnyOrderElementsOf(documented);
+    }
+    assertThat(
+            document
+                .at("/components/schemas/Problem/properties/code/enum")
+                .valueStream()
+                .map(JsonNode::asText))
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(Problem.values()).map(Problem::getCode).toList());
+  }
+
+  @Test
+  void checkFailsWhenTheDocumentIsWrong() {
+    ((ObjectNode) document.at("/components/responses/Healthy/content/application~1json/schema"))
+        .put("type", "array");
+    assertThatThrownBy(() -> assertResponse(200, ApiRequest.of("GET", "/livez")))
+        .hasMessageContaining("array");
+  }
+
+  private ApiResponse assertResponse(int expectedStatus, ApiRequest request) throws IOException {
+    String description = request.method() + " " + request.path() + " " + expectedStatus;
+    ApiResponse response = cluster.client.send(0, request);
+    assertThat(response.getStatus())
+        .as("%s: %s", description, response.describeProblem())
+        .isEqualTo(expectedStatus);
+
+    JsonNode operation =
+        document
+            .get("paths")
+            .propertyStream()
+            .filter(path -> request.path().matches(path.getKey().replaceAll("\\{\\w+}", ".+")))
+            .findFirst()
+            .orElseThrow()
+            .getValue()
+            .required(request.method().toLowerCase(Locale.ROOT));
+    calledOperations.add(operation.get("operationId").asText());
+    JsonNode responses = operation.get("responses");
+    String key =
+        responses.has(Integer.toString(expectedStatus))
+            ? Integer.toString(expectedStatus)
+            : expectedStatus / 100 + "XX";
+    JsonNode documented = resolveReference(responses.required(key));
+
+    documented
+        .path("headers")
+        .fieldNames()
+        .forEachRemaining(
+            name ->
+                assertThat(response.getHeader(name.toLowerCase(Locale.ROOT)))
+                    .as("%s: %s", description, name)
+                    .isNotNull());
+    if (documented.has("content")) {
+      String mediaType = response.getHeader("content-type").split(";")[0];
+      if (documented.get("content").required(mediaType).get("schema")
+          instanceof ObjectNode schema) {
+        var validator =
+            SCHEMAS.getSchema(
+                schema
+                    .deepCopy()
+                    .set("$defs", document.at("/components/schemas"))
+                    .toString()
+                    .replace("#/components/schemas/", "#/$defs/"));
+        for (String line : response.getText().lines().toList()) {
+          assertThat(validator.validate(Json.MAPPER.readTree(line))).as(description).isEmpty();
+        }
+      }
+    } else {
+      assertThat(response.getBody()).as(description).isEmpty();
+    }
+    return response;
+  }
+
+  private JsonNode resolveReference(JsonNode node) {
+    return node.has("$ref") ? document.requiredAt(node.get("$ref").asText().substring(1)) : node;
+  }
+}

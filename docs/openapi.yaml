@@ -1,0 +1,415 @@
+openapi: 3.1.0
+info:
+  title: Vadelma Vault
+  version: "1"
+  description: >-
+    Any gateway accepts any request, over HTTP/1.1 or HTTP/2. A 4xx or 503 response means that the
+    request had no effect and never will. After a 504 or a lost connection, the outcome of a store
+    or delete is unknown. An outage never looks like 404.
+servers:
+  - url: https://{gateway}
+    variables:
+      gateway: {default: "127.0.0.1:7000"}
+security:
+  - bearer: []
+paths:
+  /v1/records/{id}:
+    parameters:
+      - name: id
+        in: path
+        required: true
+        description: 1 to 256 bytes of UTF-8, percent-encoded, compared byte for byte.
+        schema: {type: string, minLength: 1, maxLength: 256}
+      - name: If-Match
+        in: header
+        description: The ETag that the record must have, or `*` for any.
+        schema: {type: string}
+      - name: If-None-Match
+        in: header
+        description: On a store, `*` to create only. On a fetch, the ETag that the caller has.
+        schema: {type: string}
+    get:
+      operationId: fetchRecord
+      summary: Fetch a record
+      responses:
+        "200":
+          description: The bytes that were stored.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Shard: {$ref: "#/components/headers/Shard"}
+          content:
+            application/octet-stream: {}
+        "304":
+          description: If-None-Match names the current version.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Shard: {$ref: "#/components/headers/Shard"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
+    head:
+      operationId: fetchRecordMetadata
+      summary: Fetch a record's ETag and length
+      responses:
+        "200":
+          description: The record exists.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Shard: {$ref: "#/components/headers/Shard"}
+        "304":
+          description: If-None-Match names the current version.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Shard: {$ref: "#/components/headers/Shard"}
+        "404":
+          description: The record does not exist.}
+        4XX: {description: The request is invalid or not permitted.}
+        "503": {description: The cluster cannot answer now.}
+    put:
+      operationId: storeRecord
+      summary: Create or replace a record
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        description: 0 bytes to 16 MiB.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {description: Replaced.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Shard: {$ref: "#/components/headers/Shard"}
+        "201":
+          description: Created.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Shard: {$ref: "#/components/headers/Shard"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+    delete:
+      operationId: deleteRecord
+      summary: Delete a record
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "204": {description: "Deleted, or already absent."}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/export:
+    get:
+      operationId: countPartitions
+      summary: Get the number of export partitions
+      responses:
+        "200":
+          description: Every record is in exactly one partition.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [partition_count]
+                properties:
+                  partition_count: {type: integer, minimum: 1}
+        4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/export/{partition}:
+    get:
+      operationId: exportPartition
+      summary: Stream the records of one partition
+      parameters:
+        - {name: partition, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: The schema describes each line. A stream without the end line is incomplete.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - type: object
+                    required: [id, body_base64]
+                    properties:
+                      id: {type: string}
+                      body_base64: {type: string}
+                  - type: object
+                    required: [end, count]
+                    properties:
+                      end: {const: true}
+                      count: {type: integer}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
+  /v1/routing:
+    get:
+      operationId: getRouting
+      summary: Get each shard's leader
+      responses:
+        "200":
+          description: A request to the leader of its shard saves a forwarding hop.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shard_count, leaders]
+                properties:
+                  shard_count: {type: integer}
+                  leaders: {type: array, items: {type: [string, "null"]}}
+        4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/status:
+    get:
+      operationId: getGatewayStatus
+      summary: Get this gateway's state
+      responses:
+        "200":
+          description: The shard replicas of the gateway that answers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, problems, certificate_expiry, shards, raft]
+                properties:
+                  name: {type: string}
+                  problems: {type: array, items: {type: string}}
+                  certificate_expiry: {type: string, format: date-time}
+                  shards:
+                    type: array
+                    items:
+                      type: object
+                      required: [shard, record_count, live_bytes, stored_slots]
+                  raft: {type: array, items: {type: object}}
+        4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/cluster:
+    get:
+      operationId: getClusterReport
+      summary: Get the state of every node, shard and provider
+      responses:
+        "200":
+          description: What `vadelma status --json` prints.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [health, redundancy_complete, problems, gateways, shards, nodes, membership]
+                properties:
+                  health: {type: string}
+                  redundancy_complete: {type: boolean}
+                  problems: {type: array, items: {type: string}}
+                  gateways: {type: array, items: {type: object}}
+                  shards: {type: array, items: {type: object}}
+                  nodes: {type: array, items: {type: object}}
+                  membership: {$ref: "#/components/schemas/Membership"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/admin/membership:
+    put:
+      operationId: changeMembership
+      summary: Replace the membership with its next version
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Membership"}
+      responses:
+        "200":
+          description: The membership now in effect.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Membership"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/credentials:
+    get:
+      operationId: listCredentials
+      summary: List the credentials
+      responses:
+        "200":
+          description: The credentials, without tokens.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [credentials]
+                properties:
+                  credentials: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+        4XX: {$ref: "#/components/responses/Rejected"}
+    post:
+      operationId: issueCredential
+      summary: Issue a credential
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Grant"}
+      responses:
+        "201":
+          description: The token, which is shown only here.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, token]
+                properties:
+                  name: {type: string}
+                  token: {type: string}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/credentials/{name}:
+    delete:
+      operationId: revokeCredential
+      summary: Revoke a credential
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: Revoked.}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/keys:
+    get:
+      operationId: getKeys
+      summary: List the key generations
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/keys/rotate:
+    post:
+      operationId: rotateKeys
+      summary: Add a key generation
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/keys/retire:
+    post:
+      operationId: retireKeys
+      summary: Remove the key generations that nothing needs
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
+  /livez:
+    get:
+      operationId: checkLiveness
+      summary: Check that the process serves HTTP
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Healthy"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that every shard can be served through this gateway
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Healthy"}
+        "503": {$ref: "#/components/responses/Refused"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get the Prometheus metrics
+      security: []
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain: {}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+  headers:
+    ETag:
+      required: true
+      description: Strong. Never repeats for an id, even after a delete.
+      schema: {type: string}
+    Shard:
+      required: true
+      description: The record's shard, an index into `leaders` of `/v1/routing`.
+      schema: {type: integer}
+  parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: >-
+        A repeat within 5 minutes, at any gateway, applies at most once and returns the first
+        result. The same key with a different request gets 422.
+      schema: {type: string, minLength: 1, maxLength: 256}
+  responses:
+    NotFound:
+      description: The record does not exist.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    PreconditionFailed:
+      description: If-Match or If-None-Match does not hold. No effect.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Rejected:
+      description: The request is invalid, not permitted or over the rate limit. No effect.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Refused:
+      description: The cluster cannot answer now. No effect, so the request is safe to repeat.
+      headers:
+        Retry-After: {required: true, schema: {type: integer}}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    OutcomeUnknown:
+      description: The request may take effect. Repeat it only with its Idempotency-Key.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    AdminFailed:
+      description: Too few gateways answered. Read the state to learn whether the change applied.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Healthy:
+      description: The check passed.
+      content:
+        application/json:
+          schema: {type: object, required: [status]}
+    Keys:
+      description: The last generation seals new pages.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [generations, oldest_needed_generation, obstacles]
+            properties:
+              generations: {type: array, items: {type: integer}}
+              oldest_needed_generation: {type: integer}
+              obstacles: {type: array, items: {type: string}}
+  schemas:
+    Membership:
+      type: object
+      required: [version, gateways, nodes]
+      properties:
+        version: {type: integer}
+        gateways: {type: array, items: {type: object}}
+        nodes: {type: array, items: {type: object}}
+    Grant:
+      type: object
+      required: [name, rights, requests_per_second]
+      properties:
+        name: {type: string}
+        rights: {type: array, items: {enum: [READ, WRITE, DELETE, ADMIN]}}
+        id_prefixes: {type: [array, "null"], items: {type: string}}
+        requests_per_second: {type: integer, minimum: 0, description: 0 means no limit.}
+    Problem:
+      description: RFC 9457.
+      type: object
+      required: [type, title, status, detail, code]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: The cause and the next step.}
+        code:
+          enum:
+            [malformed_request, invalid_id, invalid_header, invalid_argument, unauthenticated,
+             forbidden, record_not_found, unknown_path, method_not_allowed, upload_stalled, conflict,
+             precondition_failed, body_too_large, idempotency_conflict, rate_limited, internal_error,
+             overloaded, no_leader, no_quorum, provider_unavailable, disk_full, page_unreadable,
+             recovery_required, audit_unavailable, not_ready, outcome_unknown]

@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""Stores, fetches, conditionally replaces and deletes a record, with failover and safe retries.
+
+Usage: records.py CLUSTER_JSON
+"""
+
+import http.client
+import json
+import ssl
+import sys
+import time
+import urllib.parse
+import uuid
+from pathlib import Path
+
+MAX_ATTEMPTS = 8
+
+
+class RefusedError(Exception):
+    """The request had no effect and never will."""
+
+
+class OutcomeUnknownError(Exception):
+    """The store or delete may have taken effect."""
+
+
+class Vault:
+    def __init__(self, cluster_file):
+        cluster = json.loads(Path(cluster_file).read_text())
+        self.addresses = [urllib.parse.urlsplit(url).netloc for url in cluster["gateway_urls"]]
+        self.tls = ssl.create_default_context(cafile=cluster["ca_file"])
+        self.token = Path(cluster["token_file"]).read_text().strip()
+
+    def send_request(self, method, record_id, body=None, if_match=None):
+        """Returns (status, ETag, body) for a success, 404 or 412, and raises otherwise."""
+        path = "/v1/records/" + urllib.parse.quote(record_id, safe="")
+        is_write = method in ("PUT", "DELETE")
+        headers = {"Authorization": f"Bearer {self.token}"}
+        if is_write:
+            headers["Idempotency-Key"] = str(uuid.uuid4())
+        if if_match:
+            headers["If-Match"] = if_match
+        outcome_unknown = False
+        for attempt in range(MAX_ATTEMPTS):
+            address = self.addresses[attempt % len(self.addresses)]
+            connection = http.client.HTTPSConnection(address, context=self.tls, timeout=10)
+            try:
+                connection.request(method, path, body, headers)
+                response = connection.getresponse()
+                content = response.read()
+                if response.status < 300 or response.status in (404, 412):
+                    return response.status, response.getheader("ETag"), content
+                cause = f"status {response.status}: {content.decode()}"
+                if response.status < 500 and response.status != 429:
+                    break
+                outcome_unknown |= is_write and response.status not in (429, 503)
+            except (OSError, http.client.HTTPException) as error:
+                cause = repr(error)
+                outcome_unknown |= is_write
+            finally:
+                connection.close()
+            time.sleep(0.05 * 2**attempt)
+        raise OutcomeUnknownError(cause) if outcome_unknown else RefusedError(cause)
+
+
+def main():
+    vault = Vault(sys.argv[1])
+    record_id = "Patient/python-example"
+    _, etag, _ = vault.send_request("PUT", record_id, b'{"name":"Aino"}')
+    vault.send_request("PUT", record_id, b'{"name":"Aino Virtanen"}', if_match=etag)
+    print(vault.send_request("GET", record_id)[2].decode())
+    print("delete with the old ETag:", vault.send_request("DELETE", record_id, if_match=etag)[0])
+    vault.send_request("DELETE", record_id)
+    print("fetch after the delete:", vault.send_request("GET", record_id)[0])
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,26 @@
+#!/usr/bin/env bash
+# Stores, fetches, conditionally replaces and deletes a record with curl.
+# Usage: records.sh GATEWAY_URL CA_FILE TOKEN_FILE
+set -euo pipefail
+url=$1/v1/records/Patient/curl-example
+ca_file=$2
+token=$(<"$3")
+
+# The token goes through a pipe, so that the process list does not show it.
+call_vault() {
+  curl --silent --show-error --cacert "$ca_file" \
+    --header @<(printf 'Authorization: Bearer %s' "$token") "$@" "$url"
+}
+
+call_vault --fail --request PUT --data-binary '{"name":"Aino"}'
+etag=$(call_vault --fail --head | sed -n 's/^etag: *\("[^"]*"\).*/\1/Ip')
+
+# --retry is safe on a store only with an idempotency key.
+call_vault --fail --request PUT --data-binary '{"name":"Aino Virtanen"}' \
+  --header "If-Match: $etag" --header "Idempotency-Key: rename-$etag" --retry 5
+call_vault --fail --write-out '\n'
+
+call_vault --request DELETE --header "If-Match: $etag" \
+  --output /dev/null --write-out 'delete with the old ETag: %{http_code}\n'
+call_vault --fail --request DELETE
+call_vault --output /dev/null --write-out 'fetch after the delete: %{http_code}\n'
