@@ -63,7 +63,7 @@ paths:
             ETag: {$ref: "#/components/headers/ETag"}
             Vadelma-Shard: {$ref: "#/components/headers/Shard"}
         "404":
-          description: The record does not exist.}
+          description: The record does not exist.
         4XX: {description: The request is invalid or not permitted.}
         "503": {description: The cluster cannot answer now.}
     put:
@@ -76,7 +76,8 @@ paths:
         content:
           application/octet-stream: {}
       responses:
-        "200": {description: Replaced.
+        "200":
+          description: Replaced.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
             Vadelma-Shard: {$ref: "#/components/headers/Shard"}

@@ -11,14 +11,17 @@ import com.networknt.schema.SpecificationVersion;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.gateway.http.Problem;
 import java.io.File;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -134,7 +137,7 @@ class OpenApiTest {
 
   private ApiResponse assertResponse(int expectedStatus, ApiRequest request) throws IOException {
     String description = request.method() + " " + request.path() + " " + expectedStatus;
-    ApiResponse response = cluster.client.send(0, request);
+    ApiResponse response = sendUntilAnswered(request);
     assertThat(response.getStatus())
         .as("%s: %s", description, response.describeProblem())
         .isEqualTo(expectedStatus);
@@ -183,6 +186,18 @@ class OpenApiTest {
       assertThat(response.getBody()).as(description).isEmpty();
     }
     return response;
+  }
+
+  /** A shard refuses briefly while its leadership moves back to a gateway that a test restarted. */
+  private ApiResponse sendUntilAnswered(ApiRequest request) throws IOException {
+    var response = new AtomicReference<ApiResponse>();
+    Polling.waitUntil(
+        Duration.ofMinutes(1),
+        () -> {
+          response.set(cluster.client.send(0, request));
+          return response.get().getStatus() != 503;
+        });
+    return response.get();
   }
 
   private JsonNode resolveReference(JsonNode node) {
