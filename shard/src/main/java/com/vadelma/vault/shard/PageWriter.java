@@ -221,10 +221,15 @@ final class PageWriter {
         return;
       }
       finished = true;
-      context.addCount(Counter.FAILED_ROUNDS, durable ? 0 : 1);
+      // The pads of a degraded extent were dropped, and a later slot would bring lost ones back.
+      boolean usable =
+          durable
+              && IntStream.range(0, PROVIDERS)
+                  .noneMatch(provider -> inventory.isDegraded(extent.getNumber(), provider));
+      context.addCount(Counter.FAILED_ROUNDS, usable ? 0 : 1);
       for (int index = 0; index < slotCount; index++) {
         List<OutgoingEntry> entries = index < pages.size() ? pages.get(index).entries : List.of();
-        if (durable && (index >= pages.size() || !hasDegradedShare(shareSlots[index]))) {
+        if (usable && (index >= pages.size() || !hasDegradedShare(shareSlots[index]))) {
           proposeSlot(index, entries);
         } else {
           slotsInFlight--;
