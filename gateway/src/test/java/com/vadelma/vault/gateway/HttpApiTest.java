@@ -196,6 +196,23 @@ class HttpApiTest extends FakeClusterTestBase {
   }
 
   @Test
+  void cancelledDownloadsLeaveTheirConnectionUsable() throws IOException, InterruptedException {
+    cluster.send(cluster.createPut(0, "cancelled", new byte[MAX_BYTES]));
+    for (int count = 0; count < 5; count++) {
+      var request = createRecordRequest("cancelled").version(Version.HTTP_2).build();
+      var download = cluster.httpClient.send(request, HttpResponse.BodyHandlers.ofInputStream());
+      cluster.store.delayNanos = 100_000_000;
+      var neighbour = cluster.sendAsync(createRecordRequest("absent").version(Version.HTTP_2));
+      download.body().close();
+
+      assertThat(download.statusCode()).isEqualTo(200);
+      assertThat(neighbour.join().statusCode()).isEqualTo(404);
+      cluster.checkNothingIsHeld();
+    }
+    cluster.send(createRecordRequest("cancelled").DELETE());
+  }
+
+  @Test
   void slowReadersHoldBoundedMemory() throws IOException {
     cluster.send(cluster.createPut(0, "slow", new byte[MAX_BYTES]));
     cluster.send(cluster.createPut(0, "small", BODY));

@@ -19,9 +19,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Lists, issues and revokes credentials. */
 public final class CredentialRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(CredentialRoutes.class);
   private static final int MAX_CREDENTIALS = 1000;
   private static final int MAX_PREFIXES = 32;
   private static final int MAX_REQUESTS_PER_SECOND = 100_000_000;
@@ -78,6 +81,7 @@ public final class CredentialRoutes {
               current.version() + 1,
               Stream.concat(current.credentials().stream(), Stream.of(credential)).toList());
         });
+    LOG.info("{} issued credential {}", request.requireCaller().getName(), credential.name());
     return Reply.ofJson(201, new IssuedToken(credential.name(), token));
   }
 
@@ -134,6 +138,7 @@ public final class CredentialRoutes {
           }
           return new Credentials(current.version() + 1, remaining);
         });
+    LOG.info("{} revoked credential {}", request.requireCaller().getName(), request.argument());
     return Reply.NO_CONTENT;
   }
 }

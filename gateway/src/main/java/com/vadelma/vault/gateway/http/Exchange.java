@@ -38,6 +38,7 @@ final class Exchange {
   }
 
   private final LoopContext context;
+  private final ConnectionQuota quota;
   private final Responder responder;
   private final RequestHead head;
   private final ApiCall call;
@@ -50,7 +51,8 @@ final class Exchange {
   private int idleSeconds;
   private boolean writePending;
 
-  Exchange(LoopContext context, Responder responder, RequestHead head) {
+  Exchange(LoopContext context, ConnectionQuota quota, Responder responder, RequestHead head) {
+    this.quota = quota;
     this.context = context;
     this.responder = responder;
     this.head = head;
@@ -104,17 +106,18 @@ final class Exchange {
 
   /** Replaces this exchange's reservation, which lasts until the response is sent. */
   boolean tryReserve(int bytes) {
-    if (!context.getBudget().tryReserve(bytes)) {
+    int chargedBytes = quota.tryReserve(bytes);
+    if (chargedBytes == ConnectionQuota.REFUSED) {
       return false;
     }
     releaseReservation();
-    reservedBytes = bytes;
+    reservedBytes = chargedBytes;
     return true;
   }
 
   private void releaseReservation() {
     if (reservedBytes != NOT_RESERVED) {
-      context.getBudget().release(reservedBytes);
+      quota.release(reservedBytes);
       reservedBytes = NOT_RESERVED;
     }
   }

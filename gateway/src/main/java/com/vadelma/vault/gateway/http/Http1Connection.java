@@ -49,6 +49,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
   private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^(?i)https?://[^/?#]*");
 
   private final LoopContext context;
+  private final ConnectionQuota quota;
   private final Channel channel;
   private final Queue<HttpObject> waitingMessages = new ArrayDeque<>(2);
   private @Nullable Exchange exchange;
@@ -62,6 +63,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
 
   private Http1Connection(LoopContext context, Channel channel) {
     this.context = context;
+    quota = new ConnectionQuota(context.getBudget());
     this.channel = channel;
   }
 
@@ -161,7 +163,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
     awaitingContinue = head.expectsContinue && head.contentLength != 0;
     receivingBody = true;
     idleSeconds = 0;
-    exchange = new Exchange(context, this, head);
+    exchange = new Exchange(context, quota, this, head);
     exchange.startRequest();
   }
 

@@ -38,6 +38,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
   private static final int RESET_WINDOW_SECONDS = 10;
 
   private final LoopContext context;
+  private final ConnectionQuota quota;
   private final Http2ConnectionHandler handler;
   private final ChannelHandlerContext handlerContext;
   private final Map<Integer, StreamResponder> streams = new HashMap<>();
@@ -47,6 +48,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
   @SuppressWarnings("this-escape") // Frames arrive only after the constructor has returned.
   Http2Session(Channel channel, LoopContext context) throws Http2Exception {
     this.context = context;
+    quota = new ConnectionQuota(context.getBudget());
     handler =
         new Http2ConnectionHandlerBuilder()
             .server(true)
@@ -133,7 +135,6 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
   public void onStreamClosed(Http2Stream closed) {
     StreamResponder stream = streams.remove(closed.id());
     if (stream != null) {
-      stream.closed = true;
       stream.exchange.handleClose();
     }
   }
@@ -175,11 +176,16 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
   private final class StreamResponder implements Responder {
     private final int streamId;
     private final Exchange exchange;
-    private boolean closed;
+    private final Http2Stream stream;
 
     StreamResponder(int streamId, RequestHead head) {
       this.streamId = streamId;
-      exchange = new Exchange(context, this, head);
+      stream = handler.connection().stream(streamId);
+      exchange = new Exchange(context, quota, this, head);
+    }
+
+    private boolean isClosed() {
+      return stream.state() == Http2Stream.State.CLOSED || stream.isResetSent();
     }
 
     @Override
@@ -205,7 +211,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
     }
 
     private ChannelFuture writeHeaders(Http2Headers headers, boolean last) {
-      if (closed) {
+      if (isClosed()) {
         return handlerContext.newFailedFuture(new ClosedChannelException());
       }
       scheduleFlush();
@@ -216,7 +222,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
 
     @Override
     public ChannelFuture sendContent(ByteBuf content, boolean last) {
-      if (closed) {
+      if (isClosed()) {
         content.release();
         return handlerContext.newFailedFuture(new ClosedChannelException());
       }
@@ -231,7 +237,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
 
     @Override
     public void cancelExchange(boolean responseComplete) {
-      if (closed) {
+      if (isClosed()) {
         return;
       }
       if (handlerContext.channel().isWritable()) {

@@ -46,7 +46,6 @@ final class RecordCall extends ApiCall {
   @Override
   void admitRequest() {
     checkAvailability();
-    Caller caller;
     try {
       // The id comes first so that a denial is audited with it, but a bad token outranks a bad id.
       id = RecordIds.decodeId(head.target, PATH_PREFIX.length());
@@ -55,7 +54,7 @@ final class RecordCall extends ApiCall {
       authenticateCaller();
       throw invalidId;
     }
-    caller = authenticateCaller();
+    Caller caller = authenticateCaller();
     callerName = caller.getName();
     checkRight(caller, getRequiredRight());
     if (!caller.mayUseId(id)) {

@@ -101,6 +101,11 @@ final class InboundLink extends Link {
   }
 
   @Override
+  boolean isQueueCharged() {
+    return true;
+  }
+
+  @Override
   void handleClose() {
     onClose.accept(this);
   }

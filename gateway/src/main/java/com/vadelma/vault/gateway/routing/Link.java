@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.shard.Operation;
+import io.github.bucket4j.Bucket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -11,6 +12,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -46,6 +48,13 @@ abstract class Link extends ByteToMessageDecoder {
   static final int MAX_MESSAGE_BYTES = Operation.MAX_BODY_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+
+  /** A peer that is rejected reconnects many times a second. */
+  private static final Bucket WARNING_LIMIT =
+      Bucket.builder()
+          .addLimit(limit -> limit.capacity(10).refillGreedy(10, Duration.ofMinutes(1)))
+          .build();
+
   private static final FrameType[] FRAME_TYPES = FrameType.values();
   private static final int FORMAT_VERSION = 1;
   private static final int CHUNK_BYTES = MemoryBudget.MAX_SMALL_BYTES;
@@ -93,6 +102,11 @@ abstract class Link extends ByteToMessageDecoder {
 
   abstract void handleClose();
 
+  /**
+   * Returns whether a large body must be charged to the memory budget while it waits to be sent.
+   */
+  abstract boolean isQueueCharged();
+
   final boolean isOpen() {
     return channel.isActive();
   }
@@ -103,7 +117,7 @@ abstract class Link extends ByteToMessageDecoder {
       return false;
     }
     if (body.length > CHUNK_BYTES) {
-      if (!budget.tryReserve(body.length)) {
+      if (isQueueCharged() && !budget.tryReserve(body.length)) {
         return false;
       }
       largeMessages.add(new LargeMessage(type, number, headerWriter, body));
@@ -179,8 +193,7 @@ abstract class Link extends ByteToMessageDecoder {
     sentBytes += length;
     if (sentBytes == body.length) {
       sentBytes = 0;
-      largeMessages.remove();
-      budget.release(body.length);
+      releaseQueuedMessage(largeMessages.remove());
     }
     if (offset == 0) {
       appendMessage(message.type(), message.number(), message.headerWriter(), body);
@@ -254,6 +267,12 @@ abstract class Link extends ByteToMessageDecoder {
     }
   }
 
+  private void releaseQueuedMessage(LargeMessage message) {
+    if (isQueueCharged()) {
+      budget.release(message.body().length);
+    }
+  }
+
   private void releasePartialMessage() {
     if (partialMessage != null && partialMessage.body() != null) {
       budget.release(partialMessage.length());
@@ -297,7 +316,7 @@ abstract class Link extends ByteToMessageDecoder {
       super.channelInactive(context);
     } finally {
       releasePartialMessage();
-      largeMessages.forEach(message -> budget.release(message.body().length));
+      largeMessages.forEach(this::releaseQueuedMessage);
       largeMessages.clear();
       handleClose();
     }
@@ -305,8 +324,10 @@ abstract class Link extends ByteToMessageDecoder {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.warn(
-        "Closing the gateway connection with {}: {}", channel.remoteAddress(), cause.toString());
+    if (WARNING_LIMIT.tryConsume(1)) {
+      LOG.warn(
+          "Closing the gateway connection with {}: {}", channel.remoteAddress(), cause.toString());
+    }
     context.close();
   }
 }

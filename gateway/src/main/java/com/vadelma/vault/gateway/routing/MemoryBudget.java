@@ -15,11 +15,13 @@ public final class MemoryBudget {
 
   private final Semaphore smallPool;
   private final Semaphore largePool;
+  private final int smallPoolBytes;
   private final int capacityBytes;
 
   public MemoryBudget(int smallPoolBytes, int largePoolBytes) {
     smallPool = new Semaphore(smallPoolBytes);
     largePool = new Semaphore(largePoolBytes);
+    this.smallPoolBytes = smallPoolBytes;
     capacityBytes = smallPoolBytes + largePoolBytes;
   }
 
@@ -37,6 +39,10 @@ public final class MemoryBudget {
 
   public void release(int bodyBytes) {
     selectPool(bodyBytes).release(bodyBytes + OVERHEAD_BYTES);
+  }
+
+  public int getSmallPoolBytes() {
+    return smallPoolBytes;
   }
 
   public int getReservedBytes() {

@@ -117,6 +117,12 @@ final class OutboundLink extends Link implements OperationSink {
     return request;
   }
 
+  /** The client's request already holds a reservation for its body. */
+  @Override
+  boolean isQueueCharged() {
+    return false;
+  }
+
   @Override
   void handleClose() {
     claims = null;

@@ -1,0 +1,40 @@
+package com.vadelma.vault.gateway.http;
+
+import com.vadelma.vault.gateway.routing.MemoryBudget;
+
+/**
+ * One connection's use of the memory budget. Past a quarter of the small pool, its bodies are
+ * charged as large ones, so a stalled HTTP/2 client cannot starve other clients' small requests.
+ * Confined to the connection's event loop.
+ */
+final class ConnectionQuota {
+  static final int REFUSED = -1;
+
+  private final MemoryBudget budget;
+  private int smallBytes;
+
+  ConnectionQuota(MemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Returns the size to pass to {@link #release}, or {@link #REFUSED}. */
+  int tryReserve(int bodyBytes) {
+    boolean withinQuota = smallBytes < budget.getSmallPoolBytes() / 4;
+    int chargedBytes =
+        withinQuota ? bodyBytes : Math.max(bodyBytes, MemoryBudget.MAX_SMALL_BYTES + 1);
+    if (!budget.tryReserve(chargedBytes)) {
+      return REFUSED;
+    }
+    smallBytes += computeSmallBytes(chargedBytes);
+    return chargedBytes;
+  }
+
+  void release(int chargedBytes) {
+    smallBytes -= computeSmallBytes(chargedBytes);
+    budget.release(chargedBytes);
+  }
+
+  private static int computeSmallBytes(int chargedBytes) {
+    return chargedBytes <= MemoryBudget.MAX_SMALL_BYTES ? chargedBytes : 0;
+  }
+}
