@@ -1,0 +1,127 @@
+package com.vadelma.vault.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.deployment.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+@ExtendWith(SharedCluster.class)
+class AccessAndAuditTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final byte[] BODY = "body".getBytes(UTF_8);
+
+  private final TestCluster cluster;
+
+  AccessAndAuditTest(TestCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns a client with a new credential; {@code options} are separated by spaces. */
+  private VaultClient issueCredential(String options) throws IOException {
+    String token =
+        cluster.runCli(("credentials issue " + options).split(" ")).assertSuccess().getText();
+    return new VaultClient(
+        ClientConfig.readClusterFile(cluster.nodes.getClusterFile()).setToken(token.strip()));
+  }
+
+  private static int sendRequest(VaultClient client, int gateway, String method, String id) {
+    return client.send(gateway, ApiRequest.forRecord(method, id)).getStatus();
+  }
+
+  @Test
+  void credentialsChangeUnderLoadAndReachAGatewayThatWasDown() throws IOException {
+    try (var _ = new BackgroundLoad(cluster.client, "access-load");
+        VaultClient lab = issueCredential("lab --rights read,write --id-prefix Lab/")) {
+      lab.put("Lab/1", BODY);
+      assertThat(sendRequest(lab, 2, "DELETE", "Lab/1")).isEqualTo(403);
+      assertThat(sendRequest(lab, 2, "GET", "Patient/1")).isEqualTo(403);
+      assertThat(cluster.runCli("credentials", "list").getText()).contains("\"Lab/\"");
+
+      cluster.nodes.killNode("g2");
+      cluster.runCli("credentials", "revoke", "lab").assertSuccess();
+      try (VaultClient limited = issueCredential("limited --rights read --rate 1")) {
+        cluster.restoreNodes();
+
+        for (int gateway = 0; gateway < 3; gateway++) {
+          assertThat(sendRequest(lab, gateway, "GET", "Lab/1")).isEqualTo(401);
+        }
+        assertThat(limited.get("Lab/1")).isPresent();
+        assertThat(Polling.waitUntil(TIMEOUT, () -> sendRequest(limited, 2, "GET", "Lab/1") == 429))
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void auditLogNamesEachAccessAndSurvivesACrash() throws IOException {
+    String id = "Audited/Mäkinen";
+    String etag;
+    try (VaultClient writer = issueCredential("writer --rights write")) {
+      etag = writer.put(id, BODY).etag();
+      assertThat(sendRequest(writer, 1, "GET", id)).isEqualTo(403);
+    }
+    cluster.client.get(id);
+    cluster.client.delete(id);
+    assertThat(
+            Polling.waitUntil(TIMEOUT, () -> listAccesses(id).getLast().startsWith("admin delete")))
+        .isTrue();
+    cluster.nodes.killNode("g1");
+    cluster.restoreNodes();
+
+    assertThat(listAccesses(id))
+        .containsExactlyInAnyOrder(
+            "writer store 201 " + etag,
+            "writer fetch 403 null",
+            "admin fetch 200 " + etag,
+            "admin delete 204 null");
+    assertThat(cluster.runCli("audit", "verify").assertSuccess().errorText())
+        .contains("g1: warning: the gateway crashed");
+  }
+
+  /** Leaves out attempts that the client had to repeat. */
+  private List<String> listAccesses(String id) throws IOException {
+    String lines = cluster.runCli("audit", "list", id).assertSuccess().getText();
+    return Json.MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll().stream()
+        .filter(line -> line.get("status").asInt() < 500)
+        .map(
+            line ->
+                String.join(
+                    " ",
+                    line.get("caller").asText(),
+                    line.get("action").asText(),
+                    line.get("status").asText(),
+                    line.get("etag").asText()))
+        .toList();
+  }
+
+  @Test
+  void verifyFailsOnAModifiedCopy(@TempDir Path copy) throws IOException {
+    Path bundle = cluster.nodes.getNode("g0").bundleDirectory();
+    try (var files = Files.list(GatewayConfig.load(bundle).auditDirectory())) {
+      Path firstFile = files.sorted().findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(firstFile);
+      bytes[50] ^= 1;
+      Files.write(copy.resolve(firstFile.getFileName()), bytes);
+    }
+
+    CommandResult result =
+        cluster.runCli(
+            "audit", "verify", "--bundle", bundle.toString(), "--audit-directory", copy.toString());
+
+    assertThat(result.assertExitCode(1).errorText()).contains("is not authentic");
+  }
+}

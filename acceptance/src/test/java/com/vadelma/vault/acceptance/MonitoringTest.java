@@ -1,0 +1,107 @@
+package com.vadelma.vault.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.deployment.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class MonitoringTest {
+  private static final Pattern SELECTOR =
+      Pattern.compile("\\b((?:vadelma|jvm|process)_[a-z_]+)(?:\\{([^}]*)})?");
+  private static final Pattern MATCHER = Pattern.compile("([a-z_]+)=~?\"([^\"]*)\"");
+  private static final Path DOCUMENTATION = Path.of("docs/monitoring.md");
+
+  private final TestCluster cluster;
+
+  MonitoringTest(TestCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  private List<String> scrapeLines() {
+    return IntStream.range(0, 3)
+        .mapToObj(gateway -> cluster.client.send(gateway, ApiRequest.of("GET", "/metrics")))
+        .flatMap(response -> response.getText().lines())
+        .toList();
+  }
+
+  /** Returns the selectors in {@code text} that match no sample. */
+  private List<String> findUnknownSelectors(String text) {
+    List<String> lines = scrapeLines();
+    assertThat(text).containsPattern(SELECTOR);
+    return SELECTOR
+        .matcher(text)
+        .results()
+        .filter(selector -> lines.stream().noneMatch(line -> matchesSample(selector, line)))
+        .map(MatchResult::group)
+        .toList();
+  }
+
+  private static boolean matchesSample(MatchResult selector, String line) {
+    return line.split("[{ ]")[0].equals(selector.group(1))
+        && MATCHER
+            .matcher(String.valueOf(selector.group(2)))
+            .results()
+            .allMatch(
+                label -> line.matches(".*%s=\"(%s)\".*".formatted(label.group(1), label.group(2))));
+  }
+
+  @Test
+  void alertsAndDashboardUseOnlyRealMetrics() throws IOException {
+    String alerts = Files.readString(Path.of("monitoring/alerts.yml"));
+    List<String> queries =
+        Json.MAPPER
+            .readTree(Path.of("monitoring/dashboard.json").toFile())
+            .findValuesAsText("expr");
+
+    assertThat(findUnknownSelectors(alerts + String.join("\n", queries))).isEmpty();
+    assertThat(findUnknownSelectors("vadelma_typo + vadelma_request_errors_total{cause=\"typo\"}"))
+        .hasSize(2);
+  }
+
+  @Test
+  void everyMetricIsDocumented() throws IOException {
+    List<String> names =
+        scrapeLines().stream()
+            .filter(line -> line.startsWith("# TYPE vadelma_"))
+            .map(line -> line.split(" ")[2])
+            .toList();
+
+    assertThat(Files.readString(DOCUMENTATION)).contains(names);
+  }
+
+  @Test
+  void providerOutageShowsInMetricsAndReadiness() throws IOException {
+    String refusals = "vadelma_request_errors_total{cause=\"provider_unavailable\"";
+    double refusalCount = cluster.sumMetric(refusals);
+    for (String node : cluster.nodes.getProviderNodeNames(2)) {
+      cluster.nodes.pauseNode(node);
+    }
+
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(1),
+                () ->
+                    cluster.sumMetric("vadelma_provider_unreachable{provider=\"2\"}") > 0
+                        && cluster
+                            .client
+                            .send(0, ApiRequest.of("GET", "/readyz"))
+                            .getText()
+                            .contains("providers [2]")))
+        .isTrue();
+    assertThat(cluster.client.send(0, ApiRequest.forRecord("GET", "absent")).getStatus())
+        .isEqualTo(503);
+    assertThat(cluster.sumMetric(refusals)).isGreaterThan(refusalCount);
+  }
+}
