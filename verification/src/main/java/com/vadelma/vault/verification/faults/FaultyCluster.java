@@ -1,6 +1,8 @@
 package com.vadelma.vault.verification.faults;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
@@ -72,6 +74,14 @@ final class FaultyCluster implements AutoCloseable {
     for (Path file : membershipFiles) {
       MembershipFile.writeDurably(file, proxied);
     }
+    enableCache(getGatewayNames().getFirst());
+  }
+
+  /** The smallest cache holds all records, so the other gateways have none and must read pages. */
+  private void enableCache(String name) throws IOException {
+    Path file = cluster.getNode(name).bundleDirectory().resolve(GatewayConfig.FILE_NAME);
+    var config = (ObjectNode) Json.MAPPER.readTree(file.toFile());
+    Json.writeFileDurably(file, config.put("cache_mib", 1));
   }
 
   private GatewayMember addProxies(GatewayMember gateway) {
