@@ -73,6 +73,15 @@ final class TestCluster implements AutoCloseable {
   }
 
   CommandResult runCli(byte[] input, String... arguments) throws IOException {
+    return runVadelma(
+        input,
+        Stream.concat(
+                Stream.of(arguments), Stream.of("--cluster", nodes.getClusterFile().toString()))
+            .toList());
+  }
+
+  /** Runs the command with exactly {@code arguments}. */
+  static CommandResult runVadelma(byte[] input, List<String> arguments) throws IOException {
     var command =
         new ArrayList<>(
             List.of(
@@ -80,8 +89,7 @@ final class TestCluster implements AutoCloseable {
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:TieredStopAtLevel=1",
                 VadelmaCommand.class.getName()));
-    command.addAll(List.of(arguments));
-    command.addAll(List.of("--cluster", nodes.getClusterFile().toString()));
+    command.addAll(arguments);
     var builder = new ProcessBuilder(command);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     return CommandResult.run(builder, input);

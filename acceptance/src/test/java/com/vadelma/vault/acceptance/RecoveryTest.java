@@ -1,0 +1,191 @@
+package com.vadelma.vault.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.VaultException;
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.deployment.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Destroys every gateway's disk under load, and restores the store from keys and providers. */
+class RecoveryTest {
+  private static final Duration LOSS_WINDOW = Duration.ofSeconds(1);
+  private static final int WRITER_COUNT = 16;
+
+  private final AtomicInteger nextId = new AtomicInteger();
+
+  /** When each store was acknowledged, for the records that nobody tried to delete. */
+  private final Map<String, Long> storeNanos = new ConcurrentHashMap<>();
+
+  private final Set<String> deletedIds = ConcurrentHashMap.newKeySet();
+
+  @Test
+  void storeSurvivesTheLossOfAllGatewayDisksTwice() throws Exception {
+    try (var cluster = TestCluster.start(TestCluster.createOptions().setShardCount(3))) {
+      Map<String, byte[]> records = TestCluster.generateRecords("old", 500, 2000, 1);
+      records.putAll(TestCluster.generateRecords("large", 2, 300_000, 2));
+      cluster.storeRecords(records);
+      assertThat(runRecover(cluster).assertExitCode(2).errorText()).contains("stop all gateways");
+
+      destroyGatewaysUnderLoad(cluster);
+      cluster.nodes.killNode(cluster.nodes.getProviderNodeNames(1).getFirst());
+      assertThat(
+              runRecover(cluster)
+                  .assertSuccess()
+                  .getText()
+                  .lines()
+                  .filter(line -> line.contains("loss window: under 1 s")))
+          .hasSize(3);
+      cluster.nodes.startAll();
+      checkRecords(cluster, records);
+
+      destroyGatewaysUnderLoad(cluster);
+      startEmptyGatewaysUntilTheyRefuse(cluster);
+      assertThat(runRecover(cluster).assertExitCode(2).errorText()).contains("--replace-state");
+      runRecover(cluster, "--replace-state").assertSuccess();
+      cluster.nodes.startAll();
+      checkRecords(cluster, records);
+
+      restartSecondGatewayWithOverride(cluster);
+      checkRecords(cluster, records);
+    }
+  }
+
+  private static void restartSecondGatewayWithOverride(TestCluster cluster) throws IOException {
+    cluster.nodes.killNodes(List.of("g1", "g2"));
+    List<String> override =
+        List.of(
+            "override-vote-floor",
+            cluster.nodes.getNode("g1").bundleDirectory().toString(),
+            "--accept-data-loss");
+    assertThat(TestCluster.runVadelma(new byte[0], override).assertExitCode(1).errorText())
+        .contains("start it first");
+    cluster.nodes.startNode("g1");
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(2),
+                () ->
+                    cluster
+                        .runCurl(new byte[0], cluster.getUrl(1, "/v1/status"))
+                        .getText()
+                        .contains("waiting for gateways [g2]")))
+        .isTrue();
+    TestCluster.runVadelma(new byte[0], override).assertSuccess();
+    cluster.nodes.waitUntilReady(Duration.ofMinutes(2));
+  }
+
+  private void destroyGatewaysUnderLoad(TestCluster cluster) throws IOException {
+    var isStopped = new AtomicBoolean();
+    int deleteTarget = deletedIds.size() + 300;
+    try (var client =
+            new VaultClient(
+                ClientConfig.readClusterFile(cluster.nodes.getClusterFile()).disableRetries());
+        var writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int writer = 0; writer < WRITER_COUNT; writer++) {
+        writers.execute(
+            () -> {
+              while (!isStopped.get()) {
+                writeRecord(client, nextId.getAndIncrement());
+              }
+            });
+      }
+      boolean isLoaded =
+          Polling.waitUntil(Duration.ofMinutes(2), () -> deletedIds.size() >= deleteTarget);
+      cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+      isStopped.set(true);
+      assertThat(isLoaded).isTrue();
+    }
+    for (String name : cluster.nodes.getGatewayNames()) {
+      DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name));
+    }
+  }
+
+  /** Stores a new record, and deletes every fifth. Returns whether all was acknowledged. */
+  private boolean writeRecord(VaultClient client, int number) {
+    String id = "new/" + number;
+    try {
+      client.put(id, id.getBytes(UTF_8));
+      if (number % 5 == 0) {
+        client.delete(id);
+        return deletedIds.add(id);
+      }
+      return storeNanos.put(id, System.nanoTime()) == null;
+    } catch (VaultException e) {
+      return false;
+    }
+  }
+
+  private void checkRecords(TestCluster cluster, Map<String, byte[]> records) {
+    cluster.assertRecords(records);
+    TestCluster.runForEachId(
+        deletedIds,
+        id ->
+            cluster.client.getAsync(id).thenAccept(record -> assertThat(record).as(id).isEmpty()));
+    long lastStoreNanos =
+        storeNanos.values().stream().mapToLong(Long::longValue).max().orElseThrow();
+    Set<String> lostIds = ConcurrentHashMap.newKeySet();
+    TestCluster.runForEachId(
+        storeNanos.keySet(),
+        id ->
+            cluster
+                .client
+                .getAsync(id)
+                .thenAccept(
+                    record ->
+                        record.ifPresentOrElse(
+                            found -> assertThat(found.body()).asString(UTF_8).isEqualTo(id),
+                            () -> lostIds.add(id))));
+    List<Duration> lostAges = new ArrayList<>();
+    lostIds.forEach(id -> lostAges.add(Duration.ofNanos(lastStoreNanos - storeNanos.remove(id))));
+    System.out.printf(
+        "Recovery kept %d stores and %d deletes, and lost %d stores, the oldest by %d ms%n",
+        storeNanos.size(),
+        deletedIds.size(),
+        lostAges.size(),
+        lostAges.stream().mapToLong(Duration::toMillis).max().orElse(0));
+    assertThat(lostAges).allSatisfy(age -> assertThat(age).isLessThan(LOSS_WINDOW));
+  }
+
+  private static void startEmptyGatewaysUntilTheyRefuse(TestCluster cluster) throws IOException {
+    for (String name : cluster.nodes.getGatewayNames()) {
+      cluster.nodes.startNode(name);
+    }
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(2),
+                () -> {
+                  CommandResult result =
+                      cluster.runCurl(new byte[0], cluster.getUrl(0, "/v1/records/old%2F0"));
+                  assertThat(result.getText()).doesNotContain("not_found");
+                  return result.getText().contains("recover");
+                }))
+        .isTrue();
+    cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+  }
+
+  private static CommandResult runRecover(TestCluster cluster, String... options)
+      throws IOException {
+    Stream<String> bundles =
+        cluster.nodes.getGatewayNames().stream()
+            .map(name -> cluster.nodes.getNode(name).bundleDirectory().toString());
+    return TestCluster.runVadelma(
+        new byte[0],
+        Stream.of(Stream.of("recover"), Stream.of(options), bundles)
+            .flatMap(part -> part)
+            .toList());
+  }
+}

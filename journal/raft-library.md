@@ -1,0 +1,62 @@
+# The Raft library
+
+## Problem
+
+Every client request waits for one commit, at 300 to 800 entries a second and shard. A killed gateway may stall its
+shards for 1.5 s. Disks may come back old, empty or damaged. The design had chosen Apache Ratis 3.2.2.
+
+## Choice
+
+Ratis 3.3.0, for elections, the segmented log, commitment, joint consensus and leadership transfer. Its transport,
+appender and snapshot installation are replaced through its public extension points (`RpcType`, `ServerFactory`,
+`LogAppenderBase`), without a fork. These findings, from reading its source, led there. The stock gRPC transport was
+not built or measured.
+
+| Finding in Ratis 3.3.0 | What we do |
+| --- | --- |
+| The match index only rises, and `getNextIndexForInconsistency` prefers it to the follower's reply. | `FollowerAppender` forgets it after any error or rejection. Otherwise a lost acknowledgement still counts towards a commit. |
+| A repeated append is acknowledged while its first write is still queued, unless "compose" adds a thread hand-off. | Appends of a group take a lock, and success requires the flush index. |
+| An installed snapshot is not synced, and its directory is swapped under a running checkpoint. | The follower downloads the leader's file, closes Ratis, and reopens it through the ordinary start-up path. |
+| `takeSnapshot` blocks apply; purging ignores a refill in progress, or waits for dead followers. | `Checkpointer` writes in the background and purges itself, keeping what a live follower needs, up to 32 intervals. |
+| A torn entry followed by preallocated zeros is a checksum error, and the server does not start. | `LogRepair` cuts the log to the intact part that continues the checkpoint. |
+| `raft-meta` and `raft-meta.conf` have no checksum. | Both are rewritten at each start, from the peers' terms and our checkpoint. |
+| A failed log write closes the log for good. | One Ratis server per group, so that a group can be reopened alone. |
+| A member with a higher priority refuses its vote to an equal log. | No priorities. `GroupBalancer` transfers the leadership. |
+| Votes of members with an empty log are ignored. | Counted again; the floor covers the case, and a long refill must not block elections. |
+| A follower sleeps a whole timeout between checks, so it notices silence after one to two timeouts. | 350 to 500 ms, and an immediate election when a majority finds the leader's port closed. |
+| A leader that loses its majority does not stand again for 10 s; a pause of 60 s closes the server. | 1 s, and never. |
+| `submitClientRequestAsync` hops to a thread pool and joins it. | We call the division directly, under its monitor, which also makes the term check atomic. |
+
+The transport is one blocking TLS socket per follower and group. It has no pipelining: entries that arrive during a
+round trip share the next batch. Pipelining could save up to half a round trip on slow networks, and was not tried.
+
+## The vote floor
+
+It follows the design, with three additions.
+
+- With five replicas, three answers can miss the leader, which may still count the lost acknowledgement. A member
+  therefore also waits for any leader that an answer names.
+- A member that discards damaged entries raises its own floor to the last one that it can still read. Otherwise damaged
+  checkpoints on all members would start an empty group. First thought: pass floors on to the peers. That deadlocks when
+  the entry was never committed and exists nowhere else, so peers report only their real last entry.
+- The override was first a file that the next start consumed. A forgotten file would disable the floor months later, so
+  the command now needs a running gateway and withdraws the request otherwise.
+
+`VoteFloorTest` runs one fault sequence three ways: with the floor nothing is lost, and without it, or with the
+override, exactly the one entry is.
+
+## Measurements
+
+Three members in one process, one proposer, 3,000-byte entries every 2 ms, ext4, on a 32-core machine that other work
+held at a load average of 110 to 180. A thread wake-up cost 50 to 100 µs there, so only the differences mean much. CPU
+is the sum over all threads of all three members and the proposer.
+
+| Change | Effect by itself |
+| --- | --- |
+| Send the commit index every 20 ms, not with each batch | CPU of the threads that apply entries: 327 to 195 µs an entry (on tmpfs). |
+| Pause 6 ms after a batch that committed without this follower | CPU 2,450–2,640 to 1,820–2,100 µs an entry; p50 1.31–1.42 to 1.37–1.47 ms; p99 5.2–5.3 to 5.8–6.3 ms (alternating runs). On tmpfs: CPU 15% less, p50 up to 0.24 ms more. |
+
+From closing the leader's server to the next commit took 195 to 299 ms in five runs.
+
+The cost is wake-ups and fsyncs, not bytes: 100-byte and 30,000-byte entries differed by about a quarter on ext4. The
+cheapest remaining gain is therefore fewer entries.
