@@ -28,9 +28,10 @@ class LayeringTest {
     "client, ''",
     "protocol, common",
     "provider, common protocol",
+    "postgresql, common protocol",
     "consensus, common",
     "shard, common crypto protocol consensus directory",
-    "gateway, common crypto protocol consensus directory shard",
+    "gateway, common crypto protocol consensus directory shard postgresql",
     "deployment, common crypto client",
     "bench, client"
   })

@@ -1,10 +1,13 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -73,6 +76,14 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "A key of the topology's [settings] table, such as round_delay_micros=2000.")
   private Map<String, BigDecimal> settings = new TreeMap<>();
 
+  @Option(
+      names = "--postgresql",
+      paramLabel = "PROVIDER=FILE",
+      description =
+          "Make provider 0 to 3 a running PostgreSQL server; FILE is JSON with url, user and"
+              + " password.")
+  private Map<Integer, Path> postgresqlFiles = new TreeMap<>();
+
   @Override
   public Integer call() throws IOException {
     if (spaceFactor != null) {
@@ -90,6 +101,10 @@ final class ClusterStartCommand implements Callable<Integer> {
             .setProviderCapacityMib(capacityMib)
             .overrideSettings(new SettingsOverrides(settings))
             .setDetached(true);
+    postgresqlFiles.forEach(
+        (provider, file) ->
+            options.setPostgresqlProvider(
+                provider, Json.readFile(file, PostgresqlConnection.class)));
     LocalCluster cluster = LocalCluster.open(directory.directory, options);
     long runningCount =
         cluster.getNodes().stream().filter(node -> cluster.isRunning(node.name())).count();

@@ -1,5 +1,7 @@
 package com.vadelma.vault.deployment;
 
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.ShardSettings;
 import java.util.List;
@@ -93,6 +95,9 @@ public final class LocalClusterOptions {
 
   /** Makes {@code provider} one PostgreSQL server, named pP-pg, which the caller runs. */
   public LocalClusterOptions setPostgresqlProvider(int provider, PostgresqlConnection connection) {
+    if (provider < 0 || provider >= Membership.PROVIDER_COUNT) {
+      throw new ConfigException("there is no provider " + provider + "; give 0 to 3");
+    }
     postgresqlProviders.put(provider, connection);
     return this;
   }

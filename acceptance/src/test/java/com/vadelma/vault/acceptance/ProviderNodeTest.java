@@ -1,0 +1,168 @@
+package com.vadelma.vault.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.ProviderConfig;
+import com.vadelma.vault.deployment.LocalCluster;
+import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.provider.ProviderNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Single storage nodes, through their TLS port. */
+class ProviderNodeTest {
+  private static final String NODE = "p0-n0";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private static LocalCluster cluster;
+  private static StorageClient gateway;
+
+  private final Random random = new Random();
+
+  @BeforeAll
+  static void createBundles(@TempDir Path directory) throws IOException {
+    cluster = LocalCluster.open(directory, new LocalClusterOptions().setRequestLog(true));
+    gateway = new StorageClient(cluster, "g0");
+  }
+
+  @AfterAll
+  static void stopNodes() throws IOException {
+    gateway.close();
+    cluster.close();
+  }
+
+  @Test
+  void nodeMeetsTheStorageContract() throws IOException {
+    try (var _ = startNode(NODE)) {
+      StorageContract.checkMember(gateway, NODE);
+    }
+  }
+
+  @Test
+  void peerMayOnlyReadAndAnotherProviderMayNotConnect() throws IOException {
+    Request.Put put = StorageClient.createPut(random, 2);
+    try (var _ = startNode(NODE);
+        var peer = new StorageClient(cluster, "p0-n1");
+        var stranger = new StorageClient(cluster, "p1-n0")) {
+      gateway.call(NODE, put);
+      for (Request request :
+          List.of(
+              put,
+              new Request.Delete(List.of(put.extent())),
+              new Request.ListExtents(put.owner()),
+              new Request.Repair(put.owner(), put.extent(), List.of()))) {
+        assertThat(((Response.Rejected) peer.call(NODE, request)).reason())
+            .contains("only a gateway");
+      }
+      var get = new Request.Get(put.labels());
+      assertThat(((Response.Shares) peer.call(NODE, get)).shares()).doesNotContainNull();
+      assertThat(stranger.call(NODE, get)).isInstanceOf(Response.Unreachable.class);
+    }
+  }
+
+  @Test
+  void gatewayRefusesNodeWithAnotherName() throws IOException {
+    StorageMember node = gateway.getMember(NODE);
+    var misaddressed =
+        new StorageMember(9, "p0-n1", 0, "", node.kind(), "", node.host(), node.port(), false);
+    try (var _ = startNode(NODE)) {
+      assertThat(gateway.send(misaddressed, new Request.Probe(), TIMEOUT).join())
+          .isInstanceOf(Response.Unreachable.class);
+    }
+  }
+
+  @Test
+  void restartedNodeHasItsSharesAndNewIncarnation() throws IOException {
+    Request.Put put = StorageClient.createPut(random, 8);
+    Response.NodeState before;
+    try (var _ = startNode(NODE)) {
+      before = ((Response.Done) gateway.call(NODE, put)).state();
+    }
+    assertThat(gateway.call(NODE, new Request.Probe())).isInstanceOf(Response.Unreachable.class);
+    try (var _ = startNode(NODE)) {
+      var reply = (Response.Shares) gateway.call(NODE, new Request.Get(put.labels()));
+      assertThat(reply.shares()).doesNotContainNull();
+      assertThat(reply.state().incarnation()).isNotEqualTo(before.incarnation());
+    }
+  }
+
+  @Test
+  void requestLogHasOneLinePerItemBeforeTheReply() throws IOException {
+    String name = "p2-n0";
+    Request.Put put = StorageClient.createPut(random, 2);
+    try (var _ = startNode(name)) {
+      gateway.call(name, put);
+      gateway.call(name, new Request.Get(put.labels().subList(0, 1)));
+      gateway.call(name, new Request.Delete(List.of(put.extent())));
+      List<JsonNode> lines =
+          Json.MAPPER
+              .readerFor(JsonNode.class)
+              .<JsonNode>readValues(Files.readAllBytes(cluster.getNode(name).requestLog()))
+              .readAll();
+      assertThat(lines)
+          .map(
+              line ->
+                  String.join(
+                      " ",
+                      Stream.of("peer", "batch", "op", "label", "bytes")
+                          .map(key -> line.get(key).asText())
+                          .toList()))
+          .containsExactly(
+              "g0 1 put " + put.labels().get(0) + " 4608",
+              "g0 1 put " + put.labels().get(1) + " 4608",
+              "g0 2 get " + put.labels().get(0) + " 4608",
+              "g0 3 delete " + put.extent() + " 0");
+      assertThat(lines.getFirst().get("extent").asText()).isEqualTo(put.extent().toString());
+      assertThat(lines).map(line -> line.get("time_us").asLong()).isSorted().doesNotContain(0L);
+    }
+  }
+
+  @Test
+  void frozenNodeTimesOutThenFillsBoundedQueueThenRecovers() throws IOException {
+    String name = "p3-n0";
+    StorageMember node = gateway.getMember(name);
+    cluster.startNode(name);
+    waitUntilReachable(name);
+    cluster.pauseNode(name);
+    Request.Put put = StorageClient.createPut(random, 256);
+    List<CompletableFuture<Response>> responses =
+        Stream.generate(() -> gateway.send(node, put, TIMEOUT)).limit(60).toList();
+    assertThat(responses.getLast().join()).isInstanceOf(Response.Unreachable.class);
+    assertThat(responses.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join))
+        .contains(new Response.Unreachable("the send queue is full"));
+    assertThat(gateway.send(node, new Request.Probe(), Duration.ofMillis(50)).join())
+        .isInstanceOf(Response.Unreachable.class);
+    cluster.resumeNode(name);
+    waitUntilReachable(name);
+  }
+
+  private static ProviderNode startNode(String name) throws IOException {
+    ProviderNode node =
+        ProviderNode.start(ProviderConfig.load(cluster.getNode(name).bundleDirectory()));
+    waitUntilReachable(name);
+    return node;
+  }
+
+  private static void waitUntilReachable(String name) throws IOException {
+    assertThat(
+            Polling.waitUntil(
+                TIMEOUT, () -> gateway.call(name, new Request.Probe()) instanceof Response.Done))
+        .isTrue();
+  }
+}

@@ -1,0 +1,239 @@
+package com.vadelma.vault.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.provider.ShareReader;
+import com.vadelma.vault.provider.ShareReader.StoredShare;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Provider 0 has a spare node; the others have exactly three. Copies are counted at the nodes. */
+class RepairTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int REPLACEMENT_SECONDS = 3;
+
+  private static TestCluster cluster;
+  private static StorageClient storage;
+  private static Map<String, byte[]> records;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        TestCluster.start(
+            TestCluster.createOptions()
+                .setShardCount(2)
+                .setNodesPerProvider(4)
+                .setTopologyEditor(
+                    topology ->
+                        topology.withMembers(
+                            topology.gateways(),
+                            topology.nodes().stream()
+                                .filter(node -> !node.name().matches("p[1-3]-n3"))
+                                .toList()))
+                .setShardSettings(
+                    new ShardSettings(4608, 3, 4000, 86_400, REPLACEMENT_SECONDS, 64, 16)));
+    storage = new StorageClient(cluster.nodes, "g0");
+    overwriteRecords();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    storage.close();
+    cluster.close();
+  }
+
+  @AfterEach
+  void checkRecords() throws IOException {
+    cluster.restoreNodes();
+    cluster.assertRecords(records);
+  }
+
+  @Test
+  void lateNodeCatchesUp() throws IOException {
+    cluster.nodes.killNode("p1-n0");
+    overwriteRecords();
+    assertThat(countCopies(1).values()).contains(2);
+    waitUntil("status shows a backlog", () -> getRepairBacklog() > 0);
+    cluster.restoreNodes();
+    waitUntilRedundant(1);
+  }
+
+  @Test
+  void twoEmptyNodesAreRefilledFromTheThird() throws IOException {
+    waitUntilRedundant(2);
+    for (String name : List.of("p2-n0", "p2-n1")) {
+      cluster.nodes.killNode(name);
+      DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name));
+    }
+    cluster.restoreNodes();
+    waitUntilRedundant(2);
+  }
+
+  @Test
+  void rolledBackNodeCatchesUpAndDropsDeletedExtents(@TempDir Path snapshot) throws IOException {
+    String name = "p3-n0";
+    Path directory = cluster.nodes.getDataDirectory(name);
+    Set<Label> oldLabels = countCopies(3).keySet();
+    cluster.nodes.killNode(name);
+    copyFiles(directory, snapshot);
+    cluster.restoreNodes();
+    var deletedLabels = new HashSet<>(oldLabels);
+    waitUntil(
+        "the sweep deletes an old extent",
+        () -> {
+          overwriteRecords();
+          return !countCopies(3).keySet().containsAll(oldLabels);
+        });
+    waitUntilRedundant(3);
+    deletedLabels.removeAll(countCopies(3).keySet());
+    cluster.nodes.killNode(name);
+    DurableFiles.deleteRecursively(directory);
+    copyFiles(snapshot, Files.createDirectories(directory));
+    cluster.restoreNodes();
+    waitUntilRedundant(3);
+    assertThat(countCopies(3).keySet()).doesNotContainAnyElementsOf(deletedLabels);
+  }
+
+  @Test
+  void scrubFindsBitRotAndRepairRestoresTheShare() throws IOException {
+    String name = "p1-n1";
+    Path directory = cluster.nodes.getDataDirectory(name);
+    waitUntilRedundant(1);
+    Set<Label> liveLabels = countCopies(1).keySet();
+    var originals = new HashMap<Label, byte[]>();
+    try (var reader = ShareReader.open(directory)) {
+      List<StoredShare> shares = reader.listShares();
+      for (int index = 0; index < shares.size(); index += 50) {
+        StoredShare share = shares.get(index);
+        if (liveLabels.contains(share.label())) {
+          byte[] original = reader.readShare(share.label()).orElseThrow();
+          originals.put(share.label(), original);
+          try (var file = new RandomAccessFile(share.file().toFile(), "rw")) {
+            file.seek(share.position());
+            file.write(original[0] ^ 1);
+          }
+        }
+      }
+    }
+    assertThat(originals).isNotEmpty();
+    waitUntil(
+        "the node reports it",
+        () -> Files.readString(cluster.nodes.getLogFile(name)).contains("corrupt share"));
+    waitUntilRedundant(1);
+    originals.keySet().retainAll(countCopies(1).keySet());
+    List<Label> labels = List.copyOf(originals.keySet());
+    waitUntil("the shares are served again", () -> !readShares(name, labels).contains(null));
+    assertThat(readShares(name, labels))
+        .isNotEmpty()
+        .containsExactlyElementsOf(labels.stream().map(originals::get).toList());
+  }
+
+  @Test
+  void spareReplacesAbsentNodeWhoseCopiesAreDeletedOnReturn() throws IOException {
+    waitUntilRedundant(0);
+    String name = "p0-n0";
+    assertThat(listLabels(name, findOwners(0))).isNotEmpty();
+    cluster.nodes.killNode(name);
+    waitUntilRedundant(0);
+    cluster.restoreNodes();
+    waitUntilRedundant(0);
+  }
+
+  private static void overwriteRecords() {
+    records = TestCluster.generateRecords("repair", 600, 2000, System.nanoTime());
+    cluster.storeRecords(records);
+  }
+
+  private static List<byte[]> readShares(String name, List<Label> labels) {
+    return ((Response.Shares) storage.call(name, new Request.Get(labels))).shares();
+  }
+
+  /** Waits until each share is at exactly three running nodes and the backlog is empty. */
+  private static void waitUntilRedundant(int provider) throws IOException {
+    waitUntil(
+        "provider " + provider + " has three copies of each share",
+        () ->
+            Set.copyOf(countCopies(provider).values()).equals(Set.of(3))
+                && getRepairBacklog() == 0);
+  }
+
+  private static void waitUntil(String description, Polling.Condition condition)
+      throws IOException {
+    assertThat(Polling.waitUntil(TIMEOUT, condition)).as(description).isTrue();
+  }
+
+  private static int getRepairBacklog() throws IOException {
+    int backlog = 0;
+    for (int index = 0; index < cluster.nodes.getGatewayNames().size(); index++) {
+      ApiResponse status = cluster.client.send(index, ApiRequest.of("GET", "/v1/status"));
+      for (var shard : Json.MAPPER.readTree(status.getText()).get("shards")) {
+        backlog += shard.path("leader").path("repair_backlog_extents").asInt();
+      }
+    }
+    return backlog;
+  }
+
+  private static Map<Label, Integer> countCopies(int provider) throws IOException {
+    Set<Long> owners = findOwners(provider);
+    var counts = new HashMap<Label, Integer>();
+    for (String name : cluster.nodes.getProviderNodeNames(provider)) {
+      if (cluster.nodes.isRunning(name)) {
+        waitUntil(
+            name + " replies",
+            () -> storage.call(name, new Request.Probe()) instanceof Response.Done);
+        listLabels(name, owners).forEach(label -> counts.merge(label, 1, Integer::sum));
+      }
+    }
+    return counts;
+  }
+
+  private static Set<Long> findOwners(int provider) throws IOException {
+    try (var reader = ShareReader.open(cluster.nodes.getDataDirectory("p" + provider + "-n2"))) {
+      return reader.listShares().stream().map(StoredShare::owner).collect(Collectors.toSet());
+    }
+  }
+
+  private static List<Label> listLabels(String name, Set<Long> owners) {
+    var labels = new ArrayList<Label>();
+    for (long owner : owners) {
+      for (Response.ExtentSummary summary : StorageContract.listExtents(storage, name, owner)) {
+        var listing =
+            (Response.Labels) storage.call(name, new Request.ListLabels(summary.extent()));
+        labels.addAll(listing.labels());
+      }
+    }
+    return labels;
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (var files = Files.list(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+# The provider's storage engine
+
+## Problem
+
+Each page is written 12 times, and on one machine 12 nodes share a disk. A node gets about 1,500
+puts of 40 to 150 KB a second and must sync them within a few milliseconds, at no more than 1.05 disk
+bytes per share byte. It also serves one random 4,608-byte read for about every three shares written.
+
+## Measurements
+
+A C program with 12 threads, one file each, 2 s per row, on the 32-core development VM (ext4, virtio,
+512-byte logical blocks). Writes are 75 to 225 KB, each followed by a sync. Other builds were running
+(load about 10) and each row is one run, so differences under 20% mean little.
+
+| Mode | MB/s | p50, p99 ms | CPU s per GB |
+| --- | --- | --- | --- |
+| Direct, `O_DSYNC`, 512-aligned, over existing blocks | 1,586 | 1.1, 2.1 | 0.65 |
+| Direct, `O_DSYNC`, 4,096-aligned, over existing blocks | 1,572 | 1.1, 2.0 | 0.62 |
+| Direct, `fdatasync`, 512-aligned, over existing blocks | 1,417 | 1.2, 2.2 | 0.69 |
+| Direct, 512-aligned, appending | 936 | 1.9, 3.2 | 1.22 |
+| Direct, each commit split into three synced writes | 775 | 2.3, 3.4 | 1.50 |
+| Direct, 300 to 900 KB per commit | 1,887 | 3.6, 8.7 | 0.28 |
+| Buffered, unaligned, over existing blocks, cold cache | 1,376 | 1.2, 2.7 | 1.96 |
+| Buffered, unaligned, over existing blocks, warm cache | 1,556 | 1.1, 2.0 | 0.83 |
+| **Buffered, 4,096-aligned, over existing blocks, warm cache** | **1,741** | 1.0, 2.1 | 0.88 |
+| Buffered, appending | 711 | 2.5, 4.5 | 6.28 |
+
+At a fixed 0.73 GB/s, direct had p99 1.2 ms and buffered 1.0 ms.
+
+| Random 4,608-byte reads, 12 threads | Reads/s | CPU µs per read |
+| --- | --- | --- |
+| From the page cache | 7,300,000 | 1.6 |
+| Direct | 56,000 | 31 |
+| Direct, beside saturating writes (which fell to 1,268 MB/s) | 31,000 | 23 |
+
+RocksDB was not measured. On paper it writes each share at least twice, to its WAL and to a table or
+blob file, which exceeds the limit by itself.
+
+## Decisions
+
+**Buffered, not direct.** The first plan was `O_DIRECT` with 512-byte alignment, and for writes alone
+it is a little cheaper in CPU. Reads decided: 66,000 operations/s need about 100,000 share reads/s, and
+the disk gave 31,000 while writing. Direct I/O would need a cache of our own, sized by hand, and a
+foreign-function layer, because the JDK insists on 4,096-byte alignment.
+
+**A misleading counter.** The per-process write counter (`getrusage`) showed 1.29 to 1.45 bytes per
+byte for buffered writes. The device's counter showed 1.003 aligned and 1.03 unaligned. The kernel
+probably charges a whole large folio each time one is dirtied. Measure at the device.
+
+**One log per node, not a file per extent.** A commit that touches three files needs three syncs, which
+the split row imitates: half the throughput. The price is the cleaner, for segments whose extents die
+at different times.
+
+**Recycle, do not preallocate.** Overwriting is 1.7 to 2.4 times as fast as appending. Zeroing new files
+first would double the traffic of a growing store, so new files are appended to and later reused. A
+new node takes no space.
+
+**Pad each commit to 4 KiB.** It costs 2 KB per commit on average. The worst case is a lone put of 8
+shares, which is exactly 9 blocks, so that its header costs a tenth: 11%, on a nearly idle node. A
+simulated steady load of ungrouped puts of 9 to 33 shares, in which 0.5% of the extents never die,
+stays under 1.05 (`SpaceReclamationTest`). With puts of exactly 24 shares and 1% of such extents, it
+was 1.067: surviving extents are copied again each time their new neighbours die.
+
+**No index file and no tombstones.** Recovery reads only chunk headers. For 6 million shares in 300,000
+chunks, with 8-byte shares and a warm cache, it took 12 s of CPU on a loaded machine and 237 MB of
+heap. A cold 25 GB node adds 300,000 random reads, about 5 s at the rate above; that was not run.
+Leaders delete orphans anyway, for rolled-back disks, so tombstones would be a second mechanism.
+
+## Bugs found
+
+- **A fixed reserve deadlocks.** With a reserve of 3% of the capacity, a store that was loaded until
+  it was refused and then only read filled its disks and stayed stuck, refusing even deletes. Fetches
+  rewrite pages, and the sweep let an all-live store grow to 1.75 times its size. The first test missed
+  it because its reserve was a quarter of the capacity. The reserve is now half of the stored bytes,
+  and while space is low the sweep caps growth at 20%. The two changes were tested only together
+  (`FullProviderTest`).
+- **Equal counts hid a gap.** The simulation found two copies of an extent with equal share counts and
+  different shares, left by failed rounds. Listings now carry a digest of the labels.
