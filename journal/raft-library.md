@@ -60,3 +60,14 @@ From closing the leader's server to the next commit took 195 to 299 ms in five r
 
 The cost is wake-ups and fsyncs, not bytes: 100-byte and 30,000-byte entries differed by about a quarter on ext4. The
 cheapest remaining gain is therefore fewer entries.
+
+## A deadlock on a full disk
+
+The tests inject the error of a full disk. A manual run filled a real 48 MiB tmpfs under all three members, repeatedly,
+and the leader hung in the sixth round. `SegmentedRaftLog.close` joins its cache eviction thread while holding the lock
+that the thread wants, and starting a segment both wakes that thread and is where the write fails. That cause comes from
+the source and the log; no thread dump was taken. `LogCacheEviction` now ends the thread first, by reflection, since
+the alternative of never evicting keeps the whole log in memory. Afterwards 24 rounds passed with nothing lost.
+
+The same run showed that a candidate that cannot persist its vote stays a candidate and sends nothing more. Such a
+member is reopened after 3 s.

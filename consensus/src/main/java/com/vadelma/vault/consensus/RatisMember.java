@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 final class RatisMember implements ReplicatedLog, AutoCloseable {
   private static final int MAX_ENTRY_BYTES = RatisSettings.MAX_BATCH_SIZE.getSizeInt() - 1024;
   private static final long TRANSFER_TIMEOUT_MILLIS = 1000;
-  private static final Duration STALLED_ELECTION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STALLED_ELECTION_TIMEOUT = Duration.ofSeconds(3);
 
   private final ClientId clientId = ClientId.randomId();
   private final RaftGroupId groupId;
@@ -60,6 +60,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final Lock appendLock = new ReentrantLock();
+  private volatile boolean isStarted;
   private volatile boolean isClosed;
 
   /** Creates a server that uses {@code initialMembers} until its log names a configuration. */
@@ -74,7 +75,8 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
     this.transport = transport;
     this.driver = driver;
     groupId = storage.getGroupId();
-    stateMachine = new RatisStateMachine(driver, checkpointEntry, this::startLeading);
+    stateMachine =
+        new RatisStateMachine(driver, checkpointEntry, this::startLeading, this::stopCacheEviction);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.gatewayName()))
@@ -95,6 +97,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
 
   void start() throws IOException {
     server.start();
+    isStarted = true;
   }
 
   RatisStateMachine getStateMachine() {
@@ -251,6 +254,9 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   public void close() throws IOException {
     isClosed = true;
     driver.stopLeading();
+    if (isStarted) {
+      stopCacheEviction();
+    }
     server.close();
   }
 
@@ -267,6 +273,10 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
         return CompletableFuture.failedFuture(e);
       }
     }
+  }
+
+  private void stopCacheEviction() {
+    LogCacheEviction.stopThread(getLog());
   }
 
   private boolean isLeading(long term) {

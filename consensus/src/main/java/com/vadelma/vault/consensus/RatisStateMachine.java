@@ -25,6 +25,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private final StateMachineDriver driver;
   private final Runnable leaderReadyListener;
+  private final Runnable logFailureListener;
   private final AtomicLong appliedBytes = new AtomicLong();
   private final AtomicReference<@Nullable Throwable> logFailure = new AtomicReference<>();
   private volatile @Nullable SnapshotInfo checkpoint;
@@ -32,7 +33,9 @@ final class RatisStateMachine extends BaseStateMachine {
   RatisStateMachine(
       StateMachineDriver driver,
       @Nullable TermIndex checkpointEntry,
-      Runnable leaderReadyListener) {
+      Runnable leaderReadyListener,
+      Runnable logFailureListener) {
+    this.logFailureListener = logFailureListener;
     this.driver = driver;
     this.leaderReadyListener = leaderReadyListener;
     if (checkpointEntry != null) {
@@ -92,6 +95,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+    logFailureListener.run();
     logFailure.compareAndSet(null, cause);
   }
 }
