@@ -76,3 +76,6 @@ Leaders delete orphans anyway, for rolled-back disks, so tombstones would be a s
   (`FullProviderTest`).
 - **Equal counts hid a gap.** The simulation found two copies of an extent with equal share counts and
   different shares, left by failed rounds. Listings now carry a digest of the labels.
+- **A gap in the tests.** Of four faults put in on purpose, the tests caught three: no sync before an
+  acknowledgement, no check of a compacted copy at recovery, and no erasure of a recycled file's tail.
+  They missed the lack of a sync at recovery, which now has a test of its own.

@@ -40,13 +40,14 @@ final class KeysCommand {
 
   private static void waitForSweep(ClusterOption cluster) throws IOException, InterruptedException {
     List<String> reported = List.of();
-    List<String> obstacles;
-    while (!(obstacles = requestStatus(cluster, "GET", PATH).obstacles()).isEmpty()) {
+    List<String> obstacles = requestStatus(cluster, "GET", PATH).obstacles();
+    while (!obstacles.isEmpty()) {
       if (!obstacles.equals(reported)) {
         System.err.println("Waiting: " + String.join("; ", obstacles));
         reported = obstacles;
       }
       Thread.sleep(POLL_INTERVAL);
+      obstacles = requestStatus(cluster, "GET", PATH).obstacles();
     }
   }
 

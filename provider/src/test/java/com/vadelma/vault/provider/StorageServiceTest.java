@@ -97,6 +97,19 @@ class StorageServiceTest {
   }
 
   @Test
+  void unsyncedSharesFoundAfterProcessCrashAreDurableOnceListed() {
+    Request.Put put = createPut(random, extent, 8);
+    node.disk.setSyncFailure(true);
+    assertThatThrownBy(() -> node.call(put)).isInstanceOf(UncheckedIOException.class);
+    node.disk.setSyncFailure(false);
+    node.restart();
+    assertThat(node.countListedShares()).isEqualTo(8);
+    node.disk.losePower(random);
+    node.restart();
+    assertThat(node.countServedShares(put)).isEqualTo(8);
+  }
+
+  @Test
   void scrubDropsCorruptShareAndRestartDoesNotListItAgain() throws IOException {
     Request.Put put = createPut(random, extent, 300);
     node.call(put);
