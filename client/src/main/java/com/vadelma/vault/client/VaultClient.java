@@ -3,7 +3,6 @@ package com.vadelma.vault.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -19,8 +18,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
@@ -35,9 +32,7 @@ import javax.net.ssl.TrustManagerFactory;
  * before its operation completes.
  */
 public final class VaultClient implements AutoCloseable {
-  private static final int STREAM_TIMEOUT_MILLIS = 60_000;
-
-  private final TrustManagerFactory trust;
+  private final ResponseStreams streams;
   private final Transport transport;
   private final Router router;
   private final long retryTimeoutNanos;
@@ -46,7 +41,8 @@ public final class VaultClient implements AutoCloseable {
 
   /** Creates a client. Connections are opened when requests need them. */
   public VaultClient(ClientConfig config) throws IOException {
-    trust = readTrust(config.getCaFile());
+    TrustManagerFactory trust = readTrust(config.getCaFile());
+    streams = new ResponseStreams(trust);
     transport = new Transport(config, trust);
     router = new Router(transport, config.routeCacheSize);
     retryTimeoutNanos = config.retryTimeout.toNanos();
@@ -150,29 +146,7 @@ public final class VaultClient implements AutoCloseable {
 
   /** Streams the response to {@code GET path} from a reachable gateway, without retries. */
   public InputStream openStream(String path) throws IOException {
-    Gateway gateway = transport.gateways.get(router.chooseGateway(path, -1));
-    URLConnection connection = gateway.url.resolve(path).toURL().openConnection();
-    var https = (HttpsURLConnection) connection;
-    try {
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      https.setSSLSocketFactory(context.getSocketFactory());
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the JDK has no TLS implementation", e);
-    }
-    https.setInstanceFollowRedirects(false);
-    https.setConnectTimeout(STREAM_TIMEOUT_MILLIS);
-    https.setReadTimeout(STREAM_TIMEOUT_MILLIS);
-    https.setRequestProperty("Authorization", gateway.authorization.toString());
-    int status = https.getResponseCode();
-    if (status == 200) {
-      return https.getInputStream();
-    }
-    try (InputStream error =
-        Objects.requireNonNullElse(https.getErrorStream(), InputStream.nullInputStream())) {
-      var response = new ApiResponse(status, https::getHeaderField, error.readNBytes(1 << 16));
-      throw new RefusedException(status, response.describeProblem());
-    }
+    return streams.openStream(transport.gateways.get(router.chooseGateway(path, -1)), path);
   }
 
   public List<URI> getGatewayUrls() {

@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * A record and its two forms as a line of NDJSON.
@@ -27,6 +28,7 @@ record RecordLine(String id, byte[] body) {
   private static final String ID_KEY = "id";
   private static final String BODY_KEY = "body_base64";
   private static final Set<String> KEYS = Set.of(TYPE_KEY, ID_KEY, BODY_KEY);
+  private static final Pattern TYPE_PATTERN = Pattern.compile("\\w+");
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
@@ -42,8 +44,7 @@ record RecordLine(String id, byte[] body) {
       RecordLine record =
           values.containsKey(BODY_KEY) && !values.containsKey(TYPE_KEY)
               ? new RecordLine(requireValue(values, ID_KEY), decodeBase64(values.get(BODY_KEY)))
-              : new RecordLine(
-                  requireValue(values, TYPE_KEY) + "/" + requireValue(values, ID_KEY), line);
+              : new RecordLine(requireType(values) + "/" + requireValue(values, ID_KEY), line);
       RecordLimits.checkId(record.id);
       RecordLimits.checkBody(record.body);
       return record;
@@ -121,6 +122,16 @@ record RecordLine(String id, byte[] body) {
       throw new BadLineException("the key '" + key + "' is missing or empty; add it");
     }
     return value;
+  }
+
+  /** Stray white space or punctuation would silently file the record under another id. */
+  private static String requireType(Map<String, String> values) throws BadLineException {
+    String type = requireValue(values, TYPE_KEY);
+    if (!TYPE_PATTERN.matcher(type).matches()) {
+      throw new BadLineException(
+          "the value of 'resourceType' must be one ASCII word, such as Patient");
+    }
+    return type;
   }
 
   private static byte[] decodeBase64(String text) throws BadLineException {

@@ -62,6 +62,7 @@ class ImportExportTest {
         List.of(
             "Secret",
             "[1]",
+            "{\"resourceType\":\"Secret \",\"id\":\"1\"}",
             "{\"resourceType\":\"Secret\"}",
             "{\"id\":\"Secret\"}",
             "{\"resourceType\":\"A\",\"id\":7}",

@@ -1,0 +1,66 @@
+package com.vadelma.vault.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.util.Objects;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Reads unbounded responses through blocking sockets, which give backpressure. Thread-safe. */
+final class ResponseStreams {
+  private static final int TIMEOUT_MILLIS = 60_000;
+  private static final int MAX_PROBLEM_BYTES = 1 << 16;
+
+  private final TrustManagerFactory trust;
+  private @Nullable SSLSocketFactory socketFactory;
+
+  ResponseStreams(TrustManagerFactory trust) {
+    this.trust = trust;
+  }
+
+  InputStream openStream(Gateway gateway, String path) throws IOException {
+    if (!path.startsWith("/")) {
+      throw new IllegalArgumentException("path must start with '/'");
+    }
+    var connection =
+        (HttpsURLConnection)
+            URI.create("https://" + gateway.authority + path)
+                .toURL()
+                .openConnection(Proxy.NO_PROXY);
+    connection.setSSLSocketFactory(getSocketFactory());
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(TIMEOUT_MILLIS);
+    connection.setReadTimeout(TIMEOUT_MILLIS);
+    connection.setRequestProperty("Authorization", gateway.authorization.toString());
+    int status = connection.getResponseCode();
+    if (status == 200) {
+      return connection.getInputStream();
+    }
+    try (InputStream error =
+        Objects.requireNonNullElse(connection.getErrorStream(), InputStream.nullInputStream())) {
+      var response =
+          new ApiResponse(status, connection::getHeaderField, error.readNBytes(MAX_PROBLEM_BYTES));
+      throw new RefusedException(status, response.describeProblem());
+    }
+  }
+
+  /** The JDK reuses a connection only for the same factory. Lazy, since most clients need none. */
+  private synchronized SSLSocketFactory getSocketFactory() {
+    if (socketFactory == null) {
+      try {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        socketFactory = context.getSocketFactory();
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException("the JDK has no TLS implementation", e);
+      }
+    }
+    return socketFactory;
+  }
+}

@@ -1,0 +1,31 @@
+# The client's transport
+
+**Problem.** `import` must keep up with tens of thousands of stores a second, and the load generator
+must hold an exact number of connections and send on its I/O threads.
+
+**Options.** The JDK's `HttpClient` would add no dependency, but has no per-client control over the
+number of connections, so "10,000 connections, all reconnecting" cannot be expressed. It was rejected
+for that reason and not timed. A hand-written HTTP parser for the generator alone would have meant
+that the benchmark does not exercise the library that applications use.
+
+**Choice.** One Netty transport for both. Each I/O thread owns its connections, so a request made on
+that thread takes no lock. A pool is a queue of slots: an HTTP/1.1 connection supplies one and an
+HTTP/2 connection up to 256, so both protocols share the queueing, timeouts and failure handling.
+Export streams use blocking JDK sockets, which give backpressure without more code.
+
+**Routing.** Clients have no keys, so they cannot compute shards. A map from id to shard would keep
+ids in memory and allocate for each request. A direct-mapped `int[]` of hash fingerprints does
+neither, and a collision costs one forwarding hop. `import` sees each id once and turns it off.
+
+**Refused or unknown.** The tempting rule, to report the last attempt's status, is wrong: after a
+timeout, a later 503 says nothing about the first attempt. Unknown therefore persists until the shard
+itself answers.
+
+**Mistakes.**
+
+- The first `openStream` built a TLS context for each call. The JDK reuses connections only for one
+  socket factory, so each export partition paid for a handshake.
+- 404, 405 and 409 were missing from the statuses that mean "no effect", so a refused admin call was
+  reported as an unknown outcome.
+- `import` accepted `"resourceType": " Patient "` and stored the record under that id. Feeding it
+  mistyped variants of a sample file showed this. It is now a bad line.
