@@ -73,11 +73,16 @@ final class TestCluster implements AutoCloseable {
   }
 
   CommandResult runCli(byte[] input, String... arguments) throws IOException {
-    return runVadelma(
-        input,
-        Stream.concat(
-                Stream.of(arguments), Stream.of("--cluster", nodes.getClusterFile().toString()))
-            .toList());
+    return runVadelma(input, appendOption(arguments, "--cluster", nodes.getClusterFile()));
+  }
+
+  /** Runs {@code vadelma ARGUMENT... --dir DIR} in a process of its own. */
+  CommandResult runCliInDirectory(String... arguments) throws IOException {
+    return runVadelma(new byte[0], appendOption(arguments, "--dir", directory));
+  }
+
+  private static List<String> appendOption(String[] arguments, String option, Path value) {
+    return Stream.concat(Stream.of(arguments), Stream.of(option, value.toString())).toList();
   }
 
   /** Runs the command with exactly {@code arguments}. */

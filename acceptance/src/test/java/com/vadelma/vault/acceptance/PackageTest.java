@@ -1,0 +1,119 @@
+package com.vadelma.vault.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.client.StoredRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Builds the tarball from a clone of the working tree, and uses it after the clone is gone. */
+@ExtendWith(SharedCluster.class)
+class PackageTest {
+  @TempDir static Path directory;
+  private static Path release;
+
+  @BeforeAll
+  static void buildAndUnpackRelease() throws IOException {
+    release = directory.resolve("unpacked release");
+    runScript(
+            """
+            git init -q --bare origin.git
+            export GIT_DIR=$PWD/origin.git GIT_WORK_TREE=$2
+            (cd "$2" && git add -A && git -c user.name=test -c user.email=test@example.org commit -qm test)
+            unset GIT_DIR GIT_WORK_TREE
+            git clone -q "file://$PWD/origin.git" clone
+            tarball=$(clone/vadelma package .)
+            rm -rf clone origin.git
+            mkdir 'unpacked release'
+            tar -xzf "$tarball" -C 'unpacked release' --strip-components=1
+            """,
+            Path.of("").toAbsolutePath())
+        .assertSuccess();
+  }
+
+  @Test
+  void demoPassesAndLeavesNothingBehind() throws IOException {
+    Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
+    CommandResult demo =
+        runScript("VADELMA_OPTS=-Djava.io.tmpdir=$2 \"$1\" demo", temporaryDirectory);
+    assertThat(demo.assertSuccess().getText()).contains("Mäkinen", "status 503", "The demo passed");
+    assertThat(temporaryDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void initWritesBundlesOnceAndNamesAMistake() throws IOException {
+    Path topology = release.resolve("conf/topology.toml");
+    String init = "\"$1\" init --topology \"$2\" --dir deployment";
+    Path misspelled =
+        Files.writeString(
+            directory.resolve("bad.toml"), "shard = 6\n" + Files.readString(topology));
+    assertThat(runScript(init, misspelled).assertExitCode(2).errorText())
+        .contains("bad.toml: key 'shard': is unknown", "shards");
+
+    runScript(init, topology).assertSuccess();
+    assertThat(directory.resolve("deployment/bundles/p3-n2/provider.json")).isRegularFile();
+    assertThat(runScript(init, topology).assertExitCode(2).errorText()).contains("is not empty");
+  }
+
+  @Test
+  void idSurvivesTheCLocale(TestCluster cluster) throws IOException {
+    Path clusterFile = cluster.nodes.getClusterFile();
+    runScript("printf body | \"$1\" put --cluster \"$2\" '@launcher/ä *'", clusterFile)
+        .assertSuccess();
+    assertThat(cluster.client.get("@launcher/ä *").map(StoredRecord::body))
+        .contains("body".getBytes(UTF_8));
+
+    CommandResult invalid = runScript("\"$1\" get --cluster \"$2\" $'\\xe4'", clusterFile);
+    assertThat(invalid.assertExitCode(2).errorText()).contains("not valid UTF-8");
+  }
+
+  @Test
+  void systemdCommandsRunNodesUntilSigterm(TestCluster cluster) throws Exception {
+    for (String name : List.of("g1", "p1-n1")) {
+      var node = cluster.nodes.getNode(name);
+      cluster.runCli("safe-to-stop", name, "--wait", "240").assertSuccess();
+      cluster.nodes.stopNode(name);
+      String unit =
+          Files.readString(release.resolve("systemd/vadelma-" + node.role() + "@.service"));
+      String command =
+          unit.replaceAll("(?s).*\nExecStart=([^\n]*).*", "exec $1")
+              .replace("/opt/vadelma/bin/vadelma", "\"$1\"")
+              .replace("/etc/vadelma/%i", "\"$2\"");
+      Process process =
+          createScript(command, node.bundleDirectory())
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve(name + ".log").toFile())
+              .start();
+      try {
+        cluster.runCli("status", "--wait", "240").assertSuccess();
+        process.destroy();
+        assertThat(process.waitFor(Duration.ofMinutes(1))).isTrue();
+        assertThat(unit).contains("SuccessExitStatus=" + process.exitValue());
+      } finally {
+        process.destroyForcibly().waitFor();
+      }
+      cluster.restoreNodes();
+    }
+  }
+
+  private static CommandResult runScript(String script, Path argument) throws IOException {
+    return CommandResult.run(createScript(script, argument), new byte[0]);
+  }
+
+  /** The script runs in the C locale, with the launcher as $1 and {@code argument} as $2. */
+  private static ProcessBuilder createScript(String script, Path argument) {
+    String launcher = release.resolve("bin/vadelma").toString();
+    var builder = new ProcessBuilder("bash", "-ec", script, "bash", launcher, argument.toString());
+    builder.environment().put("LC_ALL", "C");
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder.directory(directory.toFile());
+  }
+}
