@@ -88,8 +88,8 @@ public final class Workload {
    * with an idempotency key are repeated after a failure, and sometimes after a success.
    */
   public synchronized boolean acceptAnswer(Invocation invocation, Answer answer, int attemptCount) {
-    // The checker cannot tell which store an ETag from HEAD belongs to.
-    if (answer.etag() != null && invocation.method() != Method.HEAD) {
+    // Conditions use only ETags that came with a body, so that the checker knows their store.
+    if (answer.etag() != null && (invocation.content() != null || answer.content() != null)) {
       lastEtags.put(invocation.recordId(), answer.etag());
     }
     return invocation.idempotencyKey() != null

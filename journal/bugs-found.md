@@ -1,0 +1,27 @@
+# Bugs that the fault suites found
+
+Seeds refer to the simulation at the time; any change to the engine changes what a seed does.
+
+## In the product
+
+| Bug | Effect | Found by | Fix |
+| --- | --- | --- | --- |
+| A spare node became a replica as soon as any source had answered its repair, even one that lagged. | **Data loss without any disk fault.** A share on A and B was missing on C. A and B were replaced in turn while they were down, each by a copy of C, and the record stayed unreadable. | Simulation, 1 of 600 seeds, as a failed read-back | The leader lists the spare's labels and names it only if it holds every committed share. The new invariant `REPLACEMENT_KEEPS_COPIES` fails at the first bad replacement, not the second. |
+| Repair compared copies by their share counts. Shares of failed rounds can hide a gap. | A committed share stayed at two copies for good, while the status showed no backlog. | Simulation, 1 of 1,300 seeds, `REDUNDANCY_RETURNS` | Listings carry a digest of the labels. |
+| A round in flight committed its slots after the extent's pads had been dropped. | After a provider lost all its disks, the directory listed lost pads as usable. A later leader could have built an acknowledged, unreadable page on one. | Simulation, 1 of 10,000 seeds, `REDUNDANCY_RETURNS` | Such a round counts as failed and is written again. |
+
+All three were in repair, and none showed in the history of an ordinary run. What found the last
+two was a check that reads the nodes' disks and does not trust the status.
+
+## In the tests
+
+| Bug | Effect | Fix |
+| --- | --- | --- |
+| The workload took an ETag from a 304 and sent it in `If-Match`. If the store's outcome was unknown and its body never fetched, the checker could not tell whose ETag it was. | A false `LINEARIZABLE` in 2 of 10,000 seeds. In both, the log showed that the ETag belonged to such a store. | Conditions use only ETags that came with a body. No rule changed. |
+| `REPLACEMENT_KEEPS_COPIES` looked up an extent that the same log entry had released. | A crash of the checker | It skips released extents. |
+
+## Wrong guesses
+
+- A gateway died right after SIGCONT, and Ratis's pause monitor was the suspect. The cause was the
+  shell that had started the suite: when it exited, the kernel sent SIGHUP to the orphaned process
+  group because it had a stopped member. Start background runs with `setsid`.
