@@ -1,5 +1,8 @@
 package com.vadelma.vault.provider;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenCustomHashMap;
+import it.unimi.dsi.fastutil.longs.LongHash;
 import com.vadelma.vault.protocol.Label;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -15,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maps labels to share locations without an object per share. Not thread-safe, even for lookups.
  *
- * <p>The tables hold 32-bit references, a chunk id and an index in the chunk, and compare them by
- * the labels that the chunks hold anyway. A share costs 20 bytes in its chunk and 11 to 21 here.
+ * <p>A key is 32 bits of the label's hash and a 32-bit reference, a chunk id and an index in the
+ * chunk. Probing and rehashing need only the hash; the label that the chunk holds anyway settles a
+ * match. A share costs 20 bytes in its chunk and 16 to 32 here.
  * There are many tables so that a rehash moves few entries at a time.
  */
 final class LabelIndex {
@@ -28,7 +32,7 @@ final class LabelIndex {
 
   private static final int MAX_CHUNK_ID = (QUERY >>> Chunk.INDEX_BITS) - 1;
 
-  private final Int2IntMap[] tables = new Int2IntMap[1 << TABLE_BITS];
+  private final Long2IntMap[] tables = new Long2IntMap[1 << TABLE_BITS];
   private final List<@Nullable Chunk> chunksById = new ArrayList<>();
   private final IntArrayList freeChunkIds = new IntArrayList();
   private Label queriedLabel = new Label(0, 0);
@@ -37,7 +41,7 @@ final class LabelIndex {
     // Id 0 stays unused, so that no reference equals ABSENT.
     chunksById.add(null);
     var strategy = new LabelStrategy();
-    Arrays.setAll(tables, _ -> new Int2IntOpenCustomHashMap(0, strategy));
+    Arrays.setAll(tables, _ -> new Long2IntOpenCustomHashMap(0, strategy));
   }
 
   void registerChunk(Chunk chunk) {
@@ -66,21 +70,23 @@ final class LabelIndex {
   }
 
   @Nullable ShareLocation find(Label label) {
-    int reference = selectTable(label).get(QUERY);
+    int reference = selectTable(label).get(createKey(label, QUERY));
     return reference == ABSENT ? null : resolveReference(reference);
   }
 
   /** Adds a share whose label is absent and whose chunk is registered. */
   void add(ShareLocation location) {
     int reference = (location.chunk().id << Chunk.INDEX_BITS) | location.index();
-    selectTable(location.getLabel()).put(reference, reference);
+    selectTable(location.getLabel()).put(createKey(location.getLabel(), reference), reference);
   }
 
   void remove(Label label) {
-    selectTable(label).remove(QUERY);
+    selectTable(label).remove(createKey(label, QUERY));
   }
 
-  private Int2IntMap selectTable(Label label) {
+  private static long createKey(Label label, int reference) { return computeHash(label) << Integer.SIZE | Integer.toUnsignedLong(reference); }
+
+ private Long2IntMap selectTable(Label label) {
     queriedLabel = label;
     return tables[(int) (computeHash(label) >>> (Long.SIZE - TABLE_BITS))];
   }
@@ -94,17 +100,12 @@ final class LabelIndex {
     return new ShareLocation(chunk, reference & (Chunk.MAX_SHARES - 1));
   }
 
-  private final class LabelStrategy implements IntHash.Strategy {
-    @Override
-    public int hashCode(int reference) {
-      return (int) computeHash(getLabel(reference));
-    }
+private final class LabelStrategy implements LongHash.Strategy {
+@Override public int hashCode(long key) { return (int) (key >>> Integer.SIZE); }
 
-    @Override
-    public boolean equals(int left, int right) {
-      return left == right
-          || (left != ABSENT && right != ABSENT && getLabel(left).equals(getLabel(right)));
-    }
+@Override public boolean equals(long left, long right) {
+ return left == right || (hashCode(left) == hashCode(right) && left != ABSENT && right != ABSENT && getLabel((int) left).equals(getLabel((int) right)));
+}
 
     private Label getLabel(int reference) {
       return reference == QUERY ? queriedLabel : resolveReference(reference).getLabel();
