@@ -165,8 +165,8 @@ public final class BenchOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Generator threads (default: half of the cores, at most 4).")
-  int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+      description = "Generator threads (default: a quarter of the cores, at most 8).")
+  int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
 
   @Option(
       names = "--partition-count",

@@ -52,7 +52,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "Make provider nodes log each item of each request.")
   private @Nullable Boolean requestLog;
 
-  @Option(names = "--shards", paramLabel = "N", description = "Shards (default: 2 per gateway).")
+  @Option(names = "--shards", paramLabel = "N", description = "Shards (default: 1 per gateway).")
   private @Nullable Integer shardCount;
 
   @Option(names = "--replicas", paramLabel = "N", description = "Replicas of a shard: 3 or 5.")

@@ -27,7 +27,7 @@ public record ShardSettings(
   public static final int PAD_SEED_BYTES = 32;
 
   public static final ShardSettings DEFAULT =
-      new ShardSettings(4608, 3, 4000, 86_400, 60, 1024, 1000);
+      new ShardSettings(4608, 3, 6000, 86_400, 60, 1024, 1000);
 
   public ShardSettings {
     if (padSeedBytes != 0 && padSeedBytes != PAD_SEED_BYTES) {

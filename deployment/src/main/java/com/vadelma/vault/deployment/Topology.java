@@ -42,8 +42,6 @@ public record Topology(
           .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
           .build();
 
-  private static final int SHARDS_PER_GATEWAY = 2;
-
   /** A gateway. Directories are strings because they are paths on another machine. */
   public record Gateway(
       String name,
@@ -144,7 +142,7 @@ public record Topology(
   }
 
   int resolveShardCount() {
-    return Objects.requireNonNullElse(shards, SHARDS_PER_GATEWAY * gateways.size());
+    return Objects.requireNonNullElse(shards, gateways.size());
   }
 
   int resolveReplicaCount() {

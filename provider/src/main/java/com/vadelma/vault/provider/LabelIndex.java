@@ -1,14 +1,11 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.protocol.Label;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenCustomHashMap;
 import it.unimi.dsi.fastutil.longs.LongHash;
-import com.vadelma.vault.protocol.Label;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A key is 32 bits of the label's hash and a 32-bit reference, a chunk id and an index in the
  * chunk. Probing and rehashing need only the hash; the label that the chunk holds anyway settles a
- * match. A share costs 20 bytes in its chunk and 16 to 32 here.
- * There are many tables so that a rehash moves few entries at a time.
+ * match. A share costs 20 bytes in its chunk and 16 to 32 here. There are many tables so that a
+ * rehash moves few entries at a time.
  */
 final class LabelIndex {
   private static final int TABLE_BITS = 8;
@@ -84,9 +81,11 @@ final class LabelIndex {
     selectTable(label).remove(createKey(label, QUERY));
   }
 
-  private static long createKey(Label label, int reference) { return computeHash(label) << Integer.SIZE | Integer.toUnsignedLong(reference); }
+  private static long createKey(Label label, int reference) {
+    return computeHash(label) << Integer.SIZE | Integer.toUnsignedLong(reference);
+  }
 
- private Long2IntMap selectTable(Label label) {
+  private Long2IntMap selectTable(Label label) {
     queriedLabel = label;
     return tables[(int) (computeHash(label) >>> (Long.SIZE - TABLE_BITS))];
   }
@@ -100,12 +99,20 @@ final class LabelIndex {
     return new ShareLocation(chunk, reference & (Chunk.MAX_SHARES - 1));
   }
 
-private final class LabelStrategy implements LongHash.Strategy {
-@Override public int hashCode(long key) { return (int) (key >>> Integer.SIZE); }
+  private final class LabelStrategy implements LongHash.Strategy {
+    @Override
+    public int hashCode(long key) {
+      return (int) (key >>> Integer.SIZE);
+    }
 
-@Override public boolean equals(long left, long right) {
- return left == right || (hashCode(left) == hashCode(right) && left != ABSENT && right != ABSENT && getLabel((int) left).equals(getLabel((int) right)));
-}
+    @Override
+    public boolean equals(long left, long right) {
+      return left == right
+          || (hashCode(left) == hashCode(right)
+              && left != ABSENT
+              && right != ABSENT
+              && getLabel((int) left).equals(getLabel((int) right)));
+    }
 
     private Label getLabel(int reference) {
       return reference == QUERY ? queriedLabel : resolveReference(reference).getLabel();

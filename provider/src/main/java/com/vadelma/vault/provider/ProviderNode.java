@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class ProviderNode implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ProviderNode.class);
 
-  private static final int NETWORK_THREAD_COUNT = 2;
+  private static final int NETWORK_THREAD_COUNT = 1;
   private static final int READER_THREAD_COUNT = 8;
   private static final int MAX_CONNECTIONS = 4096;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
