@@ -34,7 +34,10 @@ import picocli.CommandLine.TypeConversionException;
 public final class FaultsCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
-  @Option(names = "--seed", description = "Draws the requests and faults; random by default.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Draws the requests and faults; random by default.")
   private @Nullable Long seed;
 
   @Option(
@@ -46,26 +49,34 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "The scenarios to run; by default all of: ${COMPLETION-CANDIDATES}.")
   private List<Scenario> scenarios = List.of(Scenario.values());
 
-  @Option(names = "--records", description = "The number of records.")
+  @Option(names = "--records", paramLabel = "N", description = "The number of records.")
   private int recordCount = 1000;
 
-  @Option(names = "--clients", description = "The number of concurrent clients.")
+  @Option(names = "--clients", paramLabel = "N", description = "The number of concurrent clients.")
   private int clientCount = 24;
 
   @Option(
       names = "--output-directory",
+      paramLabel = "DIR",
       description = "Where the run's own directory is created. It is kept only after a failure.")
   private Path outputDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
-  @Option(names = "--base-port", description = "The cluster's first port; free ports by default.")
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The cluster's first port; free ports by default.")
   private @Nullable Integer basePort;
 
   @Option(
       names = "--cluster",
+      paramLabel = "FILE",
       description = "The cluster.json of a running cluster. Leaves records under verify-faults/.")
   private @Nullable Path clusterFile;
 
-  @Option(names = "--seconds", description = "With --cluster, how long the load runs.")
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "With --cluster, how long the load runs.")
   private int durationSeconds = 60;
 
   static final class ScenarioConverter implements ITypeConverter<Scenario> {
@@ -83,6 +94,10 @@ public final class FaultsCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (recordCount < 1 || clientCount < 1 || durationSeconds < 1) {
       throw new ConfigException("--records, --clients and --seconds must each be at least 1");
+    }
+    if (clusterFile != null && !Files.isRegularFile(clusterFile)) {
+      throw new ConfigException(
+          "--cluster " + clusterFile + " is not a file; give the cluster's cluster.json");
     }
     long runSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(1_000_000_000);
     Path directory =
