@@ -71,3 +71,9 @@ the alternative of never evicting keeps the whole log in memory. Afterwards 24 r
 
 The same run showed that a candidate that cannot persist its vote stays a candidate and sends nothing more. Such a
 member is reopened after 3 s.
+
+## Bugs found by running the tests on two contended cores
+
+- A drained gateway won a later election and led again. It now asks for no votes.
+- A leader that had been removed from the membership added a member, which could not resolve the leader's address to
+  download the checkpoint; the change never ended. A leaving leader now hands over before it changes members.

@@ -101,7 +101,7 @@ public final class ConsensusServer implements AutoCloseable {
   }
 
   /**
-   * Hands every leadership to another member, now and from now on.
+   * Hands every leadership to another member, and stands for no election from now on.
    *
    * @return whether this gateway led no group within {@code timeout}
    */
@@ -109,7 +109,8 @@ public final class ConsensusServer implements AutoCloseable {
     isDraining = true;
     groups.values().forEach(GroupMember::startDraining);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (getStatus().stream().anyMatch(status -> status.role() == Role.LEADER)) {
+    while (getStatus().stream()
+        .anyMatch(status -> status.role() == Role.LEADER || status.role() == Role.CANDIDATE)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         return false;
       }

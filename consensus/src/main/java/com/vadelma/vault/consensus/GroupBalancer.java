@@ -88,7 +88,15 @@ final class GroupBalancer {
       pendingChange = member.transferLeadership(successor.get());
     } else {
       List<String> members = planMembers(state.members(), desired, reports);
-      if (isDraining || !isMembershipCurrent || members.equals(state.members())) {
+      // A leader that is leaving hands over first: new members may not know its address.
+      boolean awaitsSuccessor =
+          !desired.contains(self)
+              && desired.stream()
+                  .anyMatch(peer -> state.members().contains(peer) && isRunning(reports, peer));
+      if (isDraining
+          || awaitsSuccessor
+          || !isMembershipCurrent
+          || members.equals(state.members())) {
         return;
       }
       LOG.info("shard {}: changing the members from {} to {}", shard, state.members(), members);

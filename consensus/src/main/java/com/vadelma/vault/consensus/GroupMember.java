@@ -282,7 +282,7 @@ final class GroupMember {
 
   private void runMember(@Nullable Header checkpoint) throws IOException, InterruptedException {
     storage.writeMetadataDurably(minimumTerm, config.gatewayName(), checkpoint);
-    var transport = new RatisTransport(shard, network, floor);
+    var transport = new RatisTransport(shard, network, floor, () -> isDraining);
     var running =
         new RatisMember(
             config,

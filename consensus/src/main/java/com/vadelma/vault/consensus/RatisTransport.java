@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -48,10 +49,12 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   private final int shard;
   private final PeerNetwork network;
   private final VoteFloor floor;
+  private final BooleanSupplier isDraining;
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
   private volatile long lastVoteRequestNanos = System.nanoTime();
 
-  RatisTransport(int shard, PeerNetwork network, VoteFloor floor) {
+  RatisTransport(int shard, PeerNetwork network, VoteFloor floor, BooleanSupplier isDraining) {
+    this.isDraining = isDraining;
     this.shard = shard;
     this.network = network;
     this.floor = floor;
@@ -86,6 +89,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     lastVoteRequestNanos = System.nanoTime();
     checkVoteFloor(request);
+    if (isDraining.getAsBoolean()) {
+      throw new IOException("a draining gateway asks for no votes");
+    }
     String peer = request.getServerRequest().getReplyId().toStringUtf8();
     byte[] reply =
         network.sendRequest(

@@ -78,6 +78,24 @@ class ConsensusServerTest {
   }
 
   @Test
+  void groupsAndLeadersSpreadOverADoubledCluster() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 6)) {
+      cluster.startAll();
+      cluster.appendValues(200);
+      for (Node node : List.of(cluster.addNode(), cluster.addNode(), cluster.addNode())) {
+        node.start();
+      }
+
+      waitUntilLeadersArePreferred(cluster, 6);
+      waitUntil(
+          "each gateway hosts 3 groups",
+          () -> cluster.nodes.stream().allMatch(node -> node.replicas.size() == 3));
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
   void onlyGatewayCertificatesAreAccepted() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       Node node = cluster.nodes.getFirst();
