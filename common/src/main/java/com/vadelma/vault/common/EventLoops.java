@@ -1,5 +1,8 @@
 package com.vadelma.vault.common;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -8,13 +11,16 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 
 /** The Netty transport: epoll on Linux, NIO elsewhere. */
 public final class EventLoops {
+  private static final BackgroundResolverGroup RESOLVERS =
+      new BackgroundResolverGroup(InetAddress::getAllByName);
+
   private EventLoops() {}
 
   /** Creates {@code threadCount} daemon event loop threads whose names start with {@code name}. */
@@ -29,7 +35,14 @@ public final class EventLoops {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
-  public static Class<? extends SocketChannel> getChannelClass() {
-    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  /**
+   * Returns a bootstrap of outgoing connections whose DNS lookups never block {@code eventLoop}.
+   */
+  public static Bootstrap createBootstrap(EventLoop eventLoop, int connectTimeoutMillis) {
+    return new Bootstrap()
+        .group(eventLoop)
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        .resolver(RESOLVERS)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis);
   }
 }

@@ -1,13 +1,11 @@
 package com.vadelma.vault.protocol;
 
 import com.vadelma.vault.common.EventLoops;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
@@ -62,10 +60,7 @@ final class NodeConnection {
   NodeConnection(EventLoop eventLoop, SslContext context, String host, int port) {
     this.eventLoop = eventLoop;
     ChannelFuture connect =
-        new Bootstrap()
-            .group(eventLoop)
-            .channel(EventLoops.getChannelClass())
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        EventLoops.createBootstrap(eventLoop, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 new ChannelInitializer<>() {
                   @Override

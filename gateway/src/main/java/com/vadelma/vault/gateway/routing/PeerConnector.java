@@ -6,7 +6,6 @@ import com.vadelma.vault.common.Scheduler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -34,11 +33,7 @@ final class PeerConnector {
     this.loop = loop;
     this.environment = environment;
     this.onClaimsChanged = onClaimsChanged;
-    bootstrap =
-        new Bootstrap()
-            .group(eventLoop)
-            .channel(EventLoops.getChannelClass())
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    bootstrap = EventLoops.createBootstrap(eventLoop, CONNECT_TIMEOUT_MILLIS);
   }
 
   @Nullable OutboundLink getReadyLink(String gateway) {
