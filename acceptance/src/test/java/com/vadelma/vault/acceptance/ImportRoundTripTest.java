@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.vadelma.vault.cli.VadelmaCommand;
 import com.vadelma.vault.client.ApiRequest;
-import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -28,8 +30,10 @@ class ImportRoundTripTest {
   private static final Path FHIR_DIRECTORY =
       Path.of(System.getenv().getOrDefault("VADELMA_FHIR_DIRECTORY", "../shared/data/fhir"));
 
-  /** Each {@code get} starts a JVM, so it reads a sample, while curl reads every record. */
+  /** {@code get} reads every record in this JVM, and this many in a process of its own. */
   private static final int CLI_SAMPLE_COUNT = 4;
+
+  private static final int GET_THREAD_COUNT = 16;
 
   @TempDir Path directory;
   private final TestCluster cluster;
@@ -100,7 +104,7 @@ class ImportRoundTripTest {
 
   private void assertFetchedWithCurlAndCli(Map<String, byte[]> expected) throws IOException {
     List<String> ids = List.copyOf(expected.keySet());
-    Path outputDirectory = Files.createDirectory(directory.resolve("fetched"));
+    Path outputDirectory = Files.createTempDirectory(directory, "fetched");
     var curlConfig = new StringBuilder();
     for (int index = 0; index < ids.size(); index++) {
       String url = cluster.getUrl(index % 3, ApiRequest.forRecord("GET", ids.get(index)).path());
@@ -116,16 +120,39 @@ class ImportRoundTripTest {
             "--config",
             "-")
         .assertSuccess();
-    for (int index = 0; index < ids.size(); index++) {
-      assertThat(Files.readAllBytes(outputDirectory.resolve(Integer.toString(index))))
-          .as(ids.get(index))
-          .isEqualTo(expected.get(ids.get(index)));
-    }
-    DurableFiles.deleteRecursively(outputDirectory);
+    assertAndDeleteFiles(outputDirectory, expected);
+
+    fetchWithGetCommand(ids, outputDirectory);
+    assertAndDeleteFiles(outputDirectory, expected);
 
     for (int sample = 0; sample < CLI_SAMPLE_COUNT; sample++) {
       String id = ids.get(sample * ids.size() / CLI_SAMPLE_COUNT);
       assertThat(cluster.runCli("get", id).assertSuccess().output()).isEqualTo(expected.get(id));
+    }
+  }
+
+  private void fetchWithGetCommand(List<String> ids, Path outputDirectory) {
+    String clusterOption = "--cluster=" + cluster.nodes.getClusterFile();
+    var exitCodes = new ArrayList<Future<Integer>>();
+    try (var executor = Executors.newFixedThreadPool(GET_THREAD_COUNT)) {
+      for (String id : ids) {
+        String outputOption = "--output=" + outputDirectory + "/" + exitCodes.size();
+        exitCodes.add(
+            executor.submit(
+                () -> VadelmaCommand.executeCommand("get", id, outputOption, clusterOption)));
+      }
+    }
+    assertThat(exitCodes).extracting(Future::resultNow).containsOnly(0);
+  }
+
+  /** The name of each file is the index of its record in {@code expected}. */
+  private static void assertAndDeleteFiles(Path outputDirectory, Map<String, byte[]> expected)
+      throws IOException {
+    int index = 0;
+    for (var record : expected.entrySet()) {
+      Path file = outputDirectory.resolve(Integer.toString(index++));
+      assertThat(Files.readAllBytes(file)).as(record.getKey()).isEqualTo(record.getValue());
+      Files.delete(file);
     }
   }
 

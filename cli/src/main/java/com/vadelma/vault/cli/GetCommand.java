@@ -4,17 +4,26 @@ import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "get", description = "Write one record to standard output.")
+@Command(name = "get", description = "Write one record to standard output or a file.")
 final class GetCommand implements Callable<Integer> {
   @Parameters(paramLabel = "ID", description = "Exit code 3 means that it does not exist.")
   private String id = "";
+
+  @Option(
+      names = {"-o", "--output"},
+      paramLabel = "FILE",
+      description = "Write to FILE, which is left unchanged if the record cannot be fetched.")
+  private @Nullable Path outputFile;
 
   @Option(names = "--etag", description = "Also print the ETag, on standard error.")
   private boolean printEtag;
@@ -29,7 +38,11 @@ final class GetCommand implements Callable<Integer> {
         System.err.println("vadelma: no record has this id; ids are compared byte for byte");
         return ExitCode.NOT_FOUND;
       }
-      StandardStreams.openStandardOutput().write(record.get().body());
+      if (outputFile == null) {
+        StandardStreams.openStandardOutput().write(record.get().body());
+      } else {
+        Files.write(outputFile, record.get().body());
+      }
       if (printEtag) {
         System.err.println(record.get().etag());
       }

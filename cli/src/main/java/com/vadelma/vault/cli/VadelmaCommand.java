@@ -53,7 +53,12 @@ public final class VadelmaCommand {
       System.err.println("vadelma: an argument is not valid UTF-8; convert it to UTF-8");
       System.exit(ExitCode.USAGE);
     }
-    System.exit(createCommandLine(arguments).execute(arguments));
+    System.exit(executeCommand(arguments));
+  }
+
+  /** Runs the command in this process and returns its exit code. */
+  public static int executeCommand(String... arguments) {
+    return createCommandLine(arguments).execute(arguments);
   }
 
   /** Loads only the subcommand that {@code arguments} name, which shortens start-up. */
