@@ -38,6 +38,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- One JVM, and so one or two clusters, for every eight cores. -->
+          <forkCount>0.125C</forkCount>
           <!-- The JVM encodes the arguments of child processes in the locale's encoding. -->
           <environmentVariables>
             <LC_ALL>C.UTF-8</LC_ALL>
