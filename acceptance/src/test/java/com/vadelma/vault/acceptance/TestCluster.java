@@ -55,8 +55,16 @@ final class TestCluster implements AutoCloseable {
   }
 
   static TestCluster start(LocalClusterOptions options) throws IOException {
-    Path directory = Files.createTempDirectory("vadelma-acceptance");
+    return start(createDirectory(), options);
+  }
+
+  /** Creates or reopens the cluster in {@code directory}, which {@link #close} deletes. */
+  static TestCluster start(Path directory, LocalClusterOptions options) throws IOException {
     return new TestCluster(directory, LocalCluster.start(directory, options));
+  }
+
+  static Path createDirectory() throws IOException {
+    return Files.createTempDirectory("vadelma-acceptance");
   }
 
   /** Resumes and restarts every node, and waits until the cluster is ready. */

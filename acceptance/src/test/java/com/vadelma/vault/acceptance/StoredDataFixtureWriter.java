@@ -1,0 +1,28 @@
+package com.vadelma.vault.acceptance;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Archives this build's stored data for {@link StoredDataTest}. It runs only on request, once for
+ * each release: {@code ./vadelma test -Dtest=StoredDataFixtureWriter -Dvadelma.release=VERSION}.
+ */
+class StoredDataFixtureWriter {
+  @Test
+  void writeFixture() throws IOException {
+    String release = System.getProperty("vadelma.release", "unreleased");
+    Path directory = TestCluster.createDirectory();
+    try (var cluster = TestCluster.start(directory, StoredDataFixture.createOptions())) {
+      cluster.storeRecords(TestCluster.generateRecords("Patient", 8, 100, 3));
+      cluster.storeRecords(TestCluster.generateRecords("Binary", 2, 1000, 4));
+      // The archive then holds records under two key generations.
+      cluster.runCli("keys", "rotate").assertSuccess();
+      cluster.storeRecords(StoredDataFixture.generateRecords());
+      StoredDataFixture.DELETED_IDS.forEach(cluster.client::delete);
+      cluster.nodes.stopAll();
+      StoredDataFixture.writeArchive(
+          directory, StoredDataFixture.DIRECTORY.resolve(release + ".tar.xz"));
+    }
+  }
+}
