@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification.leakage;
 
+import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import java.util.Collection;
@@ -15,6 +16,8 @@ final class FaultChecks {
   static List<CheckResult> checkFaultTraffic(ProviderView view) {
     var hedgesByRequest =
         view.items.stream()
+            // A node that lacks a share causes a retry of that share alone.
+            .filter(item -> item.putCount == StorageKind.NATIVE.getReplicaCount())
             .flatMap(item -> item.reads.stream())
             .collect(
                 Collectors.groupingBy(

@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification.leakage;
 
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import com.vadelma.vault.verification.instrumentation.TruthEvent;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -31,7 +32,11 @@ final class GroundTruth {
   private static final int ENTRY_VALUES = 5;
 
   /** An entry of a page; {@code record} is the start of the record's tag. */
-  record Entry(long record, long version, int fragmentIndex) {}
+  record Entry(long record, long version, int fragmentIndex) {
+    Entry toFirstFragment() {
+      return new Entry(record, version, 0);
+    }
+  }
 
   /** A page and the round that wrote it. Pages are compared by identity. */
   static final class Page {
@@ -69,6 +74,8 @@ final class GroundTruth {
   /** By fingerprint, pairs of send time and round. */
   private final Long2ObjectOpenHashMap<LongArrayList> sends = new Long2ObjectOpenHashMap<>();
 
+  private final Long2ObjectOpenHashMap<Entry> lastVersions = new Long2ObjectOpenHashMap<>();
+  private final Object2IntOpenHashMap<Entry> overwriteRounds = new Object2IntOpenHashMap<>();
   private int cursorRound;
 
   /** Reads and merges the files of all gateways. */
@@ -113,6 +120,13 @@ final class GroundTruth {
 
   boolean hasReadsBefore(int round) {
     return readCounts.intStream().limit(round).anyMatch(count -> count > 0);
+  }
+
+  /** Returns whether every entry of a page that has some was overwritten up to {@code round}. */
+  boolean isOverwritten(Page page, int round) {
+    return !page.entries.isEmpty()
+        && page.entries.stream()
+            .allMatch(entry -> overwriteRounds.getOrDefault(entry.toFirstFragment(), Integer.MAX_VALUE) <= round);
   }
 
   /** Returns the records that fit in one page, the most often stored first. */
@@ -188,6 +202,11 @@ final class GroundTruth {
     for (int i = PAGE_HEADER_VALUES; i < values.length; i += ENTRY_VALUES) {
       page.entries.add(new Entry(values[i], values[i + 1], (int) values[i + 2]));
       if (values[i + 4] == 0) {
+        Entry version = page.entries.getLast().toFirstFragment();
+        Entry previous = lastVersions.put(version.record, version);
+        if (previous != null && !previous.equals(version)) {
+          overwriteRounds.put(previous, round);
+        }
         fragmentCounts.put(values[i], (int) values[i + 3]);
         addAccess(round, values[i], true);
       }

@@ -102,7 +102,7 @@ public final class LeakageCommand implements Callable<Integer> {
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "vadelma-leakage-");
     // The nodes of the small form run in this process, and their logs would hide the results.
     System.setProperty("org.slf4j.simpleLogger.log.com.vadelma.vault", "error");
-    System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "off");
     Scale scale = small ? Scale.SMALL : Scale.FULL;
     try (var suite =
         new LeakageSuite(

@@ -6,6 +6,7 @@ import java.util.function.Function;
 enum LinkingTest {
   HOTTEST_RECORD("Label to the hottest record", RecordLinking::measurePopularity),
   POPULAR_RECORDS("Label to the most popular 1% of records", RecordLinking::measurePopularRecords),
+  OVERWRITTEN_PAGES("Label to a page of overwritten records", RecordLinking::measureOverwrittenPages),
   STORE_TIME("Label to record by a known store time", RecordLinking::measureStoreTime),
   STORE_DETAILS("Store time, with request order and repair", RecordLinking::measureStoreDetails),
   FETCH_TIME("Label to record by a known fetch time", RecordLinking::measureFetchTime),

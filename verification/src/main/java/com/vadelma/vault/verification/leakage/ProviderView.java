@@ -26,6 +26,7 @@ final class ProviderView {
 
     final List<Read> reads = new ArrayList<>(1);
     int deleteRound = NONE;
+    int putCount;
     int repairCount;
     long putFingerprint;
 
@@ -48,6 +49,11 @@ final class ProviderView {
     @SuppressWarnings("ReferenceEquality") // Pages have identity.
     boolean isSamePage(Item other) {
       return page != null && page == other.page;
+    }
+
+    /** Returns the round of the item's first read, or else of its deletion, or else NONE. */
+    int getEndRound() {
+      return reads.isEmpty() ? deleteRound : reads.getFirst().round;
     }
 
     List<GroundTruth.Entry> getEntries() {
@@ -91,7 +97,6 @@ final class ProviderView {
   private final int[] getBatchCounts;
   private final Long2ObjectOpenHashMap<Item> itemsByLabel = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<List<Item>> itemsByExtent = new Long2ObjectOpenHashMap<>();
-  private final Long2LongOpenHashMap getNodeMasks = new Long2LongOpenHashMap();
 
   /** Takes the {@code batches} of all nodes in order of arrival. */
   ProviderView(List<Batch> batches, GroundTruth truth) {
@@ -107,10 +112,7 @@ final class ProviderView {
       } else if (batch.isDelete()) {
         addDelete(batch);
       } else if (batch.operation().equals(Batch.REPAIR)) {
-        Arrays.stream(batch.labels())
-            .mapToObj(itemsByLabel::get)
-            .filter(Objects::nonNull)
-            .forEach(item -> item.repairCount++);
+        findItems(batch).forEach(item -> item.repairCount++);
       }
     }
   }
@@ -164,30 +166,32 @@ final class ProviderView {
         itemsByLabel.put(label, item);
         itemsByExtent.computeIfAbsent(batch.extent(), _ -> new ArrayList<>()).add(item);
       }
+      itemsByLabel.get(label).putCount++;
     }
   }
 
   private void addGet(Batch batch) {
+    List<Item> requested = findItems(batch);
+    if (requested.stream().allMatch(item -> wasJustRead(item, batch))) {
+      requested.forEach(item -> item.reads.getLast().copyCount++);
+      return;
+    }
     int round = truth.findRound(batch);
-    for (int position = 0; position < batch.labels().length; position++) {
-      Item item = itemsByLabel.get(batch.labels()[position]);
-      if (item == null) {
-        continue;
-      }
-      long nodeBit = 1L << batch.node();
-      if (!item.reads.isEmpty()
-          && (getNodeMasks.get(item.label) & nodeBit) == 0
-          && batch.timeMicros() - item.reads.getLast().timeMicros < Batch.COPY_WINDOW_MICROS) {
-        item.reads.getLast().copyCount++;
-        getNodeMasks.put(item.label, getNodeMasks.get(item.label) | nodeBit);
-      } else {
-        var read = new Read(item, round, position, batch, getBatchCounts[round]);
-        item.reads.add(read);
-        readsByRound.get(round).add(read);
-        getNodeMasks.put(item.label, nodeBit);
-      }
+    for (int position = 0; position < requested.size(); position++) {
+      var read = new Read(requested.get(position), round, position, batch, getBatchCounts[round]);
+      read.item.reads.add(read);
+      readsByRound.get(round).add(read);
     }
     getBatchCounts[round]++;
+  }
+
+  private static boolean wasJustRead(Item item, Batch batch) {
+    return !item.reads.isEmpty()
+        && batch.timeMicros() - item.reads.getLast().timeMicros < Batch.COPY_WINDOW_MICROS;
+  }
+
+  private List<Item> findItems(Batch batch) {
+    return Arrays.stream(batch.labels()).filter(this::hasItem).mapToObj(itemsByLabel::get).toList();
   }
 
   private void addDelete(Batch batch) {

@@ -38,6 +38,19 @@ final class RecordLinking {
     return candidates.scoreTopGuesses(candidates.computeBaseRate());
   }
 
+  /** Finds labels whose records were all overwritten before the label was read or deleted. */
+  static Score measureOverwrittenPages(Observation run) {
+    var candidates = new Candidates(run.random());
+    for (Item item : run.view().items) {
+      if (item.getEndRound() != GroundTruth.NONE && run.scoredRounds().get(item.getEndRound())) {
+        boolean isCorrect =
+            item.page != null && run.truth().isOverwritten(item.page, item.getEndRound());
+        candidates.addCandidate(0, isCorrect, run.view().computeLifetime(item));
+      }
+    }
+    return candidates.scoreTopGuesses(candidates.computeBaseRate());
+  }
+
   /** Knows the round of one store, and uses the later history of that round's labels. */
   static Score measureStoreTime(Observation run) {
     return guessStores(run, item -> new long[] {run.view().computeLifetime(item)});

@@ -31,7 +31,7 @@ final class WorkloadDriver {
   private static final int ENTRY_OVERHEAD_BYTES = 56;
 
   private static final int LOAD_CONCURRENCY = 200;
-  private static final int ROUNDS_IN_FLIGHT = 4;
+  private static final int ROUNDS_IN_FLIGHT = 20;
 
   private final VaultClient client;
   private final Workload workload;
