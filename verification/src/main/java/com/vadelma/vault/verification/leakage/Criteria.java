@@ -1,5 +1,9 @@
 package com.vadelma.vault.verification.leakage;
 
+import static com.vadelma.vault.verification.leakage.Workload.ZIPFIAN;
+import static com.vadelma.vault.verification.leakage.LinkingTest.OVERWRITTEN_PAGES;
+import static com.vadelma.vault.verification.leakage.LinkingTest.OPERATION_TYPE;
+import static com.vadelma.vault.verification.leakage.LinkingTest.BACKUP_LABELS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.DISK_ORDER;
 import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_DETAILS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_TIME;
@@ -49,22 +53,18 @@ final class Criteria {
     }
   }
 
-  private static final List<Row> LIMITS =
+  private static final List<Row> FULL_LIMITS =
       List.of(
           createRow(HOTTEST_RECORD, HOT_QUIET, 0.22),
           createRow(HOTTEST_RECORD, HOT_BUSY, 0.22),
-          createRow(POPULAR_RECORDS, BUSY, NO_LIMIT),
+          createRow(POPULAR_RECORDS, BUSY, 0.35),
           createRow(STORE_TIME, QUIET, 0.10),
           createRow(STORE_DETAILS, QUIET, 0.10),
-          createRow(STORE_DETAILS, FAULTY, 0.10),
           createRow(FETCH_TIME, QUIET, 0.20),
           createRow(FETCH_TIME, FAILOVER, 0.20),
           createRow(FETCH_DETAILS, QUIET, 0.20),
-          createRow(FETCH_DETAILS, FAULTY, 0.20),
           createRow(TWO_TIMES, QUIET, 0.33),
           createRow(TWO_TIMES, BUSY, 0.33),
-          createRow(TWO_TIMES_SELECTIVE, QUIET, NO_LIMIT),
-          createRow(TWO_TIMES_SELECTIVE, BUSY, NO_LIMIT),
           createRow(VERSIONS, QUIET, 0.05),
           createRow(VERSIONS, HOT_BUSY, 0.05),
           createRow(VERSIONS, BUSY, 0.05),
@@ -72,8 +72,8 @@ final class Criteria {
           createRow(RELOCATION, BUSY, 0.03),
           createRow(FRAGMENTS, LARGE_QUIET, 0.05),
           createRow(FRAGMENTS, BUSY, 0.05),
-          createRow(FRAGMENTS, LARGE_BUSY, 0.25),
-          createRow(SPREAD_FRAGMENTS, LARGE_QUIET, 0.25),
+          createRow(FRAGMENTS, LARGE_BUSY, 0.05),
+          createRow(SPREAD_FRAGMENTS, LARGE_QUIET, 0.05),
           createRow(SPREAD_FRAGMENTS, LARGE_BUSY, 0.25),
           createRow(WRITE_ORDER, QUIET, 0.001),
           createRow(WRITE_ORDER, BUSY, 0.001),
@@ -82,27 +82,66 @@ final class Criteria {
           createRow(LIVE_LABELS, BUSY, 0.002),
           createRow(RETIRED_LABELS, BUSY, 0.12),
           createRow(RETIRED_LABELS, QUIET, 0.16),
+          createRow(RETIRED_LABELS, HOT_BUSY, NO_LIMIT),
           createRow(RETIRED_LABELS_TRAINED, BUSY, NO_LIMIT),
-          createRow(RETIRED_LABELS_TRAINED, QUIET, NO_LIMIT));
+          createRow(RETIRED_LABELS_TRAINED, QUIET, NO_LIMIT),
+          createRow(TWO_TIMES_SELECTIVE, QUIET, NO_LIMIT),
+          createRow(TWO_TIMES_SELECTIVE, BUSY, NO_LIMIT),
+          createRow(OVERWRITTEN_PAGES, BUSY, NO_LIMIT),
+          createRow(OPERATION_TYPE, QUIET, NO_LIMIT),
+          createRow(OPERATION_TYPE, LARGE_QUIET, NO_LIMIT),
+          createRow(BACKUP_LABELS, QUIET, NO_LIMIT),
+          createRow(BACKUP_LABELS, BUSY, NO_LIMIT));
+
+  /**
+   * The quiet rows and those on fragments have the limits above. The Zipfian rows exist for their
+   * controls, and their limits lie halfway between the results with and without the mechanism.
+   */
+  private static final List<Row> SMALL_LIMITS =
+      List.of(
+          createSmallRow(STORE_TIME, QUIET, 0.10),
+          createSmallRow(STORE_DETAILS, FAULTY, 0.10),
+          createSmallRow(FETCH_TIME, QUIET, 0.20),
+          createSmallRow(FETCH_TIME, FAILOVER, 0.20),
+          createSmallRow(FETCH_DETAILS, FAULTY, 0.20),
+          createSmallRow(TWO_TIMES, QUIET, 0.33),
+          createSmallRow(VERSIONS, QUIET, 0.05),
+          createSmallRow(RELOCATION, QUIET, 0.03),
+          createSmallRow(WRITE_ORDER, QUIET, 0.001),
+          createSmallRow(DISK_ORDER, QUIET, 0.001),
+          createSmallRow(LIVE_LABELS, QUIET, 0.002),
+          createSmallRow(RETIRED_LABELS, QUIET, 0.16),
+          createSmallRow(FRAGMENTS, LARGE_BUSY, 0.05),
+          createSmallRow(SPREAD_FRAGMENTS, LARGE_BUSY, 0.05),
+          createSmallRow(POPULAR_RECORDS, ZIPFIAN, 0.30),
+          createSmallRow(OVERWRITTEN_PAGES, ZIPFIAN, 0.60),
+          createSmallRow(TWO_TIMES, ZIPFIAN, 0.60),
+          createSmallRow(RETIRED_LABELS_TRAINED, ZIPFIAN, 0.60));
 
   private static final List<Row> CONTROLS =
       List.of(
-          createControl(Mechanism.READ_ONCE, TWO_TIMES, BUSY),
+          createControl(Mechanism.CACHE, POPULAR_RECORDS, ZIPFIAN),
+          createControl(Mechanism.READ_ONCE, TWO_TIMES, ZIPFIAN),
           createControl(Mechanism.RELOCATION_FLOOR, RELOCATION, QUIET),
           createControl(Mechanism.PAD_POOL, WRITE_ORDER, QUIET),
           createControl(Mechanism.PAD_POOL, DISK_ORDER, QUIET),
           createControl(Mechanism.PAD_POOL, LIVE_LABELS, QUIET),
           createControl(Mechanism.ROUND_FLOOR, STORE_TIME, QUIET),
           createControl(Mechanism.ROUND_FLOOR, FETCH_TIME, QUIET),
-          createControl(Mechanism.LABEL_ORDER, FETCH_DETAILS, QUIET),
-          createControl(Mechanism.FRAGMENT_SPREADING, FRAGMENTS, BUSY),
+          createControl(Mechanism.LABEL_ORDER, RETIRED_LABELS_TRAINED, ZIPFIAN),
+          createControl(Mechanism.FRAGMENT_SPREADING, FRAGMENTS, LARGE_BUSY),
           createControl(Mechanism.PAGE_GROUPS, RETIRED_LABELS, QUIET),
-          createControl(Mechanism.WRITE_ORDER_SWEEP, HOTTEST_RECORD, HOT_BUSY));
+          createControl(Mechanism.PAGE_GROUPS, SPREAD_FRAGMENTS, LARGE_BUSY),
+          createControl(Mechanism.WRITE_ORDER_SWEEP, POPULAR_RECORDS, ZIPFIAN),
+          createControl(Mechanism.DEAD_PAGE_READS, OVERWRITTEN_PAGES, ZIPFIAN));
 
   private Criteria() {}
 
+  /** The full suite includes the small one, which has the controls. */
   static List<Row> listRows(Scale scale) {
-    return Stream.concat(LIMITS.stream(), CONTROLS.stream()).toList();
+    return Stream.of(SMALL_LIMITS, CONTROLS, scale == Scale.FULL ? FULL_LIMITS : List.<Row>of())
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Returns every test for one run, without limits. */
@@ -113,16 +152,20 @@ final class Criteria {
   }
 
   private static Row createRow(LinkingTest test, Workload workload, double limit) {
-    return new Row(test, new Experiment(workload, Set.of()), limit);
+    return new Row(test, new Experiment(workload, Scale.FULL, Set.of()), limit);
+  }
+
+  private static Row createSmallRow(LinkingTest test, Workload workload, double limit) {
+    return new Row(test, new Experiment(workload, Scale.SMALL, Set.of()), limit);
   }
 
   /** A control has the limit of the same test and workload with all mechanisms on. */
   private static Row createControl(Mechanism mechanism, LinkingTest test, Workload workload) {
     Row normal =
-        LIMITS.stream()
+        SMALL_LIMITS.stream()
             .filter(row -> row.test == test && row.experiment.workload() == workload)
             .findFirst()
             .orElseThrow();
-    return new Row(test, new Experiment(workload, Set.of(mechanism)), normal.limit);
+    return new Row(test, new Experiment(workload, Scale.SMALL, Set.of(mechanism)), normal.limit);
   }
 }

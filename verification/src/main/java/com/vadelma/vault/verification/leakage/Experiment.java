@@ -26,18 +26,18 @@ import org.HdrHistogram.Histogram;
  * One run on a cluster of its own: load the records, warm up for one period of the sweep, run the
  * measured operations, and then test the request logs.
  */
-record Experiment(Workload workload, Set<Mechanism> disabledMechanisms) {
+record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechanisms) {
   private static final double DELAYED_REQUEST_FRACTION = 0.02;
   private static final String OUTAGE_NODE = "p0-n0";
   private static final Duration HANDBACK_TIMEOUT = Duration.ofSeconds(30);
 
   String getName() {
-    var name = new StringBuilder(workload.name());
+    var name = new StringBuilder(scale == Scale.SMALL ? "small-" : "").append(workload.name());
     disabledMechanisms.stream().sorted().forEach(off -> name.append("-without-").append(off));
     return name.toString().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  RunResult runTests(Path directory, Scale scale, long seed, Collection<LinkingTest> tests)
+  RunResult runTests(Path directory, long seed, Collection<LinkingTest> tests)
       throws IOException {
     Path truthDirectory = directory.resolve("truth");
     var cluster =
@@ -61,8 +61,8 @@ record Experiment(Workload workload, Set<Mechanism> disabledMechanisms) {
       startMicros = TruthEvent.getTimeMicros();
       latencies =
           switch (workload) {
-            case FAILOVER -> runWithFailovers(cluster, client, driver, scale);
-            case FAULTY -> runWithOutage(cluster, driver, scale);
+            case FAILOVER -> runWithFailovers(cluster, client, driver);
+            case FAULTY -> runWithOutage(cluster, driver);
             default -> driver.runOperations(scale.getMeasuredOperations(workload));
           };
     }
@@ -71,7 +71,7 @@ record Experiment(Workload workload, Set<Mechanism> disabledMechanisms) {
     int startRound = truth.countRoundsBefore(startMicros);
     var view = new ProviderView(logs.get(0).batches(), truth);
     var otherView = new ProviderView(logs.get(1).batches(), truth);
-    BitSet scoredRounds = selectRounds(truth, startRound, scale);
+    BitSet scoredRounds = selectRounds(truth, startRound);
     var scores = new EnumMap<LinkingTest, Score>(LinkingTest.class);
     for (LinkingTest test : tests) {
       var run =
@@ -96,8 +96,8 @@ record Experiment(Workload workload, Set<Mechanism> disabledMechanisms) {
   }
 
   /** Each stop causes two changes of leader, because the preferred leader takes over again. */
-  private static Histogram runWithFailovers(
-      InstrumentedCluster cluster, VaultClient client, WorkloadDriver driver, Scale scale)
+  private Histogram runWithFailovers(
+      InstrumentedCluster cluster, VaultClient client, WorkloadDriver driver)
       throws IOException {
     int operationCount = 2 * scale.failoverWindowRounds;
     Histogram latencies = driver.runOperations(1);
@@ -113,7 +113,7 @@ record Experiment(Workload workload, Set<Mechanism> disabledMechanisms) {
     return latencies;
   }
 
-  private Histogram runWithOutage(InstrumentedCluster cluster, WorkloadDriver driver, Scale scale)
+  private Histogram runWithOutage(InstrumentedCluster cluster, WorkloadDriver driver)
       throws IOException {
     int operationCount = scale.getMeasuredOperations(workload);
     cluster.stopNode(OUTAGE_NODE);
@@ -123,7 +123,7 @@ record Experiment(Workload workload, Set<Mechanism> disabledMechanisms) {
     return latencies;
   }
 
-  private BitSet selectRounds(GroundTruth truth, int startRound, Scale scale) {
+  private BitSet selectRounds(GroundTruth truth, int startRound) {
     var rounds = new BitSet();
     if (workload != Workload.FAILOVER) {
       rounds.set(startRound, truth.getRoundCount());
@@ -150,6 +150,11 @@ record Experiment(Workload workload, Set<Mechanism> disabledMechanisms) {
         items.stream().filter(item -> item.putRound >= startRound).count() / operationCount,
         readCount / operationCount,
         truth.sweepCounts.intStream().skip(startRound).sum() / readCount,
+        view.backupPuts.values().stream()
+                .filter(put -> truth.findRound(put) >= startRound)
+                .mapToInt(put -> put.labels().length)
+                .sum()
+            / operationCount,
         items.stream().filter(item -> item.deleteRound == GroundTruth.NONE).count(),
         latencies.getValueAtPercentile(50) / 1000.0);
   }

@@ -1,12 +1,12 @@
 package com.vadelma.vault.verification.leakage;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import com.vadelma.vault.verification.instrumentation.TruthEvent;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -113,7 +113,11 @@ final class GroundTruth {
     return Math.max(0, countRoundsBefore(batch.timeMicros()) - 1);
   }
 
-  /** Returns null for an unused pad and for a share of a directory backup. */
+  boolean isPageLabel(long label) {
+    return pagesByLabel.containsKey(label);
+  }
+
+  /** Returns null for an unused pad. */
   @Nullable Page findPage(long label) {
     return pagesByLabel.get(label);
   }
@@ -126,7 +130,10 @@ final class GroundTruth {
   boolean isOverwritten(Page page, int round) {
     return !page.entries.isEmpty()
         && page.entries.stream()
-            .allMatch(entry -> overwriteRounds.getOrDefault(entry.toFirstFragment(), Integer.MAX_VALUE) <= round);
+            .allMatch(
+                entry ->
+                    overwriteRounds.getOrDefault(entry.toFirstFragment(), Integer.MAX_VALUE)
+                        <= round);
   }
 
   /** Returns the records that fit in one page, the most often stored first. */

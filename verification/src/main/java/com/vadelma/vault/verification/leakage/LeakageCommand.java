@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification.leakage;
 
+import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.deployment.ClusterFile;
 import com.vadelma.vault.shard.Mechanism;
@@ -106,21 +107,24 @@ public final class LeakageCommand implements Callable<Integer> {
     Scale scale = small ? Scale.SMALL : Scale.FULL;
     try (var suite =
         new LeakageSuite(
-            directory, scale, seed, clusterCount, specification.commandLine().getErr())) {
+            directory, seed, clusterCount, specification.commandLine().getErr())) {
       if (workloads.isEmpty()) {
-        suite.runSuite(report);
+        suite.runSuite(scale, report);
       } else {
-        suite.measureExperiments(listExperiments(), report);
+        suite.measureExperiments(listExperiments(scale), report);
       }
     }
-    Files.delete(directory);
+    // The files of a run that ended in an error stay.
+    if (FileSearch.listFiles(directory).isEmpty()) {
+      DurableFiles.deleteRecursively(directory);
+    }
   }
 
-  private List<Experiment> listExperiments() {
+  private List<Experiment> listExperiments(Scale scale) {
     List<Experiment> experiments = new ArrayList<>();
     for (Workload workload : workloads) {
-      experiments.add(new Experiment(workload, Set.of()));
-      mechanisms.forEach(mechanism -> experiments.add(new Experiment(workload, Set.of(mechanism))));
+      experiments.add(new Experiment(workload, scale, Set.of()));
+      mechanisms.forEach(mechanism -> experiments.add(new Experiment(workload, scale, Set.of(mechanism))));
     }
     return experiments.stream().distinct().toList();
   }

@@ -21,7 +21,6 @@ import java.util.stream.Collectors;
  */
 final class LeakageSuite implements AutoCloseable {
   private final Path directory;
-  private final Scale scale;
   private final long seed;
   private final PrintWriter progress;
   private final ExecutorService executor;
@@ -30,20 +29,19 @@ final class LeakageSuite implements AutoCloseable {
     T runIn(Path runDirectory) throws IOException, InterruptedException;
   }
 
-  LeakageSuite(Path directory, Scale scale, long seed, int clusterCount, PrintWriter progress) {
+  LeakageSuite(Path directory, long seed, int clusterCount, PrintWriter progress) {
     this.directory = directory;
-    this.scale = scale;
     this.seed = seed;
     this.progress = progress;
     executor = Executors.newFixedThreadPool(clusterCount);
   }
 
   /** Runs the exact checks, every limit and every control. */
-  void runSuite(Report report) throws IOException, InterruptedException {
+  void runSuite(Scale scale, Report report) throws IOException, InterruptedException {
     Future<List<CheckResult>> markerChecks =
         submitRun(MarkerExperiment.NAME, MarkerExperiment::runChecks);
     List<Row> rows = Criteria.listRows(scale);
-    Map<Experiment, RunResult> results = runExperiments(rows);
+    Map<Experiment, RunResult> results = runExperiments(rows, report);
     report.printChecks(
         "Exact checks with sequential ids and all-zero records", waitForRun(markerChecks));
     report.printRunChecks(results);
@@ -60,10 +58,10 @@ final class LeakageSuite implements AutoCloseable {
 
   /** Runs every test on each of {@code experiments}, without limits. */
   void measureExperiments(List<Experiment> experiments, Report report)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     List<Row> rows =
         experiments.stream().flatMap(each -> Criteria.listAllTests(each).stream()).toList();
-    Map<Experiment, RunResult> results = runExperiments(rows);
+    Map<Experiment, RunResult> results = runExperiments(rows, report);
     report.printRunChecks(results);
     report.printRows("Linking tests", rows, results);
     report.printCosts(results);
@@ -76,8 +74,8 @@ final class LeakageSuite implements AutoCloseable {
     executor.close();
   }
 
-  private Map<Experiment, RunResult> runExperiments(List<Row> rows)
-      throws IOException, InterruptedException {
+  private Map<Experiment, RunResult> runExperiments(List<Row> rows, Report report)
+      throws InterruptedException {
     var runs = new LinkedHashMap<Experiment, Future<RunResult>>();
     rows.stream()
         .collect(
@@ -91,10 +89,16 @@ final class LeakageSuite implements AutoCloseable {
                     experiment,
                     submitRun(
                         experiment.getName(),
-                        path -> experiment.runTests(path, scale, seed, tests))));
+                        path -> experiment.runTests(path, seed, tests))));
     var results = new LinkedHashMap<Experiment, RunResult>();
     for (Map.Entry<Experiment, Future<RunResult>> run : runs.entrySet()) {
-      results.put(run.getKey(), waitForRun(run.getValue()));
+      try {
+        results.put(run.getKey(), waitForRun(run.getValue()));
+      } catch (IOException e) {
+        report.printChecks(
+            run.getKey().getName(),
+            List.of(new CheckResult("The run completes", false, String.valueOf(e.getMessage()))));
+      }
     }
     return results;
   }

@@ -6,7 +6,8 @@ import java.util.function.Function;
 enum LinkingTest {
   HOTTEST_RECORD("Label to the hottest record", RecordLinking::measurePopularity),
   POPULAR_RECORDS("Label to the most popular 1% of records", RecordLinking::measurePopularRecords),
-  OVERWRITTEN_PAGES("Label to a page of overwritten records", RecordLinking::measureOverwrittenPages),
+  OVERWRITTEN_PAGES(
+      "Label to a page of overwritten records", RecordLinking::measureOverwrittenPages),
   STORE_TIME("Label to record by a known store time", RecordLinking::measureStoreTime),
   STORE_DETAILS("Store time, with request order and repair", RecordLinking::measureStoreDetails),
   FETCH_TIME("Label to record by a known fetch time", RecordLinking::measureFetchTime),
@@ -14,12 +15,14 @@ enum LinkingTest {
   TWO_TIMES("Label to record by two known times", RecordLinking::measureTwoTimes),
   TWO_TIMES_SELECTIVE(
       "Two known times, 500 best guesses", RecordLinking::measureTwoTimesSelectively),
+  OPERATION_TYPE("Store or fetch, by timing and backup size", TimingTests::measureOperationType),
   VERSIONS("Two versions of one record", PairLinking::measureVersions),
   RELOCATION("An item and its relocation", PairLinking::measureRelocation),
   FRAGMENTS("Two fragments of one record", PairLinking::measureFragments),
   SPREAD_FRAGMENTS("Two fragments, up to 8 rounds apart", PairLinking::measureSpreadFragments),
   WRITE_ORDER("Labels across providers, by log order", ProviderLinking::measureWriteOrder),
   DISK_ORDER("Labels across providers, by disk order", ProviderLinking::measureDiskOrder),
+  BACKUP_LABELS("Backup labels across providers", ProviderLinking::measureBackupLabels),
   LIVE_LABELS("Live labels, two logs pooled", ProviderLinking::measureLiveLabels),
   RETIRED_LABELS("Retired labels, two logs pooled", ProviderLinking::measureRetiredLabels),
   RETIRED_LABELS_TRAINED(

@@ -7,6 +7,7 @@ import static com.vadelma.vault.verification.leakage.GroundTruth.NONE;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -41,6 +42,16 @@ final class ProviderLinking {
           hits);
     }
     return toScore(hits, 1.0 / otherRanks.size());
+  }
+
+  /**
+   * Pairs the labels of the n-th backup request. The four shares of a backup page leave together,
+   * so a guess within a request of k labels is right once in k.
+   */
+  static Score measureBackupLabels(Observation run) {
+    Collection<Batch> puts = run.view().backupPuts.values();
+    int labelCount = puts.stream().mapToInt(put -> put.labels().length).sum();
+    return new Score((double) puts.size() / labelCount, 1.0 / labelCount, labelCount);
   }
 
   /** Pairs unread labels of one write round, in snapshots of two logs. */

@@ -4,12 +4,13 @@ import static com.vadelma.vault.verification.leakage.Candidates.combineFeatures;
 import static com.vadelma.vault.verification.leakage.Candidates.computeBucket;
 import static com.vadelma.vault.verification.leakage.GroundTruth.NONE;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,9 @@ final class ProviderView {
     int putCount;
     int repairCount;
     long putFingerprint;
+    long putTimeMicros;
 
-    /** Ground truth, for scoring only. Null for an unused pad or a share of a backup. */
+    /** Ground truth, for scoring only. Null for an unused pad. */
     final GroundTruth.@Nullable Page page;
 
     private Item(
@@ -74,7 +76,7 @@ final class ProviderView {
     /** The number of hedges and retries that asked for the item again. */
     int copyCount;
 
-    private final long timeMicros;
+    final long timeMicros;
 
     private Read(Item item, int round, int position, Batch batch, int batchRank) {
       this.item = item;
@@ -91,6 +93,10 @@ final class ProviderView {
   }
 
   final List<Item> items = new ArrayList<>();
+
+  /** The puts of the directory backup by fingerprint, in order of arrival. */
+  final Map<Long, Batch> backupPuts = new LinkedHashMap<>();
+
   private final GroundTruth truth;
   private final List<List<Item>> putsByRound;
   private final List<List<Read>> readsByRound;
@@ -104,8 +110,16 @@ final class ProviderView {
     putsByRound = createLists(truth.getRoundCount());
     readsByRound = createLists(truth.getRoundCount());
     getBatchCounts = new int[truth.getRoundCount()];
+    // A provider recognizes the extents of the backup, because they break the shape of rounds.
+    var dataExtents = new LongOpenHashSet();
+    batches.stream()
+        .filter(
+            batch -> batch.isPut() && Arrays.stream(batch.labels()).anyMatch(truth::isPageLabel))
+        .forEach(batch -> dataExtents.add(batch.extent()));
     for (Batch batch : batches) {
-      if (batch.isPut()) {
+      if (batch.isPut() && !dataExtents.contains(batch.extent())) {
+        backupPuts.putIfAbsent(batch.computeFingerprint(), batch);
+      } else if (batch.isPut()) {
         addPut(batch);
       } else if (batch.isGet()) {
         addGet(batch);
@@ -161,6 +175,7 @@ final class ProviderView {
         List<Item> puts = putsByRound.get(round);
         var item = new Item(label, round, puts.size(), items.size(), truth.findPage(label));
         item.putFingerprint = fingerprint;
+        item.putTimeMicros = batch.timeMicros();
         items.add(item);
         puts.add(item);
         itemsByLabel.put(label, item);

@@ -1,5 +1,7 @@
 package com.vadelma.vault.verification.leakage;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import static com.vadelma.vault.verification.leakage.Candidates.combineFeatures;
 import static com.vadelma.vault.verification.leakage.Candidates.computeBucket;
 import static com.vadelma.vault.verification.leakage.Observation.MAX_QUERY_COUNT;
@@ -38,15 +40,22 @@ final class RecordLinking {
     return candidates.scoreTopGuesses(candidates.computeBaseRate());
   }
 
-  /** Finds labels whose records were all overwritten before the label was read or deleted. */
+  /** Finds labels behind the sweep cursor whose records were overwritten before any read. */
   static Score measureOverwrittenPages(Observation run) {
+    int lastRound = run.truth().getRoundCount() - 1;
+    int cursorRound = run.truth().cursorRounds.getInt(lastRound);
+    List<Item> items = new ArrayList<>(run.view().items);
+    items.removeIf(item -> item.putRound >= cursorRound);
+    Collections.shuffle(items, run.random());
     var candidates = new Candidates(run.random());
-    for (Item item : run.view().items) {
-      if (item.getEndRound() != GroundTruth.NONE && run.scoredRounds().get(item.getEndRound())) {
-        boolean isCorrect =
-            item.page != null && run.truth().isOverwritten(item.page, item.getEndRound());
-        candidates.addCandidate(0, isCorrect, run.view().computeLifetime(item));
-      }
+    for (Item item : items) {
+      int endRound = item.getEndRound() == GroundTruth.NONE ? lastRound : item.getEndRound();
+      long lifetime = run.view().computeLifetime(item);
+      candidates.addCandidate(
+          0,
+          item.page != null && run.truth().isOverwritten(item.page, endRound),
+          lifetime,
+          combineFeatures(item.reads.size(), computeBucket(cursorRound - item.putRound, 4)));
     }
     return candidates.scoreTopGuesses(candidates.computeBaseRate());
   }

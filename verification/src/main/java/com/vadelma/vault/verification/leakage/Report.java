@@ -42,10 +42,11 @@ final class Report {
 
   void printRows(String title, List<Row> rows, Map<Experiment, RunResult> results) {
     printLine("%n%s", title);
-    String format = "%-4s  %-42s %-38s %8s %8s %6s %8s";
+    String format = "%-4s  %-42s %-44s %8s %8s %6s %8s";
     printLine(format, "", "test", "run", "success", "chance", "limit", "guesses");
     for (Row row : rows) {
-      Score score = Objects.requireNonNull(results.get(row.experiment())).getScore(row.test());
+      RunResult result = results.get(row.experiment());
+      Score score = result == null ? Score.TOO_FEW_SAMPLES : result.getScore(row.test());
       boolean hasLimit = row.limit() != Criteria.NO_LIMIT;
       printLine(
           format,
@@ -62,18 +63,19 @@ final class Report {
   void printCosts(Map<Experiment, RunResult> results) {
     printLine("%nCost, in shares at one provider");
     printLine(
-        "%-38s %9s %10s %8s %6s %8s %7s",
-        "run", "ops/round", "written/op", "read/op", "swept", "stored", "p50 ms");
+        "%-44s %9s %10s %8s %6s %9s %8s %7s",
+        "run", "ops/round", "written/op", "read/op", "swept", "backup/op", "stored", "p50 ms");
     results.forEach(
         (experiment, result) -> {
           RunResult.Cost cost = result.cost();
           printLine(
-              "%-38s %9.1f %10.2f %8.2f %6.2f %8d %7.1f",
+              "%-44s %9.1f %10.2f %8.2f %6.2f %9.3f %8d %7.1f",
               experiment.getName(),
               cost.operationsPerRound(),
               cost.sharesWritten(),
               cost.sharesRead(),
               cost.sweptFraction(),
+              cost.backupSharesWritten(),
               cost.storedShares(),
               cost.medianLatencyMillis());
         });

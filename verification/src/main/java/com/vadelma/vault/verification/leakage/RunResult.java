@@ -12,7 +12,7 @@ record RunResult(Map<LinkingTest, Score> scores, List<CheckResult> checks, Cost 
   /**
    * What the measured operations cost.
    *
-   * @param sharesWritten per operation, at one provider; includes pads and backups
+   * @param sharesWritten per operation, at one provider; with pads and without backups
    * @param sweptFraction the fraction of reads that the sweep made
    * @param storedShares at one provider, at the end
    */
@@ -21,6 +21,7 @@ record RunResult(Map<LinkingTest, Score> scores, List<CheckResult> checks, Cost 
       double sharesWritten,
       double sharesRead,
       double sweptFraction,
+      double backupSharesWritten,
       long storedShares,
       double medianLatencyMillis) {}
 }

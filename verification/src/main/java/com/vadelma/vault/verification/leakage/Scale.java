@@ -9,7 +9,7 @@ import com.vadelma.vault.common.ShardSettings;
  */
 enum Scale {
   /** The published figures, with one process for each node. */
-  FULL(20_000, 200_000, 10_000, 15, 32),
+  FULL(20_000, 200_000, 10_000, 12, 32),
   /** The regression test, with all nodes of a statistical run in this process. */
   SMALL(4_000, 12_000, 4_000, 3, 96);
 
@@ -52,7 +52,7 @@ enum Scale {
   }
 
   int getMeasuredOperations(Workload workload) {
-    return getPeriodOperations(workload) * (workload.operationsPerRound < 100 ? 3 : 1);
+    return getPeriodOperations(workload) * (workload.zipfExponent > 0 ? 1 : this == FULL ? 2 : 3);
   }
 
   /** Returns 5% of the record bytes, or the smallest cache if that is more. */

@@ -8,6 +8,8 @@ enum Workload {
   HOT_QUIET(1, 0, 0.5, 0, 0.2),
   /** 20 operations per round, and one record takes half of all stores. */
   HOT_BUSY(20, 0, 0.5, 0, 2),
+  /** 20 operations per round with Zipfian popularity, on the store of the quiet runs. */
+  ZIPFIAN(20, 0.99, 0, 0, 4.2),
   /** Quiet, and 2% of the records have 64 KiB. */
   LARGE_QUIET(1, 0, 0, 0.02, 0.25),
   /** 100 operations per round with Zipfian popularity. */
