@@ -1,8 +1,5 @@
 package com.vadelma.vault.verification.leakage;
 
-import static com.vadelma.vault.verification.leakage.Workload.ZIPFIAN;
-import static com.vadelma.vault.verification.leakage.LinkingTest.OVERWRITTEN_PAGES;
-import static com.vadelma.vault.verification.leakage.LinkingTest.OPERATION_TYPE;
 import static com.vadelma.vault.verification.leakage.LinkingTest.BACKUP_LABELS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.DISK_ORDER;
 import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_DETAILS;
@@ -10,6 +7,8 @@ import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_TIME;
 import static com.vadelma.vault.verification.leakage.LinkingTest.FRAGMENTS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.HOTTEST_RECORD;
 import static com.vadelma.vault.verification.leakage.LinkingTest.LIVE_LABELS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.OPERATION_TYPE;
+import static com.vadelma.vault.verification.leakage.LinkingTest.OVERWRITTEN_PAGES;
 import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RELOCATION;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RETIRED_LABELS;
@@ -24,11 +23,13 @@ import static com.vadelma.vault.verification.leakage.LinkingTest.WRITE_ORDER;
 import static com.vadelma.vault.verification.leakage.Workload.BUSY;
 import static com.vadelma.vault.verification.leakage.Workload.FAILOVER;
 import static com.vadelma.vault.verification.leakage.Workload.FAULTY;
+import static com.vadelma.vault.verification.leakage.Workload.FRAGMENTED;
 import static com.vadelma.vault.verification.leakage.Workload.HOT_BUSY;
 import static com.vadelma.vault.verification.leakage.Workload.HOT_QUIET;
 import static com.vadelma.vault.verification.leakage.Workload.LARGE_BUSY;
 import static com.vadelma.vault.verification.leakage.Workload.LARGE_QUIET;
 import static com.vadelma.vault.verification.leakage.Workload.QUIET;
+import static com.vadelma.vault.verification.leakage.Workload.ZIPFIAN;
 
 import com.vadelma.vault.shard.Mechanism;
 import java.util.Arrays;
@@ -53,7 +54,7 @@ final class Criteria {
     }
   }
 
-  private static final List<Row> FULL_LIMITS =
+  private static final List<Row> FULL_ROWS =
       List.of(
           createRow(HOTTEST_RECORD, HOT_QUIET, 0.22),
           createRow(HOTTEST_RECORD, HOT_BUSY, 0.22),
@@ -72,6 +73,11 @@ final class Criteria {
           createRow(RELOCATION, BUSY, 0.03),
           createRow(FRAGMENTS, LARGE_QUIET, 0.05),
           createRow(FRAGMENTS, BUSY, 0.05),
+          // A small store has too few records of 2 to 4 fragments for this control.
+          new Row(
+              FRAGMENTS,
+              new Experiment(BUSY, Scale.FULL, Set.of(Mechanism.FRAGMENT_SPREADING)),
+              0.05),
           createRow(FRAGMENTS, LARGE_BUSY, 0.05),
           createRow(SPREAD_FRAGMENTS, LARGE_QUIET, 0.05),
           createRow(SPREAD_FRAGMENTS, LARGE_BUSY, 0.25),
@@ -94,10 +100,10 @@ final class Criteria {
           createRow(BACKUP_LABELS, BUSY, NO_LIMIT));
 
   /**
-   * The quiet rows and those on fragments have the limits above. The Zipfian rows exist for their
-   * controls, and their limits lie halfway between the results with and without the mechanism.
+   * The quiet and large rows have the limits above or stricter ones. The others exist for their
+   * controls, and their limits lie between the results with and without the mechanism.
    */
-  private static final List<Row> SMALL_LIMITS =
+  private static final List<Row> SMALL_ROWS =
       List.of(
           createSmallRow(STORE_TIME, QUIET, 0.10),
           createSmallRow(STORE_DETAILS, FAULTY, 0.10),
@@ -114,7 +120,8 @@ final class Criteria {
           createSmallRow(FRAGMENTS, LARGE_BUSY, 0.05),
           createSmallRow(SPREAD_FRAGMENTS, LARGE_BUSY, 0.05),
           createSmallRow(POPULAR_RECORDS, ZIPFIAN, 0.30),
-          createSmallRow(OVERWRITTEN_PAGES, ZIPFIAN, 0.60),
+          createSmallRow(OVERWRITTEN_PAGES, FRAGMENTED, 0.75),
+          createSmallRow(FRAGMENTS, FRAGMENTED, NO_LIMIT),
           createSmallRow(TWO_TIMES, ZIPFIAN, 0.60),
           createSmallRow(RETIRED_LABELS_TRAINED, ZIPFIAN, 0.60));
 
@@ -129,17 +136,16 @@ final class Criteria {
           createControl(Mechanism.ROUND_FLOOR, STORE_TIME, QUIET),
           createControl(Mechanism.ROUND_FLOOR, FETCH_TIME, QUIET),
           createControl(Mechanism.LABEL_ORDER, RETIRED_LABELS_TRAINED, ZIPFIAN),
-          createControl(Mechanism.FRAGMENT_SPREADING, FRAGMENTS, LARGE_BUSY),
           createControl(Mechanism.PAGE_GROUPS, RETIRED_LABELS, QUIET),
           createControl(Mechanism.PAGE_GROUPS, SPREAD_FRAGMENTS, LARGE_BUSY),
           createControl(Mechanism.WRITE_ORDER_SWEEP, POPULAR_RECORDS, ZIPFIAN),
-          createControl(Mechanism.DEAD_PAGE_READS, OVERWRITTEN_PAGES, ZIPFIAN));
+          createControl(Mechanism.DEAD_PAGE_READS, OVERWRITTEN_PAGES, FRAGMENTED));
 
   private Criteria() {}
 
   /** The full suite includes the small one, which has the controls. */
   static List<Row> listRows(Scale scale) {
-    return Stream.of(SMALL_LIMITS, CONTROLS, scale == Scale.FULL ? FULL_LIMITS : List.<Row>of())
+    return Stream.of(SMALL_ROWS, CONTROLS, scale == Scale.FULL ? FULL_ROWS : List.<Row>of())
         .flatMap(List::stream)
         .toList();
   }
@@ -162,7 +168,7 @@ final class Criteria {
   /** A control has the limit of the same test and workload with all mechanisms on. */
   private static Row createControl(Mechanism mechanism, LinkingTest test, Workload workload) {
     Row normal =
-        SMALL_LIMITS.stream()
+        SMALL_ROWS.stream()
             .filter(row -> row.test == test && row.experiment.workload() == workload)
             .findFirst()
             .orElseThrow();

@@ -37,8 +37,7 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
     return name.toString().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  RunResult runTests(Path directory, long seed, Collection<LinkingTest> tests)
-      throws IOException {
+  RunResult runTests(Path directory, long seed, Collection<LinkingTest> tests) throws IOException {
     Path truthDirectory = directory.resolve("truth");
     var cluster =
         new InstrumentedCluster(
@@ -97,8 +96,7 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
 
   /** Each stop causes two changes of leader, because the preferred leader takes over again. */
   private Histogram runWithFailovers(
-      InstrumentedCluster cluster, VaultClient client, WorkloadDriver driver)
-      throws IOException {
+      InstrumentedCluster cluster, VaultClient client, WorkloadDriver driver) throws IOException {
     int operationCount = 2 * scale.failoverWindowRounds;
     Histogram latencies = driver.runOperations(1);
     for (int stop = 0; stop < scale.leaderStopCount; stop++) {

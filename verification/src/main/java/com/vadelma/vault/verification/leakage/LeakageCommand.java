@@ -1,7 +1,7 @@
 package com.vadelma.vault.verification.leakage;
 
-import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.deployment.ClusterFile;
 import com.vadelma.vault.shard.Mechanism;
 import java.io.IOException;
@@ -64,7 +64,7 @@ public final class LeakageCommand implements Callable<Integer> {
       names = "--without",
       split = ",",
       paramLabel = "MECHANISM",
-      description = "With --workload, add a run without each of these: ${COMPLETION-CANDIDATES}.")
+      description = "With --workload, switch these off, one in each run: ${COMPLETION-CANDIDATES}.")
   private List<Mechanism> mechanisms = new ArrayList<>();
 
   @Option(
@@ -106,8 +106,7 @@ public final class LeakageCommand implements Callable<Integer> {
     System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "off");
     Scale scale = small ? Scale.SMALL : Scale.FULL;
     try (var suite =
-        new LeakageSuite(
-            directory, seed, clusterCount, specification.commandLine().getErr())) {
+        new LeakageSuite(directory, seed, clusterCount, specification.commandLine().getErr())) {
       if (workloads.isEmpty()) {
         suite.runSuite(scale, report);
       } else {
@@ -123,8 +122,11 @@ public final class LeakageCommand implements Callable<Integer> {
   private List<Experiment> listExperiments(Scale scale) {
     List<Experiment> experiments = new ArrayList<>();
     for (Workload workload : workloads) {
-      experiments.add(new Experiment(workload, scale, Set.of()));
-      mechanisms.forEach(mechanism -> experiments.add(new Experiment(workload, scale, Set.of(mechanism))));
+      if (mechanisms.isEmpty()) {
+        experiments.add(new Experiment(workload, scale, Set.of()));
+      }
+      mechanisms.forEach(
+          mechanism -> experiments.add(new Experiment(workload, scale, Set.of(mechanism))));
     }
     return experiments.stream().distinct().toList();
   }

@@ -57,8 +57,7 @@ final class LeakageSuite implements AutoCloseable {
   }
 
   /** Runs every test on each of {@code experiments}, without limits. */
-  void measureExperiments(List<Experiment> experiments, Report report)
-      throws InterruptedException {
+  void measureExperiments(List<Experiment> experiments, Report report) throws InterruptedException {
     List<Row> rows =
         experiments.stream().flatMap(each -> Criteria.listAllTests(each).stream()).toList();
     Map<Experiment, RunResult> results = runExperiments(rows, report);
@@ -88,8 +87,7 @@ final class LeakageSuite implements AutoCloseable {
                 runs.put(
                     experiment,
                     submitRun(
-                        experiment.getName(),
-                        path -> experiment.runTests(path, seed, tests))));
+                        experiment.getName(), path -> experiment.runTests(path, seed, tests))));
     var results = new LinkedHashMap<Experiment, RunResult>();
     for (Map.Entry<Experiment, Future<RunResult>> run : runs.entrySet()) {
       try {

@@ -1,7 +1,5 @@
 package com.vadelma.vault.verification.leakage;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static com.vadelma.vault.verification.leakage.Candidates.combineFeatures;
 import static com.vadelma.vault.verification.leakage.Candidates.computeBucket;
 import static com.vadelma.vault.verification.leakage.Observation.MAX_QUERY_COUNT;
@@ -10,6 +8,8 @@ import static java.util.Objects.requireNonNull;
 import com.vadelma.vault.verification.leakage.GroundTruth.Access;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;

@@ -16,6 +16,8 @@ enum Workload {
   BUSY(100, 0.99, 0, 0, 4.2),
   /** Busy, and 2% of the records have 64 KiB. */
   LARGE_BUSY(100, 0.8, 0, 0.02, 1.7),
+  /** 20 operations per round, and a fifth of the records have 16 KiB, which is 4 fragments. */
+  FRAGMENTED(20, 0.5, 0, 0.2, 3),
   /** Quiet, and the leader is stopped again and again. */
   FAILOVER(1, 0, 0, 0, 0.2),
   /** Quiet, with delayed requests that cause hedges and a node outage that causes repair. */
@@ -42,6 +44,10 @@ enum Workload {
     this.hotStoreFraction = hotStoreFraction;
     this.largeFraction = largeFraction;
     this.periodOperationsPerRecord = periodOperationsPerRecord;
+  }
+
+  int getLargeRecordBytes() {
+    return this == FRAGMENTED ? 16 << 10 : 64 << 10;
   }
 
   boolean isSequential() {

@@ -25,7 +25,6 @@ final class WorkloadDriver {
   private static final int ID_LENGTH = 6;
   private static final int MEAN_RECORD_BYTES = 2048;
   private static final double SIZE_SIGMA = 0.8;
-  private static final int LARGE_RECORD_BYTES = 64 << 10;
 
   /** An entry's header and a typical id, at the default page size. */
   private static final int ENTRY_OVERHEAD_BYTES = 56;
@@ -114,7 +113,7 @@ final class WorkloadDriver {
     double logMean = Math.log(MEAN_RECORD_BYTES) - SIZE_SIGMA * SIZE_SIGMA / 2;
     int size =
         random.nextDouble() < workload.largeFraction
-            ? LARGE_RECORD_BYTES
+            ? workload.getLargeRecordBytes()
             : 1 + (int) Math.exp(random.nextGaussian(logMean, SIZE_SIGMA));
     return scaleRecordSize(record == 0 ? MEAN_RECORD_BYTES : size);
   }
