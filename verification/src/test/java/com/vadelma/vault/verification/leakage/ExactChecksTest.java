@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -27,7 +27,7 @@ class ExactChecksTest {
   private static final int LABELS_PER_PROVIDER = 1000;
 
   @TempDir Path directory;
-  private final Random random = new Random(1);
+  private final SplittableRandom random = new SplittableRandom(1);
   private final List<StringBuilder> logs = Stream.generate(StringBuilder::new).limit(4).toList();
   private final List<String> firstLabels = new ArrayList<>();
   private int batchCount;
@@ -145,7 +145,7 @@ class ExactChecksTest {
     String line =
         """
         {"time_us":%1$d,"peer":"g0","batch":%1$d,"request_id":"%1$d","op":"%2$s","label":"%%s",\
-        "bytes":%3$d,"extent":"%4$s","owner":"%5$d"}
+        "bytes":%3$d,"extent":"%4$s","owner":"owner%5$d"}
         """
             .formatted(batchCount, operation, bytes, drawLabel(), provider);
     labels.forEach(label -> logs.get(provider).append(line.formatted(label)));
