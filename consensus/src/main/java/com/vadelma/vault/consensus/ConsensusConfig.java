@@ -50,20 +50,6 @@ public record ConsensusConfig(
     return gateway.dataDirectory().resolve("raft");
   }
 
-  /** Returns this configuration with the vote floor disabled, for mutation tests. */
-  public ConsensusConfig disableVoteFloor() {
-    return new ConsensusConfig(
-        gatewayName,
-        listenAddress,
-        directory,
-        shardCount,
-        replicaCount,
-        membership,
-        tls,
-        checkpointIntervalBytes,
-        false);
-  }
-
   /** Returns the gateways that should host {@code shard}, the preferred leader first. */
   List<String> getDesiredMembers(int shard) {
     return Placement.selectMembers(membership.get(), shard, replicaCount);

@@ -31,9 +31,7 @@ public final class LocalClusterOptions {
   final Map<Integer, PostgresqlConnection> postgresqlProviders = new TreeMap<>();
   UnaryOperator<Topology> topologyEditor = UnaryOperator.identity();
   String gatewayMainClass = "com.vadelma.vault.gateway.GatewayMain";
-  String providerMainClass = "com.vadelma.vault.provider.ProviderMain";
   List<String> gatewayJvmArguments = List.of();
-  List<String> providerJvmArguments = List.of();
   Function<String, Map<String, String>> environment = _ -> Map.of();
   boolean detached;
 
@@ -49,7 +47,7 @@ public final class LocalClusterOptions {
     return this;
   }
 
-  /** Default 2 for each gateway. */
+  /** Default 1 for each gateway. */
   public LocalClusterOptions setShardCount(@Nullable Integer count) {
     shardCount = count;
     return this;
@@ -126,19 +124,8 @@ public final class LocalClusterOptions {
     return this;
   }
 
-  /** The class receives the bundle directory as its only argument. */
-  public LocalClusterOptions setProviderMainClass(String className) {
-    providerMainClass = className;
-    return this;
-  }
-
   public LocalClusterOptions setGatewayJvmArguments(List<String> arguments) {
     gatewayJvmArguments = List.copyOf(arguments);
-    return this;
-  }
-
-  public LocalClusterOptions setProviderJvmArguments(List<String> arguments) {
-    providerJvmArguments = List.copyOf(arguments);
     return this;
   }
 

@@ -14,6 +14,7 @@ import java.util.Objects;
 
 /** Builds a local node's command from the {@code *.jvm} files that the launcher also uses. */
 final class NodeCommandLine {
+  private static final String PROVIDER_MAIN_CLASS = "com.vadelma.vault.provider.ProviderMain";
   private static final int GATEWAY_MEMORY_PERCENT = 40;
   private static final int PROVIDER_MEMORY_PERCENT = 25;
   private static final int MAX_GATEWAY_HEAP_MIB = 8192;
@@ -36,8 +37,8 @@ final class NodeCommandLine {
     String variable = "VADELMA_" + node.role().toUpperCase(Locale.ROOT) + "_OPTS";
     command.addAll(splitWords(System.getenv().getOrDefault(variable, "")));
     boolean isGateway = node.hasGatewayRole();
-    command.addAll(isGateway ? options.gatewayJvmArguments : options.providerJvmArguments);
-    command.add(isGateway ? options.gatewayMainClass : options.providerMainClass);
+    command.addAll(isGateway ? options.gatewayJvmArguments : List.of());
+    command.add(isGateway ? options.gatewayMainClass : PROVIDER_MAIN_CLASS);
     command.add(node.bundleDirectory().toString());
     return command;
   }

@@ -99,10 +99,6 @@ final class SimulatedGateway implements SimulatedNode {
     return current.member().believesItLeads();
   }
 
-  ShardReplica getReplica() {
-    return current.replica();
-  }
-
   /** Returns the directory after applying every committed entry. */
   Directory catchUpDirectory() {
     current.member().applyCommittedEntries();
