@@ -34,7 +34,9 @@ run_jar() {
       read -ra extra_options <<<"${VADELMA_PROVIDER_OPTS:-}"
       ;;
     bench | import | export | verify | recover | audit)
-      options=(-XX:+UseZGC)
+      # A small young generation is reused, so it causes neither long pauses nor page faults.
+      options=(-XX:+UseG1GC -XX:MaxGCPauseMillis=5 -XX:+UseTransparentHugePages)
+      [[ $1 != bench ]] || options+=(-Xms1g -XX:+AlwaysPreTouch)
       read -ra extra_options <<<"${VADELMA_OPTS:-}"
       ;;
     *)

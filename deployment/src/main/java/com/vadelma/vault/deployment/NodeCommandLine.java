@@ -17,7 +17,7 @@ final class NodeCommandLine {
   private static final String PROVIDER_MAIN_CLASS = "com.vadelma.vault.provider.ProviderMain";
   private static final int GATEWAY_MEMORY_PERCENT = 40;
   private static final int PROVIDER_MEMORY_PERCENT = 25;
-  private static final int MAX_GATEWAY_HEAP_MIB = 8192;
+  private static final int MAX_GATEWAY_HEAP_MIB = 2048;
   private static final int MAX_PROVIDER_HEAP_MIB = 2048;
   private static final int MIN_HEAP_MIB = 256;
 
@@ -33,7 +33,12 @@ final class NodeCommandLine {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readOptions("common.jvm"));
     command.addAll(readOptions(node.role() + ".jvm"));
-    command.add("-Xmx" + computeHeapMib(cluster, node, options) + "m");
+    long heapMib = computeHeapMib(cluster, node, options);
+    command.add("-Xmx" + heapMib + "m");
+    if (options.detached && node.hasGatewayRole()) {
+      // Page faults of a growing heap stall requests. Short-lived clusters prefer a quick start.
+      command.addAll(List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"));
+    }
     String variable = "VADELMA_" + node.role().toUpperCase(Locale.ROOT) + "_OPTS";
     command.addAll(splitWords(System.getenv().getOrDefault(variable, "")));
     boolean isGateway = node.hasGatewayRole();

@@ -65,9 +65,9 @@ final class ReadSelector implements FetchTable.PageRequester {
   }
 
   /** Adds the sweep's pages while its backlog exceeds {@code minBacklog}. */
-  void addSweepPages(int batchSize, long minBacklog) {
+  void addSweepPages(int batchSize, long minBacklog, boolean includeUrgent) {
     while (batch.size() < batchSize) {
-      long slot = sweeper.findNextPage(minBacklog);
+      long slot = sweeper.findNextPage(minBacklog, includeUrgent);
       if (slot == Slots.NONE) {
         return;
       }

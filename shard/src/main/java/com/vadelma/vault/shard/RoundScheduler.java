@@ -39,6 +39,9 @@ final class RoundScheduler {
   /** A shard is quiet while its rounds serve fewer records than this on average. */
   private static final double QUIET_RECORDS_PER_ROUND = 1.5;
 
+  /** The room in the relocation pool that only the sweep may use. */
+  private static final int SWEEP_RESERVE_PAGES = 1024;
+
   private static final int LOAD_SMOOTHING = 8;
   private static final int PROBES_PER_ROUND_DELAY = 2;
 
@@ -124,7 +127,7 @@ final class RoundScheduler {
             || parts.pool.getExcessPages() >= FULL_ROUND_PAGES
             || (getReadRoom() > 0
                 && !parts.retirement.isRefilling()
-                && parts.sweeper.findNextPage((long) SWEEP_SLACK_DIVISOR * sweepSlackPages)
+                && parts.sweeper.findNextPage((long) SWEEP_SLACK_DIVISOR * sweepSlackPages, true)
                     != Slots.NONE));
   }
 
@@ -135,8 +138,12 @@ final class RoundScheduler {
   }
 
   /** Returns how many more pages may be read: their entries must fit in the relocation pool. */
+  private int getPoolRoom() {
+    return parts.pool.getFreePages() - parts.reader.getPagesInFlight();
+  }
+
   private int getReadRoom() {
-    return Math.min(MAX_ROUND_PAGES, parts.pool.getFreePages() - parts.reader.getPagesInFlight());
+    return Math.min(MAX_ROUND_PAGES, getPoolRoom());
   }
 
   private boolean needsPads() {
@@ -222,13 +229,10 @@ final class RoundScheduler {
     int recordCount = 0;
     parts.retirement.takeRereads(selector.getBatch(), room);
     if (!parts.retirement.isRefilling()) {
-      if (target != null && room > 0 && !quiet) {
-        // The sweep keeps pace with the writes, ahead of clients, or disk use would be unbounded.
-        int sweepPages = Math.min(room, lastWrittenPages + GROUP_PAGES);
-        selector.addSweepPages(
-            parts.sweeper.getBacklog() > sweepSlackPages ? sweepPages : GROUP_PAGES,
-            sweepSlackPages);
+      if (target != null && !quiet) {
+        addSweepPages(selector, room);
       }
+      room = Math.clamp(getPoolRoom() - selector.getBatch().size(), 0, room);
       int expectedPages = selector.getBatch().size() + Math.min(room, parts.fetches.size());
       recordCount =
           selector.addRequestedPages(
@@ -237,13 +241,24 @@ final class RoundScheduler {
         boolean behind =
             quiet && room > 0 && (parts.sweeper.getBacklog() > sweepSlackPages || floor == 0);
         selector.addSweepPages(
-            behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0);
+            behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0, true);
       }
       selector.addCoverPages(floor);
     }
     selector.reportBatch();
     parts.reader.readPages(selector.getBatch(), parts.retirement);
     return recordCount;
+  }
+
+  /** The sweep keeps pace with the writes, ahead of clients, or disk use would be unbounded. */
+  private void addSweepPages(ReadSelector selector, int room) {
+    long backlogCeiling = parts.sweeper.updateBacklogCeiling(sweepSlackPages);
+    if (getPoolRoom() > -SWEEP_RESERVE_PAGES) {
+      selector.addSweepPages(lastWrittenPages + GROUP_PAGES, backlogCeiling, false);
+    }
+    if (room > 0) {
+      selector.addSweepPages(selector.getBatch().size() + GROUP_PAGES, sweepSlackPages, true);
+    }
   }
 
   private int sendWrites(int floor, boolean quiet, OpenExtent target) {

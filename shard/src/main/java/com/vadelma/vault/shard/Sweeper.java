@@ -41,6 +41,7 @@ final class Sweeper {
   private long pagesBehindCursor;
   private long lastUrgentExtent = NO_EXTENT;
   private long lowSpacePageLimit = Long.MAX_VALUE;
+  private long pagesAheadCeiling = Long.MAX_VALUE;
   private boolean fenceUncommitted;
   private boolean releaseUncommitted;
 
@@ -87,6 +88,19 @@ final class Sweeper {
     return context.pages.getPageCount() - pagesBehindCursor - getAllowedPages();
   }
 
+  /**
+   * Returns the backlog that must not be exceeded, whatever clients need. A backlog that is already
+   * there, as after many deletes, may stay but not grow, so working it off takes little from
+   * clients.
+   */
+  long updateBacklogCeiling(long slackPages) {
+    long allowedPages = getAllowedPages();
+    long pagesAhead = context.pages.getPageCount() - pagesBehindCursor;
+    pagesAheadCeiling =
+        Math.max(allowedPages + slackPages, Math.min(pagesAheadCeiling, pagesAhead));
+    return pagesAheadCeiling - allowedPages;
+  }
+
   long getLastUrgentExtent() {
     return lastUrgentExtent;
   }
@@ -97,10 +111,10 @@ final class Sweeper {
 
   /**
    * Returns the next page to read, until it is retired, or {@link Slots#NONE} if the backlog is at
-   * most {@code minBacklog} and nothing is urgent, or the next extent is not fenced yet.
+   * most {@code minBacklog} and no urgent extent is included, or the next extent is not fenced yet.
    */
-  long findNextPage(long minBacklog) {
-    while (isUrgent() || getBacklog() > minBacklog) {
+  long findNextPage(long minBacklog, boolean includeUrgent) {
+    while ((includeUrgent && isUrgent()) || getBacklog() > minBacklog) {
       Extent extent = context.pages.findExtent(cursorExtent);
       extent = extent != null ? extent : context.pages.findExtentFrom(cursorExtent);
       if (extent == null) {
