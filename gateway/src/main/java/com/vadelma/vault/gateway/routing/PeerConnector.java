@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Keeps one event loop connected to every other gateway. Confined to that loop. */
 final class PeerConnector {
   private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The others refuse, and log, each connection of a gateway that has not been added yet. */
+  private static final long JOIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
   private final Bootstrap bootstrap;
@@ -60,7 +64,10 @@ final class PeerConnector {
         channels.computeIfAbsent(member.name(), _ -> openChannel(member));
       }
     }
-    loop.schedule(RECONNECT_INTERVAL_NANOS, this::maintainConnections);
+    String self = environment.shards().getGatewayName();
+    boolean isMember = members.stream().anyMatch(member -> member.name().equals(self));
+    loop.schedule(
+        isMember ? RECONNECT_INTERVAL_NANOS : JOIN_INTERVAL_NANOS, this::maintainConnections);
   }
 
   private Channel openChannel(GatewayMember member) {
