@@ -57,6 +57,7 @@ final class FollowerAppender extends LogAppenderBase {
   private volatile @Nullable PeerConnection connection;
   private volatile boolean isStopped;
   private volatile boolean isLogUnreadable;
+  private volatile long ignoredTerm;
   private volatile long lastReplyNanos = System.nanoTime();
   private long lastCommitNanos = System.nanoTime();
 
@@ -79,6 +80,11 @@ final class FollowerAppender extends LogAppenderBase {
   /** Returns whether the leader's own log turned out to be damaged. */
   boolean isLogUnreadable() {
     return isLogUnreadable;
+  }
+
+  /** Returns the term with which the follower refused this leader without deposing it, or 0. */
+  long getIgnoredTerm() {
+    return ignoredTerm;
   }
 
   /** Returns the highest index that may be purged without forcing a live follower to refill. */
@@ -208,7 +214,10 @@ final class FollowerAppender extends LogAppenderBase {
       case INCONSISTENCY ->
           rewindFollower(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
       default -> {
-        onFollowerTerm(reply.getTerm());
+        if (!onFollowerTerm(reply.getTerm())
+            && getLeaderState().isFollowerBootstrapping(follower)) {
+          ignoredTerm = reply.getTerm();
+        }
         Thread.sleep(RETRY_DELAY);
       }
     }

@@ -325,8 +325,22 @@ final class GroupMember {
     while (shouldContinue() && running.isHealthy()) {
       MemberState state = running.getState();
       minimumTerm = Math.max(minimumTerm, state.term());
+      if (running.isStalled(state)) {
+        LOG.warn("shard {}: the {} makes no progress; reopening it", shard, state.role());
+        break;
+      }
       if (running.getAppenders().stream().anyMatch(FollowerAppender::isLogUnreadable)) {
         needsVoteFloor = true;
+        break;
+      }
+      // Ratis ignores the term of a member that is still joining, and so could never add it.
+      long followerTerm =
+          running.getAppenders().stream()
+              .mapToLong(FollowerAppender::getIgnoredTerm)
+              .max()
+              .orElse(0);
+      if (followerTerm > minimumTerm) {
+        minimumTerm = followerTerm;
         break;
       }
       running.getAppenders().forEach(FollowerAppender::extendResponseTime);
@@ -374,7 +388,7 @@ final class GroupMember {
                   state ->
                       state.role() == Role.LEADER
                           && state.isConfigurationStable()
-                          && state.term() >= minimumTerm
+                          && state.term() >= getState().lastTerm()
                           && state.commitIndex() >= driver.getSubmittedIndex()
                           && !state.members().contains(config.gatewayName()));
     }

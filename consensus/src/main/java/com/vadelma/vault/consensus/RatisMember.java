@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -41,6 +42,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,8 @@ import org.jspecify.annotations.Nullable;
 final class RatisMember implements ReplicatedLog, AutoCloseable {
   private static final int MAX_ENTRY_BYTES = RatisSettings.MAX_BATCH_SIZE.getSizeInt() - 1024;
   private static final long TRANSFER_TIMEOUT_MILLIS = 1000;
+  private static final Duration STALLED_COMMIT_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STALLED_ELECTION_TIMEOUT = Duration.ofSeconds(3);
 
   private final ClientId clientId = ClientId.randomId();
@@ -59,9 +63,15 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   private final RatisStateMachine stateMachine;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final PreVoteLimiter preVoteLimiter = new PreVoteLimiter();
   private final Lock appendLock = new ReentrantLock();
   private volatile boolean isStarted;
   private volatile boolean isClosed;
+
+  // Used by isStalled only.
+  private long nonCandidateNanos = System.nanoTime();
+  private long commitProgressNanos = System.nanoTime();
+  private long observedCommitIndex = -1;
 
   /** Creates a server that uses {@code initialMembers} until its log names a configuration. */
   RatisMember(
@@ -112,16 +122,31 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
     return transport.getAppenders();
   }
 
-  /** Returns false once Ratis has given up, as it does when it cannot write its log or its vote. */
+  /** Returns false once Ratis has given up, as it does when it cannot write its log. */
   boolean isHealthy() {
-    boolean isElectionStalled =
-        division.getInfo().isCandidate()
-            && System.nanoTime() - transport.getLastVoteRequestNanos()
-                > STALLED_ELECTION_TIMEOUT.toNanos();
     return division.getInfo().isAlive()
         && getLog().isOpened()
-        && stateMachine.getLogFailure() == null
-        && !isElectionStalled;
+        && stateMachine.getLogFailure() == null;
+  }
+
+  /**
+   * Returns whether a candidate has stopped asking for votes, as it does when it cannot write its
+   * own, or a leader has stopped committing. Call often, and from one thread.
+   */
+  boolean isStalled(MemberState state) {
+    long now = System.nanoTime();
+    if (state.role() != Role.CANDIDATE) {
+      nonCandidateNanos = now;
+    }
+    if (state.role() != Role.LEADER
+        || state.commitIndex() == state.lastIndex()
+        || state.commitIndex() != observedCommitIndex) {
+      commitProgressNanos = now;
+      observedCommitIndex = state.commitIndex();
+    }
+    long silentNanos = Math.min(now - nonCandidateNanos, now - transport.getLastVoteRequestNanos());
+    return silentNanos > STALLED_ELECTION_TIMEOUT.toNanos()
+        || now - commitProgressNanos > STALLED_COMMIT_TIMEOUT.toNanos();
   }
 
   @Nullable String getLeader() {
@@ -204,7 +229,15 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
 
   RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     transport.checkVoteFloor(request);
-    return server.requestVote(request);
+    if (!request.getPreVote()) {
+      return server.requestVote(request);
+    }
+    preVoteLimiter.checkRequest(request.getCandidateTerm(), System.nanoTime());
+    RequestVoteReplyProto reply = server.requestVote(request);
+    if (reply.getServerReply().getSuccess()) {
+      preVoteLimiter.recordGrant(System.nanoTime());
+    }
+    return reply;
   }
 
   StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
@@ -258,6 +291,14 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
       stopCacheEviction();
     }
     server.close();
+    // If Ratis began to close by itself, that call returns while the files are still in use.
+    long deadlineNanos = System.nanoTime() + CLOSE_TIMEOUT.toNanos();
+    while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException("Ratis did not close " + groupId + " within " + CLOSE_TIMEOUT);
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+    }
   }
 
   private CompletableFuture<RaftClientReply> submitRequest(long term, RaftClientRequest request) {

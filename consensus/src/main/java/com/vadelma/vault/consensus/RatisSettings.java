@@ -33,8 +33,8 @@ final class RatisSettings {
     // The preferred leader gets a head start, which saves a transfer after the cluster starts.
     boolean isPreferred =
         config.getDesiredMembers(storage.shard()).indexOf(config.gatewayName()) == 0;
-    Rpc.setFirstElectionTimeoutMin(properties, toDuration(isPreferred ? 100 : 1200));
-    Rpc.setFirstElectionTimeoutMax(properties, toDuration(isPreferred ? 150 : 1500));
+    Rpc.setFirstElectionTimeoutMin(properties, toDuration(isPreferred ? 100 : 700));
+    Rpc.setFirstElectionTimeoutMax(properties, toDuration(isPreferred ? 150 : 900));
     LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(1000));
     RaftServerConfigKeys.setStagingTimeout(properties, toDuration(30_000));
     // By default Ratis closes itself after a pause of a minute.

@@ -83,6 +83,11 @@ final class TestCluster implements AutoCloseable {
     membershipVersion.incrementAndGet();
   }
 
+  void setOnlyDrainingNode(Node draining) {
+    nodes.forEach(node -> node.isDraining = node == draining);
+    membershipVersion.incrementAndGet();
+  }
+
   void startAll() throws IOException {
     for (Node node : nodes) {
       node.start();
@@ -191,6 +196,7 @@ final class TestCluster implements AutoCloseable {
     private final int port = findFreePort();
     private final NodeTls tls;
     private volatile boolean isInMembership = true;
+    private volatile boolean isDraining;
 
     Node(String name) throws Exception {
       this.name = name;
@@ -288,7 +294,7 @@ final class TestCluster implements AutoCloseable {
                           0,
                           0,
                           blockedPeers.contains(node) ? closedPort.getLocalPort() : node.port,
-                          false))
+                          node.isDraining))
               .toList();
       return new Membership(membershipVersion.get(), gateways, List.of());
     }
