@@ -65,6 +65,7 @@ final class GroupBalancer {
       if (pendingChange.isDone()
           && state.isConfigurationStable()
           && System.nanoTime() - nextChangeNanos > 0) {
+        member.removeFormerFollowers();
         startChange(state, reports, isDraining);
       }
     } catch (IOException e) {

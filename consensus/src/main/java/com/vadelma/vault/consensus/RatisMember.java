@@ -276,6 +276,21 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
         });
   }
 
+  /**
+   * Stops replicating to gateways outside the configuration. A leader elected during a change of
+   * members keeps them, and then cannot add them again. Call only while no change is pending.
+   */
+  void removeFormerFollowers() {
+    synchronized (division) {
+      RaftConfiguration configuration = division.getRaftConf();
+      for (FollowerAppender appender : getAppenders()) {
+        if (configuration.getPeer(appender.getFollowerId()) == null) {
+          appender.getLeaderState().restart(appender);
+        }
+      }
+    }
+  }
+
   /** Changes the configuration. Ratis first replicates the log to new members, without a vote. */
   CompletableFuture<RaftClientReply> changeMembers(List<String> members) throws IOException {
     return server.setConfigurationAsync(
