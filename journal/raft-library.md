@@ -77,3 +77,21 @@ member is reopened after 3 s.
 - A drained gateway won a later election and led again. It now asks for no votes.
 - A leader that had been removed from the membership added a member, which could not resolve the leader's address to
   download the checkpoint; the change never ended. A leaving leader now hands over before it changes members.
+
+## Elections during a change of members
+
+An acceptance run left a shard without a leader for 8 minutes, after a late transfer overlapped a change of members. A
+stress run then forced an election in every joint configuration, on 8 groups, and stalled in its first round. It took
+these fixes to pass 37 rounds (about 290 forced elections). The first stall's key log was lost, so the first row is its
+likely cause, not a proven one.
+
+| Cause | Fix |
+| --- | --- |
+| Each granted pre-vote restarts the voter's timeout, so a new member that could not win kept the only electable member from standing. | `PreVoteLimiter`, and a shorter first timeout. |
+| Our check for a silent candidate measured from the last vote request, so it reopened healthy members in the instant before their first. | It also measures from when the member became a candidate. |
+| A removed member with a higher term than the leader never accepted its removal. | It compares the term of its last entry. |
+| Ratis ignores the higher term of a joining member, and would never add it (found by reading). | The leader reopens with that term. |
+| When Ratis closes itself, our `close` returned early, and the files were reopened while in use. | Wait for the closed state. |
+| A leader elected in a joint configuration keeps the old member's appender, and cannot add that member again. | `removeFormerFollowers`. |
+
+As a last resort, a leader that commits nothing for 15 s is reopened.

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.consensus.PeerConnection.FrameType;
 import com.vadelma.vault.consensus.TestCluster.Node;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,6 +99,33 @@ class ConsensusServerTest {
   }
 
   @Test
+  void changesOfMembersFinishAlthoughElectionsInterruptThem() throws Exception {
+    int shardCount = 4;
+    try (var cluster = new TestCluster(root, 4, 3, shardCount)) {
+      cluster.setOnlyDrainingNode(cluster.nodes.getLast());
+      cluster.startAll();
+      for (Node draining : cluster.nodes) {
+        cluster.appendValues(10);
+        cluster.setOnlyDrainingNode(draining);
+        Set<Integer> interruptedShards = new HashSet<>();
+        waitUntil(
+            draining.name + " leaves all groups",
+            () -> {
+              for (int shard = 0; shard < shardCount; shard++) {
+                if (!interruptedShards.contains(shard)
+                    && forceElectionInJointConfiguration(cluster, shard)) {
+                  interruptedShards.add(shard);
+                }
+              }
+              return draining.replicas.isEmpty();
+            });
+      }
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
   void onlyGatewayCertificatesAreAccepted() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       Node node = cluster.nodes.getFirst();
@@ -112,6 +142,24 @@ class ConsensusServerTest {
             .isThrownBy(() -> provider.sendRequest("g0", FrameType.STATUS, 0, new byte[0]));
       }
     }
+  }
+
+  private static boolean forceElectionInJointConfiguration(TestCluster cluster, int shard) {
+    for (Node node : cluster.nodes) {
+      try {
+        RatisMember member = node.server.getGroup(shard).getRunningMember();
+        MemberState state = member.getState();
+        if (!state.oldMembers().isEmpty()
+            && state.leader() != null
+            && !state.leader().equals(node.name)) {
+          member.replaceLeader(state.leader());
+          return true;
+        }
+      } catch (IOException | IllegalArgumentException notRunning) {
+        continue;
+      }
+    }
+    return false;
   }
 
   private static void waitUntilMembersAre(TestCluster cluster, List<String> expected)
