@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
  *       mostly live has its dead ranges zeroed in place, whichever writes less.
  *   <li>At three quarters, a free file is zeroed and unlinked, and the active one is sealed.
  *   <li>The emptiest segment is compacted while space is low or dead bytes exceed live bytes.
+ *   <li>Free files that the load has not needed for a while are zeroed and unlinked. Recycling
+ *       takes them in turn, so their age alone would never shrink the pool after a peak.
  *   <li>A damaged segment is compacted at once.
  * </ul>
  */
@@ -39,6 +41,9 @@ final class Cleaner {
   private static final int COMPACTION_STEP_BYTES = 1 << 20;
   private static final double MAX_COMPACTED_UTILIZATION = 0.75;
   private static final int TOLERATED_DEAD_SEGMENTS = 4;
+  private static final long SURPLUS_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long SURPLUS_UNLINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int SPARE_SEGMENTS = 1;
 
   private final StorageEnvironment environment;
   private final Scheduler writer;
@@ -47,6 +52,9 @@ final class Cleaner {
   private final LogWriter log;
   private final int segmentBytes;
   private boolean hasCompactionFailed;
+  private int surplusCount;
+  private long windowEndNanos;
+  private long nextUnlinkNanos;
 
   Cleaner(StorageEnvironment environment, Catalog catalog, SegmentPool pool, LogWriter log) {
     this.environment = environment;
@@ -55,6 +63,8 @@ final class Cleaner {
     this.pool = pool;
     this.log = log;
     segmentBytes = environment.settings().segmentBytes();
+    windowEndNanos = writer.nanoTime();
+    nextUnlinkNanos = windowEndNanos;
   }
 
   /** Starts the next job or waits; either way it is called again. */
@@ -66,11 +76,12 @@ final class Cleaner {
     pool.refreshSpace();
     Optional<Segment> free =
         findSegment(
-            Segment.State.FREE,
-            segment ->
-                !pool.isRecyclable(segment)
-                    || segment.garbage.isEmpty()
-                    || segment.hasGarbageBefore(freeCutoff));
+                Segment.State.FREE,
+                segment ->
+                    !pool.isRecyclable(segment)
+                        || segment.garbage.isEmpty()
+                        || segment.hasGarbageBefore(freeCutoff))
+            .or(this::claimSurplusSegment);
     Optional<Segment> due =
         findSegment(Segment.State.SEALED, segment -> segment.hasGarbageBefore(sealedCutoff));
     // After a compaction found no space, zeroing in place goes first, since it needs none.
@@ -93,6 +104,20 @@ final class Cleaner {
 
   private Optional<Segment> findSegment(Segment.State state, Predicate<Segment> condition) {
     return pool.streamSegments(state).filter(condition).findFirst();
+  }
+
+  private Optional<Segment> claimSurplusSegment() {
+    long now = writer.nanoTime();
+    if (now - windowEndNanos >= 0) {
+      windowEndNanos = now + SURPLUS_WINDOW_NANOS;
+      surplusCount = pool.takeMinFreeCount() - SPARE_SEGMENTS;
+    }
+    if (surplusCount <= 0 || now - nextUnlinkNanos < 0) {
+      return Optional.empty();
+    }
+    surplusCount--;
+    nextUnlinkNanos = now + SURPLUS_UNLINK_DELAY_NANOS;
+    return pool.streamSegments(Segment.State.FREE).skip(SPARE_SEGMENTS).findFirst();
   }
 
   private boolean isMostlyDead(Segment segment) {

@@ -31,6 +31,7 @@ final class SegmentPool implements Closeable {
   private final List<Segment> segments;
   private long nextSequence = 1;
   private long availableBytes;
+  private int minFreeCount;
   private volatile boolean isLowOnSpace;
 
   private @Nullable Segment active;
@@ -136,8 +137,8 @@ final class SegmentPool implements Closeable {
 
   /** Frees the segments without live chunks and measures the available space again. */
   void refreshSpace() {
-    long recyclableBytes = 0;
     long liveBytes = 0;
+    int freeCount = 0;
     for (Segment segment : segments) {
       if (segment.state == Segment.State.SEALED && segment.liveBytes == 0) {
         segment.state = Segment.State.FREE;
@@ -145,9 +146,11 @@ final class SegmentPool implements Closeable {
       }
       liveBytes += segment.liveBytes;
       if (segment.state == Segment.State.FREE && isRecyclable(segment)) {
-        recyclableBytes += settings.segmentBytes();
+        freeCount++;
       }
     }
+    minFreeCount = Math.min(minFreeCount, freeCount);
+    long recyclableBytes = (long) freeCount * settings.segmentBytes();
     availableBytes = Math.min(computeGrowthBytes(), Long.MAX_VALUE / 2) + recyclableBytes;
     long reserveBytes = Math.max(settings.reserveBytes(), liveBytes / LIVE_BYTES_PER_RESERVE_BYTE);
     // One segment of hysteresis keeps the state from changing with every file.
@@ -158,6 +161,14 @@ final class SegmentPool implements Closeable {
       LOG.warn(
           "Space is {}: {} MiB left", isLow ? "low" : "sufficient again", availableBytes >> 20);
     }
+  }
+
+  /** Returns the lowest number of recyclable free files since the previous call. */
+  int takeMinFreeCount() {
+    int count = minFreeCount;
+    minFreeCount = Integer.MAX_VALUE;
+    refreshSpace();
+    return count;
   }
 
   /** Forgets a segment whose file has been unlinked. */

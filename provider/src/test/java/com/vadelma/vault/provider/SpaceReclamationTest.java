@@ -77,6 +77,24 @@ class SpaceReclamationTest {
         put -> assertThat(node.countServedShares(put)).isEqualTo(put.labels().size()));
   }
 
+  @Test
+  void filesOfAPeakAreUnlinkedUnderContinuedLoad() {
+    var node = new TestNode(TestNode.SETTINGS);
+    var extents = new ArrayList<Label>();
+    long peakBytes = 0;
+    for (int index = 0; index < 2000; index++) {
+      Request.Put put = createPut(random, createLabel(random), 10);
+      node.call(put);
+      extents.add(put.extent());
+      while (extents.size() > (index < 200 ? 200 : 20)) {
+        node.deleteExtent(extents.removeFirst());
+      }
+      node.advanceTime(Duration.ofMillis(25));
+      peakBytes = Math.max(peakBytes, node.disk.getUsedBytes());
+    }
+    assertThat(node.disk.getUsedBytes()).isLessThan(peakBytes / 4);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void fullNodeWarnsThenRejectsThenRecovers(boolean isConfiguredCapacity) {
