@@ -3,11 +3,16 @@ package com.vadelma.vault.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -17,7 +22,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -51,9 +58,11 @@ class PostgresqlProviderTest {
                 TestCluster.createOptions()
                     .setShardCount(2)
                     .setShardSettings(new ShardSettings(4608, 3, 4000, 86_400, 60, 64, 16))
-                    .setPostgresqlProvider(2, PostgresqlServer.describeConnection(single))
+                    .setPostgresqlProvider(2, PostgresqlServer.describeConnection(single.getPort()))
                     .setPostgresqlProvider(
-                        3, PostgresqlServer.describeConnection(primary, standby))));
+                        3,
+                        PostgresqlServer.describeConnection(
+                            primary.getPort(), standby.getPort()))));
     storage = addResource(new StorageClient(cluster.nodes, "g0"));
   }
 
@@ -73,10 +82,11 @@ class PostgresqlProviderTest {
   @Test
   void crashedServerGivesRefusalsAndThenEveryRecord() throws IOException {
     Map<String, byte[]> records = storeRecords("crash");
-    single.crashProcess();
+    single.killProcesses();
     assertThat(getStatus("crash/0")).isEqualTo(503);
     assertThat(getStatus("absent")).isEqualTo(503);
     single.startProcess();
+    single.waitUntilReady();
     restartGateways();
     cluster.assertRecords(records);
   }
@@ -84,7 +94,7 @@ class PostgresqlProviderTest {
   @Test
   void promotedStandbyHasEveryAcknowledgedRecord() throws IOException {
     Map<String, byte[]> records = storeRecords("failover");
-    primary.crashProcess();
+    primary.killProcesses();
     standby.promoteStandby();
     records.putAll(storeRecords("promoted"));
     restartGateways();
@@ -133,15 +143,47 @@ class PostgresqlProviderTest {
     }
   }
 
+  /** The trigger raises the error of a full file system, which a test cannot mount without root. */
+  @Test
+  void fullServerRefusesStoresLosesNothingAndRecovers() throws IOException, SQLException {
+    Map<String, byte[]> records = storeRecords("full");
+    single.executeSql(
+        "CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END'",
+        "CREATE TRIGGER fail BEFORE INSERT ON vadelma_v1_shares EXECUTE FUNCTION fail()");
+    try {
+      assertThat(storage.call(SINGLE, StorageClient.createPut(new Random(2), 8)))
+          .isInstanceOf(Response.Rejected.class);
+      assertThat(Polling.waitUntil(TIMEOUT, () -> sendStore().getStatus() == 503)).isTrue();
+    } finally {
+      single.executeSql("DROP FUNCTION fail CASCADE");
+    }
+    records.putAll(storeRecords("after-full"));
+    cluster.assertRecords(records);
+  }
+
+  @Test
+  void serverNearItsCapacityRefusesStoresAndServesFetchesAndDeletes() throws IOException {
+    Map<String, byte[]> records = storeRecords("capacity");
+    setCapacity(1L);
+    try {
+      assertThat(Polling.waitUntil(TIMEOUT, () -> sendStore().getText().contains("disk_full")))
+          .isTrue();
+      cluster.assertRecords(records);
+      cluster.client.delete("capacity/0");
+      assertThat(cluster.client.get("capacity/0")).isEmpty();
+    } finally {
+      setCapacity(null);
+    }
+    cluster.assertRecords(storeRecords("capacity"));
+  }
+
   @Test
   @Order(Integer.MAX_VALUE)
   void emptiedServerGivesErrorsAndNeverAnotherVersion() throws IOException, SQLException {
     storeRecords("emptied");
     Map<String, byte[]> latest = TestCluster.generateRecords("emptied", 200, 3000, 2);
     cluster.storeRecords(latest);
-    try (var connection = single.openConnection()) {
-      connection.createStatement().execute("TRUNCATE vadelma_v1_shares, vadelma_v1_extents");
-    }
+    single.executeSql("TRUNCATE vadelma_v1_shares, vadelma_v1_extents");
     restartGateways();
     for (String id : latest.keySet()) {
       assertThat(getStatus(id)).as(id).isGreaterThanOrEqualTo(500);
@@ -169,6 +211,20 @@ class PostgresqlProviderTest {
   private static void restartGateways() throws IOException {
     cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
     cluster.restoreNodes();
+  }
+
+  private static ApiResponse sendStore() {
+    return cluster.client.send(0, ApiRequest.forRecord("PUT", "probe").withBody(new byte[1]));
+  }
+
+  private static void setCapacity(@Nullable Long capacityMib) throws IOException {
+    for (String name : cluster.nodes.getGatewayNames()) {
+      var config = GatewayConfig.load(cluster.nodes.getNode(name).bundleDirectory());
+      PostgresqlConnection current = config.readPostgresqlConnection(SINGLE);
+      Json.writeFileDurably(
+          config.postgresqlDirectory().resolve(SINGLE + ".json"),
+          new PostgresqlConnection(current.url(), current.user(), current.password(), capacityMib));
+    }
   }
 
   private static int getStatus(String id) {

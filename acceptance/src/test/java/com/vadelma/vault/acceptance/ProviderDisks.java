@@ -126,7 +126,7 @@ final class ProviderDisks {
         .toList();
   }
 
-  private static Stream<File> listFiles(File root) {
+  static Stream<File> listFiles(File root) {
     File[] children = root.listFiles();
     return children == null
         ? Stream.of(root)

@@ -34,7 +34,7 @@ final class StorageClient implements AutoCloseable {
     members = MembershipFile.read(gateway.membershipFile()).nodes();
     NodeTls tls = NodeTls.load(cluster.getNode(certificateOwner).bundleDirectory().resolve("tls"));
     transport = new NettyStorageTransport(loops, tls);
-    postgresql = new PostgresqlStorageTransport(gateway::readPostgresqlConnection);
+    postgresql = new PostgresqlStorageTransport(gateway);
   }
 
   static Request.Put createPut(Random random, int shareCount) {

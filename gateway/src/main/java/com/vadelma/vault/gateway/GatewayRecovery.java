@@ -67,7 +67,7 @@ public final class GatewayRecovery {
       Keyring keyring = Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
       var transport =
           resources
-              .add(new PostgresqlStorageTransport(config::readPostgresqlConnection))
+              .add(new PostgresqlStorageTransport(config))
               .combineWith(
                   resources.add(
                       new NettyStorageTransport(

@@ -38,7 +38,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     this.instrumentation = instrumentation;
     this.frontEnd = frontEnd;
     this.storageLoops = storageLoops;
-    postgresql = new PostgresqlStorageTransport(config::readPostgresqlConnection);
+    postgresql = new PostgresqlStorageTransport(config);
     cache = new TinyLfuCache((long) config.cacheMib() << 20);
     metrics =
         new PrometheusShardMetrics(

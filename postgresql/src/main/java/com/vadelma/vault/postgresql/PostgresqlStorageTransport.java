@@ -1,24 +1,23 @@
 package com.vadelma.vault.postgresql;
 
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Stores shares in PostgreSQL servers. One instance serves all shards of a gateway. */
 public final class PostgresqlStorageTransport implements StorageTransport, AutoCloseable {
-  private final Function<String, PostgresqlConnection> connectionsByName;
+  private final GatewayConfig config;
   private final Map<String, ServerClient> clients = new ConcurrentHashMap<>();
 
-  /** {@code connectionsByName} is called for each new connection, so a password can change. */
-  public PostgresqlStorageTransport(Function<String, PostgresqlConnection> connectionsByName) {
-    this.connectionsByName = connectionsByName;
+  /** The connection settings are read again while running, so a password or capacity can change. */
+  public PostgresqlStorageTransport(GatewayConfig config) {
+    this.config = config;
   }
 
   /** Returns a transport that uses this one for PostgreSQL members, and the argument for others. */
@@ -32,7 +31,7 @@ public final class PostgresqlStorageTransport implements StorageTransport, AutoC
   public void send(
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
     clients
-        .computeIfAbsent(node.name(), name -> new ServerClient(name, connectionsByName))
+        .computeIfAbsent(node.name(), name -> new ServerClient(name, config))
         .send(request, timeoutNanos, callback);
   }
 

@@ -1,6 +1,6 @@
 package com.vadelma.vault.postgresql;
 
-import com.vadelma.vault.common.PostgresqlConnection;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import java.sql.SQLException;
@@ -9,9 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,18 +28,24 @@ final class ServerClient {
   private static final Logger LOG = LoggerFactory.getLogger(ServerClient.class);
   private static final Response TIMEOUT = new Response.Unreachable("timeout");
   private static final String NO_FAILURE = "";
+  private static final long MAINTENANCE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Allows for indexes, the sweep's reserve, and a partition that empties while the next fills. */
+  private static final int CAPACITY_BYTES_PER_SHARE_BYTE = 3;
 
   private final String name;
-  private final Function<String, PostgresqlConnection> connectionsByName;
+  private final GatewayConfig config;
+  private final AtomicLong nextMaintenanceNanos = new AtomicLong(System.nanoTime());
   private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_REQUESTS);
   private final Semaphore sessionPermits = new Semaphore(MAX_SESSIONS, true);
   private final Deque<Session> idleSessions = new ConcurrentLinkedDeque<>();
   private final AtomicReference<String> lastFailure = new AtomicReference<>(NO_FAILURE);
+  private volatile boolean isLowOnSpace;
   private volatile boolean isClosed;
 
-  ServerClient(String name, Function<String, PostgresqlConnection> connectionsByName) {
+  ServerClient(String name, GatewayConfig config) {
     this.name = name;
-    this.connectionsByName = connectionsByName;
+    this.config = config;
   }
 
   void send(Request request, long timeoutNanos, Consumer<Response> callback) {
@@ -72,7 +78,14 @@ final class ServerClient {
     Session session = idleSessions.pollFirst();
     try {
       if (session == null) {
-        session = Session.open(connectionsByName.apply(name));
+        session =
+            Session.open(
+                config.readPostgresqlConnection(name),
+                config.shardSettings().erasureDeadlineSeconds(),
+                () -> isLowOnSpace);
+      }
+      if (request instanceof Request.ListExtents && claimMaintenance()) {
+        maintainTables(session);
       }
       Response.Reply reply = session.executeRequest(request);
       idleSessions.addFirst(session);
@@ -95,6 +108,22 @@ final class ServerClient {
       }
       return new Response.Unreachable(reason);
     }
+  }
+
+  private boolean claimMaintenance() {
+    long now = System.nanoTime();
+    long due = nextMaintenanceNanos.get();
+    return now - due >= 0
+        && nextMaintenanceNanos.compareAndSet(due, now + MAINTENANCE_PERIOD_NANOS);
+  }
+
+  /** Runs with a listing, which leaders send periodically and no client waits for. */
+  private void maintainTables(Session session) throws SQLException {
+    session.truncateEmptyPartition();
+    Long capacityMib = config.readPostgresqlConnection(name).capacityMib();
+    isLowOnSpace =
+        capacityMib != null
+            && (session.sumShareBytes() * CAPACITY_BYTES_PER_SHARE_BYTE) >> 20 >= capacityMib;
   }
 
   private void closeIdleSessions() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,27 +50,37 @@ final class Session {
           .formatted(Statements.FIND_DURABILITY_PROBLEM, Statements.GET_INCARNATION);
 
   private final Connection connection;
+  private final double partitionSeconds;
+  private final BooleanSupplier isLowOnSpace;
   private NodeState state = new NodeState(0, false);
 
   private interface RowReader<T> {
     T readRow(ResultSet row) throws SQLException;
   }
 
-  private Session(Connection connection) {
+  private Session(
+      Connection connection, long erasureDeadlineSeconds, BooleanSupplier isLowOnSpace) {
+    this.isLowOnSpace = isLowOnSpace;
+    partitionSeconds = (double) erasureDeadlineSeconds / Statements.PARTITION_COUNT;
     this.connection = connection;
   }
 
   /** Connects, refuses a server whose commits are not durable, and creates missing tables. */
-  static Session open(PostgresqlConnection settings) throws SQLException {
+  static Session open(
+      PostgresqlConnection settings, long erasureDeadlineSeconds, BooleanSupplier isLowOnSpace)
+      throws SQLException {
     var properties = new Properties();
     properties.putAll(DEFAULT_PROPERTIES);
     properties.setProperty("user", settings.user());
     properties.setProperty("password", settings.password());
-    var session = new Session(DriverManager.getConnection(settings.url(), properties));
+    var session =
+        new Session(
+            DriverManager.getConnection(settings.url(), properties),
+            erasureDeadlineSeconds,
+            isLowOnSpace);
     try (Statement statement = session.connection.createStatement()) {
       checkDurability(statement.executeQuery(Statements.FIND_DURABILITY_PROBLEM));
-      // A plan made while the table was small would go on scanning all of it.
-      statement.execute("SET enable_seqscan = off");
+      statement.execute(Statements.CONFIGURE_SESSION);
       statement.execute(Statements.CREATE_SCHEMA);
       session.executeUpdate("");
       return session;
@@ -113,6 +124,16 @@ final class Session {
     }
   }
 
+  void truncateEmptyPartition() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(Statements.TRUNCATE_EMPTY_PARTITION);
+    }
+  }
+
+  long sumShareBytes() throws SQLException {
+    return executeQuery(row -> row.getLong(1), Statements.SUM_SHARE_BYTES).getFirst();
+  }
+
   void close() {
     try {
       connection.close();
@@ -128,7 +149,13 @@ final class Session {
         shares,
         index -> Arrays.copyOfRange(put.shares(), index * shareBytes, (index + 1) * shareBytes));
     return executeUpdate(
-        Statements.PUT, toUuid(put.extent()), createArray(put.labels()), shares, put.owner());
+        Statements.PUT,
+        partitionSeconds,
+        toUuid(put.extent()),
+        createArray(put.labels()),
+        shares,
+        put.owner(),
+        shareBytes);
   }
 
   private Reply getShares(List<Label> labels) throws SQLException {
@@ -171,7 +198,7 @@ final class Session {
     statement.execute();
     ResultSet prelude = statement.getResultSet();
     checkDurability(prelude);
-    state = new NodeState(prelude.getLong(2), false);
+    state = new NodeState(prelude.getLong(2), isLowOnSpace.getAsBoolean());
   }
 
   private static void checkDurability(ResultSet result) throws SQLException {

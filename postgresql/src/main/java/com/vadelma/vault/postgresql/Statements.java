@@ -6,6 +6,19 @@ package com.vadelma.vault.postgresql;
  */
 final class Statements {
   /**
+   * DELETE and VACUUM leave a row's bytes in the table's file; only TRUNCATE removes them. So new
+   * extents go to each partition in turn, once per erasure deadline, and the sweep empties it.
+   */
+  static final int PARTITION_COUNT = 8;
+
+  /** A plan made while a table was small would go on scanning all of it. */
+  static final String CONFIGURE_SESSION =
+      """
+      SET enable_seqscan = off; SET plan_cache_mode = force_generic_plan; SET jit = off;
+      SET default_transaction_isolation = 'read committed'
+      """;
+
+  /**
    * Each server process counts its own inserts, so concurrent rounds never wait for one row's lock
    * and a listing does not scan the shares. Shares are incompressible, hence EXTERNAL.
    */
@@ -17,19 +30,28 @@ final class Statements {
             WHERE relname = 'vadelma_v1_shares'
               AND relnamespace = to_regnamespace(quote_ident(current_schema()))) THEN
           CREATE TABLE vadelma_v1_shares (
-              label uuid PRIMARY KEY, extent uuid NOT NULL, share bytea NOT NULL)
-            WITH (autovacuum_vacuum_scale_factor = 0.05, autovacuum_vacuum_cost_delay = 0,
-                  vacuum_truncate = false);
+              label uuid, extent uuid NOT NULL, partition_index smallint, share bytea NOT NULL,
+              PRIMARY KEY (label, partition_index))
+            PARTITION BY LIST (partition_index);
           ALTER TABLE vadelma_v1_shares ALTER share SET STORAGE EXTERNAL;
           CREATE INDEX ON vadelma_v1_shares (extent);
-          CREATE TABLE IF NOT EXISTS vadelma_v1_extents (
-              extent uuid, backend_pid integer, owner bigint NOT NULL, share_count integer NOT NULL,
-              PRIMARY KEY (extent, backend_pid));
-          TRUNCATE vadelma_v1_extents;
-          CREATE INDEX IF NOT EXISTS vadelma_v1_extents_owner ON vadelma_v1_extents (owner);
+          FOR i IN 0 .. %d - 1 LOOP
+            EXECUTE 'CREATE TABLE vadelma_v1_shares_' || i
+              || ' PARTITION OF vadelma_v1_shares FOR VALUES IN (' || i || ')
+                WITH (autovacuum_vacuum_scale_factor = 0.05, autovacuum_vacuum_cost_delay = 0,
+                      vacuum_truncate = false)';
+          END LOOP;
+          DROP TABLE IF EXISTS vadelma_v1_extents;
+          CREATE TABLE vadelma_v1_extents (
+              extent uuid, backend_pid integer, partition_index smallint, owner bigint NOT NULL,
+              share_count integer NOT NULL, share_bytes bigint NOT NULL,
+              PRIMARY KEY (extent, backend_pid, partition_index));
+          CREATE INDEX ON vadelma_v1_extents (owner);
+          CREATE INDEX ON vadelma_v1_extents (partition_index);
         END IF;
       END $$
-      """;
+      """
+          .formatted(PARTITION_COUNT);
 
   /** Returns why a commit would not be durable, or null. Settings can change at any reload. */
   static final String FIND_DURABILITY_PROBLEM =
@@ -45,29 +67,40 @@ final class Statements {
             AND current_setting('synchronous_commit') NOT IN ('on', 'remote_apply')
           THEN 'commits do not wait for the standby to flush; set synchronous_commit = on'
         WHEN EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN (
-            to_regclass('vadelma_v1_shares'), to_regclass('vadelma_v1_extents')))
+            SELECT to_regclass('vadelma_v1_extents')::oid UNION ALL
+            SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass('vadelma_v1_shares')))
           THEN 'a table is unlogged; run ALTER TABLE ... SET LOGGED'
       END
       """;
 
-  /** Changes with a restart, a failover, and when the table is emptied or created again. */
+  /** Changes with a restart, a failover, and when the tables are emptied or created again. */
   static final String GET_INCARNATION =
       """
       SELECT hashtextextended(extract(epoch FROM pg_postmaster_start_time())::text
-        || '/' || pg_relation_filenode('vadelma_v1_shares'), 0)
+        || '/' || pg_relation_filenode('vadelma_v1_extents'), 0)
       """;
 
+  /** An extent stays in the partition of its first put, so a repeated label is a conflict. */
   static final String PUT =
       """
-      WITH inserted AS (
+      WITH target AS MATERIALIZED (
+        SELECT input.extent, coalesce(
+            (SELECT min(partition_index) FROM vadelma_v1_extents WHERE extent = input.extent),
+            floor(extract(epoch FROM now()) / ?::float8)::bigint %% %d) AS partition_index
+        FROM (VALUES (?::uuid)) AS input (extent)),
+      inserted AS (
         INSERT INTO vadelma_v1_shares
-        SELECT label, ?, share FROM unnest(?::uuid[], ?::bytea[]) AS input (label, share)
-        ON CONFLICT DO NOTHING RETURNING extent)
+        SELECT label, extent, partition_index, share
+        FROM target, unnest(?::uuid[], ?::bytea[]) AS input (label, share)
+        ON CONFLICT DO NOTHING RETURNING extent, partition_index)
       INSERT INTO vadelma_v1_extents AS stored
-      SELECT extent, pg_backend_pid(), ?, count(*) FROM inserted GROUP BY extent
-      ON CONFLICT (extent, backend_pid)
-      DO UPDATE SET share_count = stored.share_count + excluded.share_count
-      """;
+      SELECT extent, pg_backend_pid(), partition_index, ?, count(*), count(*) * ?
+      FROM inserted GROUP BY extent, partition_index
+      ON CONFLICT (extent, backend_pid, partition_index)
+      DO UPDATE SET share_count = stored.share_count + excluded.share_count,
+        share_bytes = stored.share_bytes + excluded.share_bytes
+      """
+          .formatted(PARTITION_COUNT);
 
   static final String GET =
       "SELECT label, share FROM vadelma_v1_shares WHERE label = ANY (?::uuid[])";
@@ -83,6 +116,32 @@ final class Statements {
       "SELECT extent, sum(share_count) FROM vadelma_v1_extents WHERE owner = ? GROUP BY extent";
 
   static final String LIST_LABELS = "SELECT label FROM vadelma_v1_shares WHERE extent = ?";
+
+  static final String SUM_SHARE_BYTES =
+      "SELECT coalesce(sum(share_bytes), 0) FROM vadelma_v1_extents";
+
+  /**
+   * A put holds its partition's lock until its count commits, so the second check sees every share.
+   * Requests queue behind the lock, hence the timeout; a failed attempt is repeated later.
+   */
+  static final String TRUNCATE_EMPTY_PARTITION =
+      """
+      DO $$ BEGIN
+        SET LOCAL lock_timeout = '50ms';
+        FOR i IN 0 .. %d - 1 LOOP
+          IF NOT EXISTS (SELECT FROM vadelma_v1_extents WHERE partition_index = i)
+              AND pg_relation_size('vadelma_v1_shares_' || i) > 0 THEN
+            EXECUTE 'LOCK TABLE vadelma_v1_shares_' || i;
+            IF NOT EXISTS (SELECT FROM vadelma_v1_extents WHERE partition_index = i) THEN
+              EXECUTE 'TRUNCATE vadelma_v1_shares_' || i;
+            END IF;
+            RETURN;
+          END IF;
+        END LOOP;
+      EXCEPTION WHEN lock_not_available OR disk_full THEN NULL;
+      END $$
+      """
+          .formatted(PARTITION_COUNT);
 
   private Statements() {}
 }

@@ -1,6 +1,7 @@
 package com.vadelma.vault.verification.faults;
 
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.verification.instrumentation.Commands;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -3,6 +3,7 @@ package com.vadelma.vault.verification.faults;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.verification.faults.RecordedRun.LoadSettings;
+import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -25,9 +26,11 @@ final class FaultSuite {
   }
 
   /** Creates a cluster in {@code directory}; throws CheckFailedException at the first failure. */
-  void runScenarios(Path directory, LocalClusterOptions options, List<Scenario> scenarios)
+  void runScenarios(
+      Path directory, LocalClusterOptions options, boolean usesPostgresql, List<Scenario> scenarios)
       throws IOException, InterruptedException {
-    try (var cluster = new FaultyCluster(directory, options, recorder);
+    try (var server = usesPostgresql ? PostgresqlServer.startPrimary() : null;
+        var cluster = new FaultyCluster(directory, options, server, recorder);
         var run = new RecordedRun(cluster.getClusterFile(), settings, recorder)) {
       cluster.startNodes(cluster.getAllNames());
       cluster.waitUntilListening(cluster.getAllNames());

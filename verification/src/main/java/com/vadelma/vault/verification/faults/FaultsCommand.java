@@ -49,6 +49,12 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "The scenarios to run; by default all of: ${COMPLETION-CANDIDATES}.")
   private List<Scenario> scenarios = List.of(Scenario.values());
 
+  @Option(
+      names = "--postgresql",
+      description =
+          "Start a PostgreSQL server as provider 3, and make it the target of the provider faults.")
+  private boolean usesPostgresql;
+
   @Option(names = "--records", paramLabel = "N", description = "The number of records.")
   private int recordCount = 1000;
 
@@ -112,7 +118,11 @@ public final class FaultsCommand implements Callable<Integer> {
                 new LoadSettings(runSeed, recordCount, clientCount, pageBytes),
                 recorder,
                 System.out)
-            .runScenarios(directory, new LocalClusterOptions().setBasePort(basePort), scenarios);
+            .runScenarios(
+                directory,
+                new LocalClusterOptions().setBasePort(basePort),
+                usesPostgresql,
+                scenarios);
       } else {
         int pageBytes = ShardSettings.DEFAULT.pageBytes();
         recordLoad(

@@ -12,6 +12,8 @@ import com.vadelma.vault.deployment.ClusterFile;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.verification.instrumentation.Commands;
+import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A local cluster of real processes and the faults that can be injected into it. One thread. */
 final class FaultyCluster implements AutoCloseable {
@@ -29,12 +35,17 @@ final class FaultyCluster implements AutoCloseable {
   static final ShardSettings SETTINGS = new ShardSettings(1024, 2, 10_000, 86_400, 60, 64, 16);
 
   private static final int SHARD_COUNT = 3;
+  private static final int POSTGRESQL_PROVIDER = 3;
+  private static final String POSTGRESQL_NAME = "p3-pg";
 
   private final Path imageDirectory;
   private final HistoryRecorder recorder;
   private final FakeClocks clocks;
   private final LocalCluster cluster;
-  private final ProxyNetwork network;
+  private final ProxyNetwork network = new ProxyNetwork(this::findPids);
+
+  /** The server of the last provider, or null if all providers are native. */
+  private final @Nullable PostgresqlServer postgresql;
 
   /** The nodes that were killed or whose disks are full. Any other exit is a failure. */
   private final Set<String> namesAllowedToExit = new HashSet<>();
@@ -42,10 +53,24 @@ final class FaultyCluster implements AutoCloseable {
   private final Set<String> pausedNames = new HashSet<>();
   private final Set<String> fullDiskNames = new HashSet<>();
 
+  private interface Action<T> {
+    void applyTo(T target) throws IOException;
+  }
+
   /** Creates the cluster's files, with a proxy in front of each port that nodes connect to. */
-  FaultyCluster(Path directory, LocalClusterOptions options, HistoryRecorder recorder)
+  FaultyCluster(
+      Path directory,
+      LocalClusterOptions options,
+      @Nullable PostgresqlServer postgresql,
+      HistoryRecorder recorder)
       throws IOException {
     this.recorder = recorder;
+    this.postgresql = postgresql;
+    if (postgresql != null) {
+      int proxyPort = network.addProxy(POSTGRESQL_NAME, postgresql.getPort());
+      options.setPostgresqlProvider(
+          POSTGRESQL_PROVIDER, PostgresqlServer.describeConnection(proxyPort));
+    }
     imageDirectory = Files.createDirectories(directory.resolve("images"));
     clocks = new FakeClocks(directory.resolve("clocks"));
     cluster =
@@ -59,7 +84,6 @@ final class FaultyCluster implements AutoCloseable {
                 .setProviderHeapMib(256)
                 .setGatewayMainClass(CheckpointingGatewayMain.class.getName())
                 .setEnvironment(clocks::getEnvironment));
-    network = new ProxyNetwork(this::findPids);
     List<Path> membershipFiles =
         getGatewayNames().stream()
             .map(name -> GatewayConfig.load(cluster.getNode(name).bundleDirectory()))
@@ -109,7 +133,8 @@ final class FaultyCluster implements AutoCloseable {
 
   private Map<String, Long> findPids() {
     Map<String, Long> pids = new HashMap<>();
-    getAllNames().forEach(name -> cluster.findPid(name).ifPresent(pid -> pids.put(name, pid)));
+    selectNativeNames(getAllNames())
+        .forEach(name -> cluster.findPid(name).ifPresent(pid -> pids.put(name, pid)));
     return pids;
   }
 
@@ -122,23 +147,66 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   List<String> getAllNames() {
-    return cluster.getNodes().stream().map(ClusterFile.Node::name).toList();
+    return Stream.concat(
+            cluster.getNodes().stream().map(ClusterFile.Node::name), getPostgresqlNames().stream())
+        .toList();
+  }
+
+  /** Returns the name of the PostgreSQL server; empty if there is none. */
+  List<String> getPostgresqlNames() {
+    return postgresql == null ? List.of() : List.of(POSTGRESQL_NAME);
+  }
+
+  /** Returns the node names of each native provider. */
+  List<List<String>> getNativeProviders() {
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .mapToObj(cluster::getProviderNodeNames)
+        .filter(names -> !names.isEmpty())
+        .toList();
+  }
+
+  private static List<String> selectNativeNames(List<String> names) {
+    return names.stream().filter(name -> !name.equals(POSTGRESQL_NAME)).toList();
+  }
+
+  /**
+   * Runs {@code serverAction} if {@code name} is the PostgreSQL server, else {@code nodeAction}.
+   */
+  private void applyToNode(
+      String name, Action<String> nodeAction, Action<PostgresqlServer> serverAction)
+      throws IOException {
+    if (postgresql != null && name.equals(POSTGRESQL_NAME)) {
+      serverAction.applyTo(postgresql);
+    } else {
+      nodeAction.applyTo(name);
+    }
+  }
+
+  private <T> T queryNode(
+      String name, Function<String, T> nodeQuery, Function<PostgresqlServer, T> serverQuery) {
+    return postgresql != null && name.equals(POSTGRESQL_NAME)
+        ? serverQuery.apply(postgresql)
+        : nodeQuery.apply(name);
+  }
+
+  private boolean isRunning(String name) {
+    return queryNode(name, cluster::isRunning, PostgresqlServer::isRunning);
+  }
+
+  private Path getDataDirectory(String name) {
+    return queryNode(name, cluster::getDataDirectory, PostgresqlServer::getDataDirectory);
   }
 
   List<String> getGatewayNames() {
     return cluster.getGatewayNames();
   }
 
-  List<String> getProviderNodeNames(int provider) {
-    return cluster.getProviderNodeNames(provider);
-  }
-
   /** Starts those of {@code names} that do not run, without waiting for them. */
   void startNodes(List<String> names) throws IOException {
     for (String name : names) {
-      if (!cluster.isRunning(name)) {
+      if (!isRunning(name)) {
         recorder.recordEvent("start " + name);
-        cluster.startNode(name);
+        applyToNode(name, cluster::startNode, PostgresqlServer::startProcess);
         namesAllowedToExit.remove(name);
       }
     }
@@ -146,28 +214,31 @@ final class FaultyCluster implements AutoCloseable {
 
   void waitUntilListening(List<String> names) throws IOException {
     for (String name : names) {
-      cluster.waitUntilListening(name);
+      applyToNode(name, cluster::waitUntilListening, PostgresqlServer::waitUntilReady);
     }
   }
 
   void killNodes(List<String> names) throws IOException {
     recorder.recordEvent("SIGKILL " + names);
     namesAllowedToExit.addAll(names);
-    cluster.killNodes(names);
+    if (postgresql != null && names.contains(POSTGRESQL_NAME)) {
+      postgresql.killProcesses();
+    }
+    cluster.killNodes(selectNativeNames(names));
   }
 
   void pauseNodes(List<String> names) throws IOException {
     recorder.recordEvent("SIGSTOP " + names);
     pausedNames.addAll(names);
     for (String name : names) {
-      cluster.pauseNode(name);
+      applyToNode(name, cluster::pauseNode, PostgresqlServer::pauseProcesses);
     }
   }
 
   void resumeAllNodes() throws IOException {
     for (String name : pausedNames) {
       recorder.recordEvent("SIGCONT " + name);
-      cluster.resumeNode(name);
+      applyToNode(name, cluster::resumeNode, PostgresqlServer::resumeProcesses);
     }
     pausedNames.clear();
   }
@@ -191,7 +262,7 @@ final class FaultyCluster implements AutoCloseable {
   void fillDisks(List<String> names) throws IOException {
     recorder.recordEvent("fill the disks of " + names);
     for (String name : names) {
-      setFileSizeLimit(name, "0");
+      applyToNode(name, node -> setFileSizeLimit(node, "0"), PostgresqlServer::failFileWrites);
       fullDiskNames.add(name);
       namesAllowedToExit.add(name);
     }
@@ -208,7 +279,7 @@ final class FaultyCluster implements AutoCloseable {
   void saveDiskImages(List<String> names) throws IOException {
     pauseNodes(names);
     for (String name : names) {
-      DiskDamage.copyDirectory(cluster.getDataDirectory(name), imageDirectory.resolve(name));
+      DiskDamage.copyDirectory(getDataDirectory(name), imageDirectory.resolve(name));
     }
     resumeAllNodes();
   }
@@ -219,7 +290,7 @@ final class FaultyCluster implements AutoCloseable {
     killNodes(names);
     recorder.recordEvent(damage + " " + names);
     for (String name : names) {
-      damage.damageDirectory(cluster.getDataDirectory(name), imageDirectory.resolve(name), random);
+      damage.damageDirectory(getDataDirectory(name), imageDirectory.resolve(name), random);
     }
   }
 
@@ -230,7 +301,9 @@ final class FaultyCluster implements AutoCloseable {
     resumeAllNodes();
     clocks.resetClocks();
     for (String name : fullDiskNames) {
-      setFileSizeLimit(name, "unlimited");
+      // PostgreSQL exits when it cannot write its WAL, so it always needs a restart.
+      applyToNode(
+          name, node -> setFileSizeLimit(node, "unlimited"), PostgresqlServer::killProcesses);
     }
     fullDiskNames.clear();
     startNodes(getAllNames());
@@ -239,8 +312,11 @@ final class FaultyCluster implements AutoCloseable {
 
   void checkNoUnexpectedExit() {
     for (String name : getAllNames()) {
-      if (!namesAllowedToExit.contains(name) && !cluster.isRunning(name)) {
-        throw new CheckFailedException(name + " exited by itself; see " + cluster.getLogFile(name));
+      if (!namesAllowedToExit.contains(name) && !isRunning(name)) {
+        throw new CheckFailedException(
+            name
+                + " exited by itself; see "
+                + queryNode(name, cluster::getLogFile, PostgresqlServer::getLogFile));
       }
     }
   }

@@ -22,7 +22,8 @@ public enum Scenario {
   FULL_PROVIDER_DISKS(ScenarioSteps::fillProviderDisks),
   FULL_GATEWAY_DISKS(ScenarioSteps::fillGatewayDisks),
   CLUSTER_RESTART(ScenarioSteps::killEverything),
-  MIXED(ScenarioSteps::mixFaults);
+  MIXED(ScenarioSteps::mixFaults),
+  ROLLED_BACK_PROVIDER(ScenarioSteps::rollBackProvider);
 
   @SuppressWarnings("ImmutableEnumChecker") // The scripts capture no state.
   private final Script script;

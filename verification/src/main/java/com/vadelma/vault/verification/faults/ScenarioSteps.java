@@ -1,6 +1,5 @@
 package com.vadelma.vault.verification.faults;
 
-import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.history.HistoryRecorder;
 import java.io.IOException;
 import java.time.Duration;
@@ -100,7 +99,7 @@ final class ScenarioSteps {
 
   void jumpClocks() throws IOException, InterruptedException {
     List<String> names = new ArrayList<>(cluster.getGatewayNames());
-    names.addAll(drawProvider());
+    names.addAll(drawElement(cluster.getNativeProviders()));
     for (String name : names) {
       cluster.getClocks().setOffset(name, Duration.ZERO);
     }
@@ -132,8 +131,8 @@ final class ScenarioSteps {
   void wipeEveryDiskInTurn() throws IOException {
     for (int index = 0; index < cluster.getGatewayNames().size(); index++) {
       List<String> names = new ArrayList<>(List.of(cluster.getGatewayNames().get(index)));
-      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-        names.add(cluster.getProviderNodeNames(provider).get(index));
+      for (List<String> providerNames : cluster.getNativeProviders()) {
+        names.add(providerNames.get(index));
       }
       cluster.damageDisks(names, DiskDamage.WIPE, random);
       cluster.startNodes(names);
@@ -164,8 +163,10 @@ final class ScenarioSteps {
 
   void fillProviderDisks() throws IOException, InterruptedException {
     List<String> names = drawProvider();
-    cluster.fillDisks(names.subList(0, 1));
-    run.checkService();
+    if (names.size() > 1) {
+      cluster.fillDisks(names.subList(0, 1));
+      run.checkService();
+    }
     cluster.fillDisks(names);
     Thread.sleep(FAULT_DURATION);
   }
@@ -175,6 +176,21 @@ final class ScenarioSteps {
     run.checkService();
     cluster.fillDisks(cluster.getGatewayNames());
     Thread.sleep(FAULT_DURATION);
+  }
+
+  /**
+   * The provider loses its only copy of recent shares. Their records may give errors, never old
+   * data, and must be readable again once they are overwritten.
+   */
+  void rollBackProvider() throws IOException, InterruptedException {
+    List<String> names = drawProvider();
+    cluster.saveDiskImages(names);
+    Thread.sleep(FAULT_DURATION);
+    cluster.damageDisks(names, DiskDamage.ROLL_BACK, random);
+    cluster.startNodes(names);
+    cluster.waitUntilListening(names);
+    Thread.sleep(FAULT_DURATION);
+    run.storeAllRecords();
   }
 
   void killEverything() throws IOException {
@@ -204,11 +220,11 @@ final class ScenarioSteps {
     }
   }
 
-  /** Returns one gateway and one node of each provider. */
+  /** Returns one gateway and one node of each native provider. */
   private List<String> drawReplicas() {
     List<String> names = new ArrayList<>(drawGateway());
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      names.add(drawElement(cluster.getProviderNodeNames(provider)));
+    for (List<String> providerNames : cluster.getNativeProviders()) {
+      names.add(drawElement(providerNames));
     }
     return names;
   }
@@ -218,8 +234,10 @@ final class ScenarioSteps {
     return List.of(drawElement(cluster.getGatewayNames()));
   }
 
+  /** Returns the PostgreSQL server if there is one, so that it gets every fault of a provider. */
   private List<String> drawProvider() {
-    return cluster.getProviderNodeNames(random.nextInt(Membership.PROVIDER_COUNT));
+    List<String> server = cluster.getPostgresqlNames();
+    return server.isEmpty() ? drawElement(cluster.getNativeProviders()) : server;
   }
 
   private List<String> drawSubset(List<String> names) {

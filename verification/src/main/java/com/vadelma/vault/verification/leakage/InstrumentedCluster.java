@@ -12,12 +12,16 @@ import com.vadelma.vault.gateway.GatewayNode;
 import com.vadelma.vault.provider.ProviderNode;
 import com.vadelma.vault.verification.instrumentation.InstrumentationOptions;
 import com.vadelma.vault.verification.instrumentation.InstrumentedGatewayMain;
+import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A one-shard cluster with request logs and instrumented gateways. Its nodes use real sockets and
@@ -28,6 +32,23 @@ final class InstrumentedCluster implements AutoCloseable {
   private final InstrumentationOptions instrumentation;
   private final boolean inProcess;
   private final Map<String, Closeable> stopActions = new HashMap<>();
+
+  /** Makes {@code server}, which logs its statements, provider 0. Does nothing if it is null. */
+  static LocalClusterOptions createOptions(@Nullable PostgresqlServer server) {
+    var options = new LocalClusterOptions();
+    return server == null
+        ? options
+        : options.setPostgresqlProvider(0, PostgresqlServer.describeConnection(server.getPort()));
+  }
+
+  /** Returns each provider's log; {@code server} is the one given to {@link #createOptions}. */
+  List<ProviderLog> readLogs(@Nullable PostgresqlServer server) throws IOException {
+    var logs = new ArrayList<>(ProviderLog.readLogs(nodes.getDescription()));
+    if (server != null) {
+      logs.set(0, StatementLog.readLog(server.getLogFile()));
+    }
+    return logs;
+  }
 
   /** Creates the cluster's files. */
   InstrumentedCluster(

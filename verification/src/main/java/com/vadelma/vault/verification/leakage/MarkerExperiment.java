@@ -6,16 +6,20 @@ import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.deployment.ClusterFile;
 import com.vadelma.vault.deployment.LocalCluster;
-import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.provider.ShareReader;
 import com.vadelma.vault.verification.instrumentation.InstrumentationOptions;
+import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exact checks on providers' files and heaps, on a cluster of processes with default settings.
@@ -26,6 +30,7 @@ final class MarkerExperiment {
   static final String NAME = "markers";
   private static final String ID_MARKER = "LeakageMarkerOfAnId";
   private static final String CONTENT_MARKER = "LeakageMarkerOfContent";
+  private static final String CONTROL_MARKER = "LeakageMarkerOfTheControl";
   private static final List<String> MARKERS = List.of(ID_MARKER, CONTENT_MARKER);
   private static final int RECORD_COUNT = 4000;
   private static final int CONCURRENCY = 64;
@@ -33,10 +38,70 @@ final class MarkerExperiment {
   private MarkerExperiment() {}
 
   static List<CheckResult> runChecks(Path directory) throws IOException, InterruptedException {
+    return runChecks(directory, null);
+  }
+
+  /** Runs the same checks with a PostgreSQL server as provider 0. */
+  static List<CheckResult> runPostgresqlChecks(Path directory)
+      throws IOException, InterruptedException {
+    try (var server =
+        PostgresqlServer.startPrimary(StatementLog.createSettings(StatementLog.WHOLE_PARAMETERS))) {
+      List<CheckResult> results = runChecks(directory, server);
+      results.add(checkServerShares(server));
+      results.add(checkServerFiles(server));
+      return results;
+    } catch (SQLException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /** A third marker, stored in the clear, is the control: the search must find it in each part. */
+  private static CheckResult checkServerFiles(PostgresqlServer server)
+      throws IOException, SQLException {
+    server.executeSql("CREATE TABLE control AS SELECT '" + CONTROL_MARKER + "'", "CHECKPOINT");
+    server.stopProcesses();
+    Path data = server.getDataDirectory();
+    boolean isControlFound =
+        Stream.of(data.resolve("base"), data.resolve("pg_wal"), server.getLogFile())
+            .allMatch(
+                part ->
+                    FileSearch.listFiles(part).parallelStream()
+                        .anyMatch(file -> FileSearch.containsMarker(file, CONTROL_MARKER)));
+    List<Path> files = new ArrayList<>(FileSearch.listFiles(data));
+    files.add(server.getLogFile());
+    List<Path> leakingFiles =
+        files.parallelStream().filter(MarkerExperiment::containsAnyMarker).toList();
+    return new CheckResult(
+        "No id or content is in PostgreSQL's files, WAL or log",
+        leakingFiles.isEmpty() && isControlFound,
+        "found in " + leakingFiles + " of " + files.size() + " files; control: " + isControlFound);
+  }
+
+  private static CheckResult checkServerShares(PostgresqlServer server) throws SQLException {
+    var test = new RandomnessTest(true);
+    try (var connection = server.openConnection();
+        var rows =
+            connection.createStatement().executeQuery("SELECT share FROM vadelma_v1_shares")) {
+      while (rows.next()) {
+        test.addSample(rows.getBytes(1));
+      }
+    }
+    return test.toResult("PostgreSQL's shares pass randomness tests");
+  }
+
+  private static List<String> listFirstNodes(LocalCluster nodes) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .boxed()
+        .flatMap(provider -> nodes.getProviderNodeNames(provider).stream().limit(1))
+        .toList();
+  }
+
+  private static List<CheckResult> runChecks(Path directory, @Nullable PostgresqlServer server)
+      throws IOException, InterruptedException {
     var cluster =
         new InstrumentedCluster(
             directory.resolve("cluster"),
-            new LocalClusterOptions().setCacheMib(1),
+            InstrumentedCluster.createOptions(server).setCacheMib(1),
             new InstrumentationOptions(null, Set.of(), 0),
             false);
     LocalCluster nodes = cluster.nodes;
@@ -52,7 +117,7 @@ final class MarkerExperiment {
           RECORD_COUNT / 4, CONCURRENCY, 0, index -> client.getAsync(ID_MARKER + index));
       results.add(checkHeaps(nodes, cluster.findLeader(client), directory));
     }
-    List<ProviderLog> logs = ProviderLog.readLogs(nodes.getDescription());
+    List<ProviderLog> logs = cluster.readLogs(server);
     results.add(checkFiles(nodes));
     results.add(checkShares(nodes));
     results.addAll(LogChecks.checkLogs(logs, true));
@@ -72,8 +137,7 @@ final class MarkerExperiment {
       throws IOException, InterruptedException {
     Path dump = directory.resolve("heap.hprof");
     List<String> leakingNodes = new ArrayList<>();
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      String name = nodes.getProviderNodeNames(provider).getFirst();
+    for (String name : listFirstNodes(nodes)) {
       dumpHeap(nodes, name, dump);
       if (containsAnyMarker(dump)) {
         leakingNodes.add(name);
@@ -129,8 +193,8 @@ final class MarkerExperiment {
   /** Tests each provider's shares in the order in which one node received them. */
   private static CheckResult checkShares(LocalCluster nodes) throws IOException {
     var test = new RandomnessTest(true);
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      Path dataDirectory = nodes.getDataDirectory(nodes.getProviderNodeNames(provider).getFirst());
+    for (String name : listFirstNodes(nodes)) {
+      Path dataDirectory = nodes.getDataDirectory(name);
       try (ShareReader reader = ShareReader.open(dataDirectory)) {
         reader
             .listShares()

@@ -1,0 +1,102 @@
+package com.vadelma.vault.acceptance;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A PostgreSQL server replaces a native provider, erases shares, and is replaced in turn. */
+class PostgresqlLifecycleTest {
+  private static final Duration ERASURE_DEADLINE = Duration.ofSeconds(20);
+
+  @Test
+  void serverJoinsErasesAndLeaves() throws Exception {
+    var options =
+        TestCluster.createOptions()
+            .setShardCount(1)
+            .setShardSettings(
+                new ShardSettings(4608, 3, 4000, ERASURE_DEADLINE.toSeconds(), 60, 64, 16));
+    try (var server = PostgresqlServer.startPrimary();
+        var cluster = TestCluster.start(options)) {
+      Map<String, byte[]> records = TestCluster.generateRecords("stored", 200, 3000, 1);
+      cluster.storeRecords(records);
+      var topology = new TopologyEditor(cluster);
+
+      try (var _ = new BackgroundLoad(cluster.client, "join")) {
+        topology.addPostgresqlServer("p2-pg", 2, server);
+        topology.markDraining("p2-n0", "p2-n1", "p2-n2");
+        topology.startNewMembers();
+        topology.applyTopology();
+        topology.removeMembers("p2-n0", "p2-n1", "p2-n2");
+      }
+      cluster.assertRecords(records);
+
+      assertSharesLeaveTableFiles(server);
+
+      try (var _ = new BackgroundLoad(cluster.client, "leave")) {
+        for (String name : List.of("new-n0", "new-n1", "new-n2")) {
+          topology.addNode(name, 2, "successor");
+        }
+        topology.markDraining("p2-pg");
+        topology.startNewMembers("new-n0", "new-n1", "new-n2");
+        topology.applyTopology();
+        topology.waitUntilSafeToStop("p2-pg");
+        server.stopProcesses();
+        topology.removeEntries("p2-pg");
+      }
+      cluster.assertRecords(records);
+    }
+  }
+
+  /** Every stored share, live or dead, must be gone after the deadline, on an idle cluster. */
+  private static void assertSharesLeaveTableFiles(PostgresqlServer server) throws Exception {
+    List<String> patterns = readSharePrefixes(server);
+    server.executeSql("CHECKPOINT");
+    assertThat(countFoundPatterns(server, patterns)).as("shares found while stored").isPositive();
+    Thread.sleep(ERASURE_DEADLINE);
+    server.executeSql("CHECKPOINT");
+    assertThat(countFoundPatterns(server, patterns)).as("shares left in table files").isZero();
+  }
+
+  private static List<String> readSharePrefixes(PostgresqlServer server) throws SQLException {
+    var prefixes = new ArrayList<String>();
+    try (var connection = server.openConnection();
+        var rows =
+            connection
+                .createStatement()
+                .executeQuery(
+                    "SELECT substring(share FOR 16) FROM vadelma_v1_shares ORDER BY label LIMIT"
+                        + " 200")) {
+      while (rows.next()) {
+        prefixes.add(new String(rows.getBytes(1), ISO_8859_1));
+      }
+    }
+    return prefixes;
+  }
+
+  private static long countFoundPatterns(PostgresqlServer server, List<String> patterns)
+      throws IOException {
+    long count = 0;
+    for (File file :
+        ProviderDisks.listFiles(server.getDataDirectory().resolve("base").toFile()).toList()) {
+      try {
+        String content = Files.readString(file.toPath(), ISO_8859_1);
+        count += patterns.stream().filter(content::contains).count();
+      } catch (NoSuchFileException deleted) {
+        continue;
+      }
+    }
+    return count;
+  }
+}

@@ -1,0 +1,18 @@
+package com.vadelma.vault.verification.leakage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PostgresqlLeakageTest {
+  @Test
+  void exactChecksPassOnWhatTheServerReceivesAndHolds(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    assertThat(MarkerExperiment.runPostgresqlChecks(directory))
+        .isNotEmpty()
+        .allMatch(CheckResult::passed);
+  }
+}
