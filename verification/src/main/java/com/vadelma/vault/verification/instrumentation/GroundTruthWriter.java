@@ -3,6 +3,7 @@ package com.vadelma.vault.verification.instrumentation;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.ShardObserver;
 import com.vadelma.vault.verification.instrumentation.TruthEvent.EventType;
@@ -37,7 +38,16 @@ final class GroundTruthWriter implements ShardObserver {
       } else if (request instanceof Request.Get get) {
         recordRequest(false, get.labels());
       }
-      transport.send(node, request, timeoutNanos, callback);
+      transport.send(
+          node,
+          request,
+          timeoutNanos,
+          response -> {
+            if (request instanceof Request.Get && !(response instanceof Response.Shares)) {
+              writeEvent(EventType.GET_FAILED);
+            }
+            callback.accept(response);
+          });
     };
   }
 

@@ -34,7 +34,9 @@ public record TruthEvent(EventType type, long... values) {
     /** Slot, 1 if swept, and the tags that clients wait for. */
     PAGE_READ,
     /** Time in microseconds and {@link #computeFingerprint} of a put or get. */
-    REQUEST_SENT
+    REQUEST_SENT,
+    /** No values. A get had no reply in time, so its labels may be read again. */
+    GET_FAILED
   }
 
   /** Identifies a request by its operation and its set of labels. */

@@ -73,9 +73,10 @@ final class Criteria {
           createRow(RELOCATION, BUSY, 0.03),
           createRow(FRAGMENTS, LARGE_QUIET, 0.05),
           createRow(FRAGMENTS, BUSY, 0.05),
+          createRow(SPREAD_FRAGMENTS, BUSY, 0.05),
           // A small store has too few records of 2 to 4 fragments for this control.
           new Row(
-              FRAGMENTS,
+              SPREAD_FRAGMENTS,
               new Experiment(BUSY, Scale.FULL, Set.of(Mechanism.FRAGMENT_SPREADING)),
               0.05),
           createRow(FRAGMENTS, LARGE_BUSY, 0.05),

@@ -84,9 +84,7 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
               new Random(seed));
       scores.put(test, test.function.apply(run));
     }
-    // A busy machine can cause an election, after which invariant 7 allows labels to be read again.
-    boolean hadFaults =
-        workload.hasFaults() || truth.leaderStartRounds.intStream().anyMatch(truth::hasReadsBefore);
+    boolean hadFaults = workload.hasFaults() || truth.hadFaults();
     var checks = new ArrayList<>(LogChecks.checkLogs(logs, hadFaults));
     if (workload == Workload.FAULTY) {
       checks.addAll(FaultChecks.checkFaultTraffic(view));

@@ -77,6 +77,7 @@ final class GroundTruth {
   private final Long2ObjectOpenHashMap<Entry> lastVersions = new Long2ObjectOpenHashMap<>();
   private final Object2IntOpenHashMap<Entry> overwriteRounds = new Object2IntOpenHashMap<>();
   private int cursorRound;
+  private boolean hadFaults;
 
   /** Reads and merges the files of all gateways. */
   static GroundTruth readDirectory(Path directory) throws IOException {
@@ -122,8 +123,9 @@ final class GroundTruth {
     return pagesByLabel.get(label);
   }
 
-  boolean hasReadsBefore(int round) {
-    return readCounts.intStream().limit(round).anyMatch(count -> count > 0);
+  /** Returns whether a get failed or the leader changed, as can happen on a busy machine. */
+  boolean hadFaults() {
+    return hadFaults;
   }
 
   /** Returns whether every entry of a page that has some was overwritten up to {@code round}. */
@@ -181,6 +183,7 @@ final class GroundTruth {
     roundTimesMicros.add(roundEvents.timeMicros);
     if (roundEvents.isFirstOfLeader) {
       leaderStartRounds.add(round);
+      hadFaults |= readCounts.intStream().anyMatch(count -> count > 0);
     }
     readCounts.add(0);
     sweepCounts.add(0);
@@ -189,6 +192,7 @@ final class GroundTruth {
       switch (event.type()) {
         case PAGE_WRITTEN -> addWrite(round, values);
         case PAGE_READ -> addRead(round, values);
+        case GET_FAILED -> hadFaults = true;
         default -> {
           LongArrayList times = sends.computeIfAbsent(values[1], _ -> new LongArrayList(6));
           times.add(values[0]);

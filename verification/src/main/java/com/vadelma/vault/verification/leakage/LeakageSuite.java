@@ -45,6 +45,17 @@ final class LeakageSuite implements AutoCloseable {
     report.printChecks(
         "Exact checks with sequential ids and all-zero records", waitForRun(markerChecks));
     report.printRunChecks(results);
+    if (results.values().stream()
+        .flatMap(result -> result.checks().stream())
+        .noneMatch(check -> check.name().equals(LogChecks.READ_ONCE))) {
+      report.printChecks(
+          "Exact checks on rounds",
+          List.of(
+              new CheckResult(
+                  LogChecks.READ_ONCE,
+                  false,
+                  "every run had a timeout or election; lower --parallel")));
+    }
     report.printRows(
         "Linking tests: success must be at most the limit",
         rows.stream().filter(row -> !row.isControl()).toList(),
