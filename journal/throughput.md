@@ -19,7 +19,7 @@ operations/s), but the latency limit was missed far earlier, for four other reas
 4. **The sweep**, after any overload; see below.
 
 Cryptography was never close: AES-GCM and AES-CTR together took under 2% of a gateway's samples, and
-TLS about 10%.
+TLS about 7%.
 
 ## Options, one at a time
 
