@@ -9,9 +9,19 @@ Seeds refer to the simulation at the time; any change to the engine changes what
 | A spare node became a replica as soon as any source had answered its repair, even one that lagged. | **Data loss without any disk fault.** A share on A and B was missing on C. A and B were replaced in turn while they were down, each by a copy of C, and the record stayed unreadable. | Simulation, 1 of 600 seeds, as a failed read-back | The leader lists the spare's labels and names it only if it holds every committed share. The new invariant `REPLACEMENT_KEEPS_COPIES` fails at the first bad replacement, not the second. |
 | Repair compared copies by their share counts. Shares of failed rounds can hide a gap. | A committed share stayed at two copies for good, while the status showed no backlog. | Simulation, 1 of 1,300 seeds, `REDUNDANCY_RETURNS` | Listings carry a digest of the labels. |
 | A round in flight committed its slots after the extent's pads had been dropped. | After a provider lost all its disks, the directory listed lost pads as usable. A later leader could have built an acknowledged, unreadable page on one. | Simulation, 1 of 10,000 seeds, `REDUNDANCY_RETURNS` | Such a round counts as failed and is written again. |
+| An orphan's deletion was decided at the listing and sent after the backup. In between, repair could make that node a replica again. | A current replica was deleted, which left two copies until the next repair. | Simulation, 1 of 30,000 seeds, `NO_DELETE_WHILE_REFERENCED` | The decision is checked again when the request leaves. |
 
-All three were in repair, and none showed in the history of an ordinary run. What found the last
-two was a check that reads the nodes' disks and does not trust the status.
+All four concern repair, and only the first showed to a client. The others were found by checks that
+read the nodes' disks and traffic and do not trust the status. The fault suite on real processes
+found none of them.
+
+## Open
+
+`SPACE_IS_BOUNDED` failed in 1 of 30,000 seeds, with 1,219 stored pages against a limit of 1,176. The
+pages had piled up behind one referenced extent during a series of outages, and the load ended before
+it was released. The count stayed flat while the shard was idle, and fell to 350 within half a second
+of new load. So space is bounded, but an idle shard keeps such a surplus until its next writes or the
+erasure deadline. Neither the engine nor the limit was changed.
 
 ## In the tests
 

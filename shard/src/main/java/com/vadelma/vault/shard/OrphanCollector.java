@@ -21,18 +21,26 @@ final class OrphanCollector {
   }
 
   void deleteOrphans(StorageNode node, Inventory.Listing listing) {
-    List<Label> orphans =
+    List<ItemId> orphans =
         listing.shareCounts().keySet().stream()
             .filter(id -> id.kind() == ItemId.KIND_DATA && isOrphan(node, id))
             .sorted(Comparator.comparingLong(ItemId::sequence))
-            .map(id -> parts.keys.computeExtentLabel(node.getProvider(), id))
             .toList();
     if (!orphans.isEmpty()) {
       // The barrier keeps a deposed leader from acting on replica sets that have changed since.
-      context.barrier.await(
-          () ->
-              parts.awaitBackup(
-                  () -> parts.nodes.send(node, new Request.Delete(orphans), _ -> {})));
+      context.barrier.await(() -> parts.awaitBackup(() -> deleteRemainingOrphans(node, orphans)));
+    }
+  }
+
+  /** While the deletion waited, repair may have made {@code node} a replica again. */
+  private void deleteRemainingOrphans(StorageNode node, List<ItemId> candidates) {
+    List<Label> labels =
+        candidates.stream()
+            .filter(id -> isOrphan(node, id))
+            .map(id -> parts.keys.computeExtentLabel(node.getProvider(), id))
+            .toList();
+    if (!labels.isEmpty()) {
+      parts.nodes.send(node, new Request.Delete(labels), _ -> {});
     }
   }
 
