@@ -79,3 +79,15 @@ Leaders delete orphans anyway, for rolled-back disks, so tombstones would be a s
 - **A gap in the tests.** Of four faults put in on purpose, the tests caught three: no sync before an
   acknowledgement, no check of a compacted copy at recovery, and no erasure of a recycled file's tail.
   They missed the lack of a sync at recovery, which now has a test of its own.
+
+## Free segments never shrank
+
+Stored bytes rose with each SIGKILL of all nodes. With 30,000 records (62 MB) and 3 shards, the twelve
+nodes held 3,777, 3,969, 4,161, 4,353 and 4,545 MiB over four restarts: one segment per node each time,
+while a node's live shares stayed near 240 MiB. A restart revives deleted extents until the leader
+deletes them again, so the first write needs a new file. That file never left, because recycling takes
+the oldest free file first, and so none reached the age at which it is unlinked.
+
+The cleaner now unlinks the files that stayed free for a whole 10 s window. The same run, with 25 s of
+load between restarts, gave 3,649, 3,841, 4,033 and 3,841 MiB. The gateways held 81 to 212 MiB, mostly
+Raft logs, which are cut at 64 MiB per replica.

@@ -52,7 +52,7 @@ class PostgresqlLifecycleTest {
         topology.startNewMembers("new-n0", "new-n1", "new-n2");
         topology.applyTopology();
         topology.waitUntilSafeToStop("p2-pg");
-        server.stopProcesses();
+        server.killProcesses();
         topology.removeEntries("p2-pg");
       }
       cluster.assertRecords(records);

@@ -178,17 +178,17 @@ public final class PostgresqlServer implements AutoCloseable {
     runProgram("pg_ctl", "promote");
   }
 
-  /** Stops the server without a checkpoint, if it runs. The files stay until {@link #close}. */
-  public void stopProcesses() throws IOException {
-    if (isRunning()) {
-      resumeProcesses();
-      runProgram("pg_ctl", "stop", "--mode=immediate");
-    }
+  /** Stops the server with a checkpoint, so that its table files hold every row. */
+  public void shutDownCleanly() throws IOException {
+    runProgram("pg_ctl", "stop", "--mode=fast");
   }
 
   @Override
   public void close() throws IOException {
-    stopProcesses();
+    if (isRunning()) {
+      resumeProcesses();
+      runProgram("pg_ctl", "stop", "--mode=immediate");
+    }
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
     DurableFiles.deleteRecursively(directory);
   }

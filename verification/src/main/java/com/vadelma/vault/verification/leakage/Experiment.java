@@ -2,10 +2,10 @@ package com.vadelma.vault.verification.leakage;
 
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.deployment.LocalCluster;
-import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.shard.Mechanism;
 import com.vadelma.vault.verification.instrumentation.InstrumentationOptions;
+import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import com.vadelma.vault.verification.instrumentation.TruthEvent;
 import com.vadelma.vault.verification.leakage.GroundTruth.Access;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.Set;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run on a cluster of its own: load the records, warm up for one period of the sweep, run the
@@ -37,12 +38,24 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
     return name.toString().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  RunResult runTests(Path directory, long seed, Collection<LinkingTest> tests) throws IOException {
+  /** With {@code usesPostgresql}, the provider that runs the tests is a PostgreSQL server. */
+  RunResult runTests(
+      Path directory, long seed, Collection<LinkingTest> tests, boolean usesPostgresql)
+      throws IOException {
+    String[] settings = StatementLog.createSettings(StatementLog.SHORT_PARAMETER_BYTES);
+    try (var server = usesPostgresql ? PostgresqlServer.startPrimary(settings) : null) {
+      return runTestsWith(server, directory, seed, tests);
+    }
+  }
+
+  private RunResult runTestsWith(
+      @Nullable PostgresqlServer server, Path directory, long seed, Collection<LinkingTest> tests)
+      throws IOException {
     Path truthDirectory = directory.resolve("truth");
     var cluster =
         new InstrumentedCluster(
             directory.resolve("cluster"),
-            new LocalClusterOptions()
+            InstrumentedCluster.createOptions(server)
                 .setShardSettings(scale.createSettings(workload))
                 .setCacheMib(scale.getCacheMib(workload)),
             new InstrumentationOptions(
@@ -65,7 +78,10 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
             default -> driver.runOperations(scale.getMeasuredOperations(workload));
           };
     }
-    List<ProviderLog> logs = ProviderLog.readLogs(cluster.nodes.getDescription());
+    if (server != null) {
+      server.shutDownCleanly();
+    }
+    List<ProviderLog> logs = cluster.readLogs(server);
     GroundTruth truth = GroundTruth.readDirectory(truthDirectory);
     int startRound = truth.countRoundsBefore(startMicros);
     var view = new ProviderView(logs.get(0).batches(), truth);
@@ -78,7 +94,9 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
               truth,
               view,
               otherView,
-              cluster.nodes.getDataDirectory("p0-n1"),
+              server == null
+                  ? cluster.nodes.getDataDirectory("p0-n1")
+                  : server.getDataDirectory().resolve("base"),
               cluster.nodes.getDataDirectory("p1-n1"),
               scoredRounds,
               new Random(seed));

@@ -38,6 +38,11 @@ public final class LeakageCommand implements Callable<Integer> {
   private boolean small;
 
   @Option(
+      names = "--postgresql",
+      description = "Make the observed provider a PostgreSQL server that logs its statements.")
+  private boolean usesPostgresql;
+
+  @Option(
       names = "--dir",
       paramLabel = "DIR",
       description = "Where to create the clusters (default: the temporary directory).")
@@ -87,6 +92,10 @@ public final class LeakageCommand implements Callable<Integer> {
     if (workloads.isEmpty() && !mechanisms.isEmpty()) {
       throw new ConfigException("--without needs --workload; add for example --workload quiet");
     }
+    if (usesPostgresql && (clusterFile != null || workloads.contains(Workload.FAULTY))) {
+      throw new ConfigException(
+          "--cluster and --workload faulty need provider nodes; omit them or --postgresql");
+    }
     var report = new Report(specification.commandLine().getOut());
     if (clusterFile != null) {
       report.printChecks(
@@ -106,7 +115,8 @@ public final class LeakageCommand implements Callable<Integer> {
     System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "off");
     Scale scale = small ? Scale.SMALL : Scale.FULL;
     try (var suite =
-        new LeakageSuite(directory, seed, clusterCount, specification.commandLine().getErr())) {
+        new LeakageSuite(
+            directory, seed, usesPostgresql, clusterCount, specification.commandLine().getErr())) {
       if (workloads.isEmpty()) {
         suite.runSuite(scale, report);
       } else {

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 final class LeakageSuite implements AutoCloseable {
   private final Path directory;
   private final long seed;
+  private final boolean usesPostgresql;
   private final PrintWriter progress;
   private final ExecutorService executor;
 
@@ -29,9 +30,11 @@ final class LeakageSuite implements AutoCloseable {
     T runIn(Path runDirectory) throws IOException, InterruptedException;
   }
 
-  LeakageSuite(Path directory, long seed, int clusterCount, PrintWriter progress) {
+  LeakageSuite(
+      Path directory, long seed, boolean usesPostgresql, int clusterCount, PrintWriter progress) {
     this.directory = directory;
     this.seed = seed;
+    this.usesPostgresql = usesPostgresql;
     this.progress = progress;
     executor = Executors.newFixedThreadPool(clusterCount);
   }
@@ -39,8 +42,13 @@ final class LeakageSuite implements AutoCloseable {
   /** Runs the exact checks, every limit and every control. */
   void runSuite(Scale scale, Report report) throws IOException, InterruptedException {
     Future<List<CheckResult>> markerChecks =
-        submitRun(MarkerExperiment.NAME, MarkerExperiment::runChecks);
-    List<Row> rows = Criteria.listRows(scale);
+        submitRun(
+            MarkerExperiment.NAME,
+            usesPostgresql ? MarkerExperiment::runPostgresqlChecks : MarkerExperiment::runChecks);
+    List<Row> rows =
+        Criteria.listRows(scale).stream()
+            .filter(row -> !usesPostgresql || row.experiment().workload() != Workload.FAULTY)
+            .toList();
     Map<Experiment, RunResult> results = runExperiments(rows, report);
     report.printChecks(
         "Exact checks with sequential ids and all-zero records", waitForRun(markerChecks));
@@ -98,7 +106,8 @@ final class LeakageSuite implements AutoCloseable {
                 runs.put(
                     experiment,
                     submitRun(
-                        experiment.getName(), path -> experiment.runTests(path, seed, tests))));
+                        experiment.getName(),
+                        path -> experiment.runTests(path, seed, tests, usesPostgresql))));
     var results = new LinkedHashMap<Experiment, RunResult>();
     for (Map.Entry<Experiment, Future<RunResult>> run : runs.entrySet()) {
       try {

@@ -58,8 +58,8 @@ final class MarkerExperiment {
   /** A third marker, stored in the clear, is the control: the search must find it in each part. */
   private static CheckResult checkServerFiles(PostgresqlServer server)
       throws IOException, SQLException {
-    server.executeSql("CREATE TABLE control AS SELECT '" + CONTROL_MARKER + "'", "CHECKPOINT");
-    server.stopProcesses();
+    server.executeSql("CREATE TABLE control AS SELECT '" + CONTROL_MARKER + "'");
+    server.shutDownCleanly();
     Path data = server.getDataDirectory();
     boolean isControlFound =
         Stream.of(data.resolve("base"), data.resolve("pg_wal"), server.getLogFile())
