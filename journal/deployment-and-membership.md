@@ -44,7 +44,7 @@ service only after each leader has listed it; before that the repair backlog sti
   did not repeat it. Forcing an election inside each joint configuration did, within a minute. The new
   member cannot win while old members lack the configuration entry, but Ratis resets a voter's timer on
   each pre-vote that it grants, so the members that could win never stood. The first guess, a leader
-  that never became ready, was wrong.
+  that never became ready, was wrong. `PreVoteLimiter` in `consensus` is the fix.
 - A gateway that was started but not yet added made the others log about 40 refused handshakes a
   second. It now tries every two seconds.
 - `TomlMapper.copy()` lost the naming strategy, so the topology's snake_case keys were unknown. Files

@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
@@ -42,7 +43,13 @@ final class ClusterOption {
   }
 
   ClientConfig readClientConfig() throws IOException {
-    ClientConfig config = ClientConfig.readClusterFile(getClusterFile());
+    ClientConfig config;
+    try {
+      config = ClientConfig.readClusterFile(getClusterFile());
+    } catch (JsonProcessingException e) {
+      throw new ConfigException(
+          "--cluster " + clusterFile + " is not JSON; give the path of a cluster.json", e);
+    }
     return tokenFile == null ? config : config.setToken(ClientConfig.readToken(tokenFile));
   }
 
