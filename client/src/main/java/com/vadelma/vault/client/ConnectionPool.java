@@ -71,7 +71,7 @@ final class ConnectionPool {
       return;
     }
     Future<?> timer =
-        eventLoop.schedule(() -> expire(exchange), timeoutNanos, TimeUnit.NANOSECONDS);
+        eventLoop.schedule(() -> expire(exchange), getTimeoutNanos(exchange), TimeUnit.NANOSECONDS);
     exchange.result.whenComplete((response, failure) -> timer.cancel(false));
     queue.add(exchange);
     dispatch();
@@ -127,8 +127,14 @@ final class ConnectionPool {
     }
   }
 
+  private long getTimeoutNanos(Exchange exchange) {
+    return timeoutNanos * exchange.timeoutFactor;
+  }
+
   private void expire(Exchange exchange) {
-    String cause = "timeout after " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms";
+    exchange.timedOut = true;
+    String cause =
+        "timeout after " + TimeUnit.NANOSECONDS.toMillis(getTimeoutNanos(exchange)) + " ms";
     Runnable abortAction = exchange.abortAction;
     if (abortAction == null) {
       queue.remove(exchange);

@@ -10,19 +10,29 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   private static final int MAX_RESPONSE_BYTES = 4 * RecordLimits.MAX_BODY_BYTES;
 
+  /** Gateways move a large record a few fragments per round, so its time grows with its size. */
+  private static final int BYTES_PER_TIMEOUT = 2 << 20;
+
   final ApiRequest request;
+
+  /** The attempt may take this multiple of the configured attempt timeout. */
+  final int timeoutFactor;
+
   final CompletableFuture<ApiResponse> result = new CompletableFuture<>();
 
   /** Aborts the transfer. Null until the request is handed to a connection. */
   @Nullable Runnable abortAction;
+
+  boolean timedOut;
 
   private int status;
   private Function<String, @Nullable CharSequence> headers = name -> null;
   private byte[] body = {};
   private int bodyLength;
 
-  Exchange(ApiRequest request) {
+  Exchange(ApiRequest request, int expectedResponseBytes) {
     this.request = request;
+    timeoutFactor = 1 + (request.body().length + expectedResponseBytes) / BYTES_PER_TIMEOUT;
   }
 
   void receiveHeaders(int responseStatus, Function<String, @Nullable CharSequence> lookup) {

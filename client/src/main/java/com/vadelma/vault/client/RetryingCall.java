@@ -27,6 +27,7 @@ final class RetryingCall {
   private final CompletableFuture<ApiResponse> result = new CompletableFuture<>();
   private long backoffNanos = FIRST_BACKOFF_NANOS;
   private int gatewayIndex = -1;
+  private int expectedResponseBytes;
   private boolean outcomeUnknown;
 
   RetryingCall(Transport transport, Router router, ApiRequest request, long retryTimeoutNanos) {
@@ -44,10 +45,15 @@ final class RetryingCall {
 
   private void sendAttempt() {
     gatewayIndex = router.chooseGateway(request.path(), gatewayIndex);
+    var exchange = new Exchange(request, expectedResponseBytes);
     transport
-        .send(gatewayIndex, request)
+        .send(gatewayIndex, exchange)
         .whenComplete(
             (response, failure) -> {
+              if (exchange.timedOut && request.isReadOnly()) {
+                // The record's size is unknown, and may be the cause of the timeout.
+                expectedResponseBytes = RecordLimits.MAX_BODY_BYTES;
+              }
               try {
                 handleAttempt(response, failure);
               } catch (RuntimeException e) {

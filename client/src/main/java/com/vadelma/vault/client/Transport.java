@@ -75,7 +75,10 @@ final class Transport implements AutoCloseable {
 
   /** Makes one attempt. A call from an I/O thread stays on that thread. */
   CompletableFuture<ApiResponse> send(int gatewayIndex, ApiRequest request) {
-    var exchange = new Exchange(request);
+    return send(gatewayIndex, new Exchange(request, 0));
+  }
+
+  CompletableFuture<ApiResponse> send(int gatewayIndex, Exchange exchange) {
     int loopIndex = findCurrentLoop();
     if (loopIndex >= 0) {
       pools[loopIndex][gatewayIndex].submit(exchange);

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +106,20 @@ class VaultClientTest {
         .hasMessageContaining("timeout");
     gateway.respondInTurn(200);
     assertThat(client.put("a", BODY).created()).isFalse();
+  }
+
+  @Test
+  void largeStoreAndRetriedFetchGetALongerTimeout() throws IOException {
+    openClient(config -> config.setAttemptTimeout(Duration.ofSeconds(3)), gateway);
+    gateway.handler =
+        exchange -> {
+          new CompletableFuture<Void>().completeOnTimeout(null, 4, TimeUnit.SECONDS).join();
+          MockGateway.respond(exchange, 200, "slow");
+        };
+
+    var store = client.putAsync("a", new byte[RecordLimits.MAX_BODY_BYTES]);
+    assertThat(client.get("a").orElseThrow().body()).asString().isEqualTo("slow");
+    assertThat(store.join().created()).isFalse();
   }
 
   @Test
