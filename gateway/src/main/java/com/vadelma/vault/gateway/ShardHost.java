@@ -57,6 +57,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
         new ShardReplica(
             new ShardEnvironment(
                 shard,
+                config.shardCount(),
                 config.shardSettings(),
                 scheduler,
                 new SecureRandom(),

@@ -51,7 +51,7 @@ final class BackupExtent {
             isCheckpoint);
     format = new BackupFormat(keyring, keys, name, keyGeneration, context.settings.pageBytes());
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      replicas.add(ReplicaPlacement.chooseReplicas(nodes.getNodes(provider), context.random));
+      replicas.add(nodes.chooseReplicas(provider));
     }
   }
 

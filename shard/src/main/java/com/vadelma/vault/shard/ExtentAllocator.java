@@ -104,8 +104,7 @@ final class ExtentAllocator {
     while (ready.size() + uncommittedCount < READY_EXTENTS && nodes.isWritable()) {
       int[][] replicas = new int[Membership.PROVIDER_COUNT][];
       for (int provider = 0; provider < replicas.length; provider++) {
-        List<StorageNode> chosen =
-            ReplicaPlacement.chooseReplicas(nodes.getNodes(provider), context.random);
+        List<StorageNode> chosen = nodes.chooseReplicas(provider);
         replicas[provider] = chosen.stream().mapToInt(StorageNode::getId).toArray();
         if (!hasWriteQuorum(replicas[provider])) {
           return;
@@ -176,8 +175,7 @@ final class ExtentAllocator {
   private boolean isBadlyPlaced(Extent extent) {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       List<StorageNode> current = nodes.findNodes(extent.getReplicas(provider));
-      List<StorageNode> best =
-          ReplicaPlacement.chooseReplicas(nodes.getNodes(provider), context.random);
+      List<StorageNode> best = nodes.chooseReplicas(provider);
       boolean needsMoveOrRepair =
           current.stream()
               .anyMatch(

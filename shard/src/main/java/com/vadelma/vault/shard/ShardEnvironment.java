@@ -21,6 +21,7 @@ import java.util.function.Supplier;
  */
 public record ShardEnvironment(
     int shard,
+    int shardCount,
     ShardSettings settings,
     Scheduler scheduler,
     SecureRandom random,
@@ -33,7 +34,7 @@ public record ShardEnvironment(
     Set<Mechanism> disabledMechanisms,
     Executor backgroundExecutor) {
 
-  /** Creates a single-threaded environment, as a simulation needs. */
+  /** Creates a single-threaded environment for a cluster's last shard, as a simulation needs. */
   public ShardEnvironment(
       int shard,
       ShardSettings settings,
@@ -48,6 +49,7 @@ public record ShardEnvironment(
       Set<Mechanism> disabledMechanisms) {
     this(
         shard,
+        shard + 1,
         settings,
         scheduler,
         random,

@@ -77,6 +77,14 @@ final class StorageNodes {
     return nodesByProvider.get(provider);
   }
 
+  /** Returns the nodes of {@code provider} for a new extent of this shard. */
+  List<StorageNode> chooseReplicas(int provider) {
+    double ringPosition =
+        (context.environment.shard() + context.random.nextDouble())
+            / context.environment.shardCount();
+    return ReplicaPlacement.chooseReplicas(getNodes(provider), ringPosition);
+  }
+
   List<Integer> getUnreachableProviders() {
     return unreachableProviders;
   }

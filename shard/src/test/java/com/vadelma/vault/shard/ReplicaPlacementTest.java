@@ -1,0 +1,70 @@
+package com.vadelma.vault.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplicaPlacementTest {
+  private static final int SAMPLES_PER_NODE = 10;
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 9", "7, 2", "24, 1"})
+  void loadsNodesEvenlyAndSeparatesMachines(int machineCount, int nodesPerMachine) {
+    List<StorageNode> nodes = createNodes(machineCount, nodesPerMachine);
+    int sampleCount = SAMPLES_PER_NODE * nodes.size();
+    List<List<StorageNode>> replicaSets =
+        IntStream.range(0, sampleCount)
+            .mapToObj(index -> ReplicaPlacement.chooseReplicas(nodes, (index + 0.5) / sampleCount))
+            .toList();
+    for (List<StorageNode> replicas : replicaSets) {
+      assertThat(replicas.stream().map(node -> node.member.machine()).distinct()).hasSize(3);
+    }
+    var extentCounts =
+        replicaSets.stream()
+            .flatMap(List::stream)
+            .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    assertThat(extentCounts).hasSameSizeAs(nodes);
+    assertThat(extentCounts.values()).containsOnly(3L * SAMPLES_PER_NODE);
+  }
+
+  @Test
+  void keepsOneArcOnFewNodes() {
+    List<StorageNode> nodes = createNodes(24, 1);
+    var usedNodes = new HashSet<StorageNode>();
+    for (double position = 0.251; position < 0.375; position += 0.001) {
+      usedNodes.addAll(ReplicaPlacement.chooseReplicas(nodes, position));
+    }
+    assertThat(usedNodes).containsExactlyInAnyOrderElementsOf(nodes.subList(6, 11));
+  }
+
+  @Test
+  void skipsUnreachableAndFullNodes() {
+    List<StorageNode> nodes = createNodes(6, 1);
+    nodes.get(0).reachable = false;
+    nodes.get(2).lowSpace = true;
+    assertThat(ReplicaPlacement.chooseReplicas(nodes, 0))
+        .containsExactly(nodes.get(1), nodes.get(3), nodes.get(4));
+  }
+
+  private static List<StorageNode> createNodes(int machineCount, int nodesPerMachine) {
+    return IntStream.range(0, machineCount * nodesPerMachine)
+        .mapToObj(
+            id -> {
+              String host = "machine" + id / nodesPerMachine;
+              return new StorageNode(
+                  new StorageMember(
+                      id, "node" + id, 0, "operator", StorageKind.NATIVE, host, host, 1, false),
+                  0);
+            })
+        .toList();
+  }
+}
