@@ -78,7 +78,7 @@ class DeploymentTest {
   void fixedKeyCannotChange() throws IOException {
     Path file = deployment.getTopologyFile();
     Files.writeString(file, "shards = 7\n" + Files.readString(file));
-    assertThatThrownBy(deployment::writeBundles).hasMessageContainingAll("'shards'", "set it to 6");
+    assertThatThrownBy(deployment::writeBundles).hasMessageContainingAll("'shards'", "set it to 3");
   }
 
   private Membership addNode(String name) throws IOException {
