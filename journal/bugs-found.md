@@ -9,7 +9,7 @@ Seeds refer to the simulation at the time; any change to the engine changes what
 | A spare node became a replica as soon as any source had answered its repair, even one that lagged. | **Data loss without any disk fault.** A share on A and B was missing on C. A and B were replaced in turn while they were down, each by a copy of C, and the record stayed unreadable. | Simulation, 1 of 600 seeds, as a failed read-back | The leader lists the spare's labels and names it only if it holds every committed share. The new invariant `REPLACEMENT_KEEPS_COPIES` fails at the first bad replacement, not the second. |
 | Repair compared copies by their share counts. Shares of failed rounds can hide a gap. | A committed share stayed at two copies for good, while the status showed no backlog. | Simulation, 1 of 1,300 seeds, `REDUNDANCY_RETURNS` | Listings carry a digest of the labels. |
 | A round in flight committed its slots after the extent's pads had been dropped. | After a provider lost all its disks, the directory listed lost pads as usable. A later leader could have built an acknowledged, unreadable page on one. | Simulation, 1 of 10,000 seeds, `REDUNDANCY_RETURNS` | Such a round counts as failed and is written again. |
-| An orphan's deletion was decided at the listing and sent after the backup. In between, repair could make that node a replica again. | A current replica was deleted, which left two copies until the next repair. | Simulation, 1 of 30,000 seeds, `NO_DELETE_WHILE_REFERENCED` | The decision is checked again when the request leaves. |
+| An orphan's deletion was decided at the listing and sent after the backup. In between, repair could make that node a replica again. | A current replica was deleted, which left two copies until the next repair. | Simulation, 2 of 40,000 seeds, `NO_DELETE_WHILE_REFERENCED` | The decision is checked again when the request leaves. |
 
 All four concern repair, and only the first showed to a client. The others were found by checks that
 read the nodes' disks and traffic and do not trust the status. The fault suite on real processes
@@ -17,7 +17,7 @@ found none of them.
 
 ## Open
 
-`SPACE_IS_BOUNDED` failed in 1 of 30,000 seeds, with 1,219 stored pages against a limit of 1,176. The
+`SPACE_IS_BOUNDED` failed in 1 of 40,000 seeds, with 1,219 stored pages against a limit of 1,176. The
 pages had piled up behind one referenced extent during a series of outages, and the load ended before
 it was released. The count stayed flat while the shard was idle, and fell to 350 within half a second
 of new load. So space is bounded, but an idle shard keeps such a surplus until its next writes or the
@@ -27,7 +27,7 @@ erasure deadline. Neither the engine nor the limit was changed.
 
 | Bug | Effect | Fix |
 | --- | --- | --- |
-| The workload took an ETag from a 304 and sent it in `If-Match`. If the store's outcome was unknown and its body never fetched, the checker could not tell whose ETag it was. | A false `LINEARIZABLE` in 2 of 10,000 seeds. In both, the log showed that the ETag belonged to such a store. | Conditions use only ETags that came with a body. No rule changed. |
+| The workload took an ETag from a 304 and sent it in `If-Match`. If the store's outcome was unknown and its body never fetched, the checker could not tell whose ETag it was. | A false `LINEARIZABLE` in 2 of 40,000 seeds. In both, the log showed that the ETag belonged to such a store. | Conditions use only ETags that came with a body. No rule changed. |
 | `REPLACEMENT_KEEPS_COPIES` looked up an extent that the same log entry had released. | A crash of the checker | It skips released extents. |
 
 ## Wrong guesses

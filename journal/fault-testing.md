@@ -33,3 +33,15 @@ Latencies are 4 to 20 ms, far above a real network's. A seed's cost follows its 
 messages keep work in flight when a fault strikes, for few rounds a second. A seed cost about 0.2 s
 of CPU with a model of the storage node and 0.45 s with the real engine, on a busy machine. The real
 engine stayed, because it puts torn writes, compaction and repair under the same faults.
+
+## The long run
+
+The goal was 100,000 seeds. Eight cores of a shared, overloaded machine ran 40,000 in an hour, in four
+blocks, each on the newest commit at its start. [bugs-found.md](bugs-found.md) explains each failure.
+
+| Seeds | Failed | Cause |
+| --- | --- | --- |
+| 0 to 9,999 | 1 | Slots committed after their pads were dropped |
+| 10,000 to 19,999 | 2 | A flaw of the workload |
+| 20,000 to 29,999 | 2 | A stale orphan deletion; the open `SPACE_IS_BOUNDED` case |
+| 30,000 to 39,999 | 1 | The same stale orphan deletion, before its fix |
