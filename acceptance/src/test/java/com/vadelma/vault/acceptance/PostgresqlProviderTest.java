@@ -153,7 +153,8 @@ class PostgresqlProviderTest {
     try {
       assertThat(storage.call(SINGLE, StorageClient.createPut(new Random(2), 8)))
           .isInstanceOf(Response.Rejected.class);
-      assertThat(Polling.waitUntil(TIMEOUT, () -> sendStore().getStatus() == 503)).isTrue();
+      assertThat(Polling.waitUntil(TIMEOUT, () -> sendStore().getText().contains("disk_full")))
+          .isTrue();
     } finally {
       single.executeSql("DROP FUNCTION fail CASCADE");
     }

@@ -30,6 +30,9 @@ final class ServerClient {
   private static final String NO_FAILURE = "";
   private static final long MAINTENANCE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How long a rejected put makes the server count as low on space. */
+  private static final long FULL_REPORT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Allows for indexes, the sweep's reserve, and a partition that empties while the next fills. */
   private static final int CAPACITY_BYTES_PER_SHARE_BYTE = 3;
 
@@ -40,7 +43,8 @@ final class ServerClient {
   private final Semaphore sessionPermits = new Semaphore(MAX_SESSIONS, true);
   private final Deque<Session> idleSessions = new ConcurrentLinkedDeque<>();
   private final AtomicReference<String> lastFailure = new AtomicReference<>(NO_FAILURE);
-  private volatile boolean isLowOnSpace;
+  private volatile boolean isNearCapacity;
+  private volatile long fullUntilNanos = System.nanoTime();
   private volatile boolean isClosed;
 
   ServerClient(String name, GatewayConfig config) {
@@ -82,12 +86,15 @@ final class ServerClient {
             Session.open(
                 config.readPostgresqlConnection(name),
                 config.shardSettings().erasureDeadlineSeconds(),
-                () -> isLowOnSpace);
+                this::isLowOnSpace);
       }
       if (request instanceof Request.ListExtents && claimMaintenance()) {
         maintainTables(session);
       }
       Response.Reply reply = session.executeRequest(request);
+      if (request instanceof Request.Put && reply instanceof Response.Rejected) {
+        fullUntilNanos = System.nanoTime() + FULL_REPORT_NANOS;
+      }
       idleSessions.addFirst(session);
       if (isClosed) {
         closeIdleSessions();
@@ -110,6 +117,10 @@ final class ServerClient {
     }
   }
 
+  private boolean isLowOnSpace() {
+    return isNearCapacity || System.nanoTime() - fullUntilNanos < 0;
+  }
+
   private boolean claimMaintenance() {
     long now = System.nanoTime();
     long due = nextMaintenanceNanos.get();
@@ -121,7 +132,7 @@ final class ServerClient {
   private void maintainTables(Session session) throws SQLException {
     session.truncateEmptyPartition();
     Long capacityMib = config.readPostgresqlConnection(name).capacityMib();
-    isLowOnSpace =
+    isNearCapacity =
         capacityMib != null
             && (session.sumShareBytes() * CAPACITY_BYTES_PER_SHARE_BYTE) >> 20 >= capacityMib;
   }
