@@ -29,3 +29,15 @@ options below were weighed on paper; only the chosen ones were built.
 
 Two gateways raced to create the schema despite an advisory lock: `to_regclass` still returned null
 after the wait, presumably from the catalog cache. The check now reads `pg_class`.
+
+## Results
+
+On PostgreSQL 15, on a machine that was busy with other work.
+
+| Check | Result |
+| --- | --- |
+| Fault suite, 400 records, seeds 1 and 2 | The 12 scenarios that were run passed. |
+| Tables on a 120 MB tmpfs that filled under load, then grew | 598 failed writes at the server; no violation, and no refusal once there was space. `status` did not show the cause, so a rejected put now reports low space. |
+| Erasure test with truncation switched off | 114 of 200 sampled shares were still in the table files after the deadline; with it, none. |
+| Linking tests on the statement log, small quiet run | Store time 0.062, fetch time 0.133, two times 0.112, log order 0.00025, disk order 0.00008, retired labels 0.100 |
+| The same without the pad pool, as a control | Log order 0.124, disk order 0.132 |
