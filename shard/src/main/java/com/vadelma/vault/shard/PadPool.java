@@ -20,6 +20,9 @@ final class PadPool {
   /** The page table stores the distance to a pad in 31 bits, so older pads are left unused. */
   private static final long MAX_PAD_DISTANCE = 1L << 30;
 
+  /** The age, in slots per pad of the pool, beyond which a new leader leaves a pad unused. */
+  private static final int MAX_PAD_AGE_IN_POOLS = 3;
+
   private final LeaderContext context;
   private final Inventory inventory;
   private final List<PriorityQueue<Pad>> pads = new ArrayList<>();
@@ -40,15 +43,23 @@ final class PadPool {
     }
   }
 
-  /** Takes over the pads that earlier leaders wrote. */
+  /**
+   * Takes over the recent pads that earlier leaders wrote. An older one, which a failed round or a
+   * full pool has left unused, would keep its extent, and all after it, for another pass of the
+   * sweep.
+   */
   void loadPads() {
+    long totalSlots =
+        context.pages.getExtents().stream().mapToLong(Extent::getWrittenSlotCount).sum();
+    long oldestSlotCount = totalSlots - (long) MAX_PAD_AGE_IN_POOLS * targetSize;
     for (Extent extent : context.pages.getExtents()) {
+      boolean isRecent = slotCount + extent.getWrittenSlotCount() > oldestSlotCount;
       for (int offset = 0;
-          extent.getWrappedSeed() != null && offset < extent.getCapacity();
+          isRecent && extent.getWrappedSeed() != null && offset < extent.getCapacity();
           offset++) {
         addPads(extent, offset, slotCount + offset);
       }
-      slotCount += extent.getWrappedSeed() == null ? 0 : extent.getWrittenSlotCount();
+      slotCount += extent.getWrittenSlotCount();
     }
   }
 

@@ -264,7 +264,10 @@ final class RoundScheduler {
   private int sendWrites(int floor, boolean quiet, OpenExtent target) {
     int windowSlots = MAX_SLOTS_IN_FLIGHT - parts.writer.getSlotsInFlight();
     int maxSlots = Math.min(target.getFreeSlots(), Math.min(MAX_ROUND_PAGES, windowSlots));
-    int maxPages = Math.min(maxSlots, parts.padPool.getAvailablePages());
+    // Pads get up to a quarter of a round, so that the pool grows even while rounds are full.
+    int reservedPadSlots =
+        countMissingPads(Math.min(maxSlots / 4, Math.max(0, maxSlots - floor - GROUP_PAGES)));
+    int maxPages = Math.min(maxSlots - reservedPadSlots, parts.padPool.getAvailablePages());
     // Relocation gets up to three quarters of a round, so that stores cannot starve reads.
     int relocationPages = Math.min(parts.pool.getExcessPages(), maxPages * 3 / 4);
     int fragmentQuota =

@@ -28,6 +28,8 @@ final class Sweeper {
   /** How far the pages may grow beyond their number when space became low. */
   private static final double LOW_SPACE_GROWTH = 1.2;
 
+  private static final int MAX_FENCES_PER_ENTRY = 8;
+
   private static final long NO_EXTENT = -1;
 
   private final LeaderContext context;
@@ -42,8 +44,8 @@ final class Sweeper {
   private long lastUrgentExtent = NO_EXTENT;
   private long lowSpacePageLimit = Long.MAX_VALUE;
   private long pagesAheadCeiling = Long.MAX_VALUE;
-  private boolean fenceUncommitted;
-  private boolean releaseUncommitted;
+  private int uncommittedFences;
+  private int uncommittedReleases;
 
   Sweeper(
       LeaderContext context,
@@ -123,7 +125,7 @@ final class Sweeper {
       if (extent.getNumber() != cursorExtent) {
         cursorExtent = extent.getNumber();
       } else if (extent.getState() != State.FENCED) {
-        fenceExtent(extent);
+        fenceExtents(extent);
         break;
       } else if (cursorOffset == extent.getCapacity()) {
         cursorExtent++;
@@ -148,25 +150,35 @@ final class Sweeper {
     return true;
   }
 
-  private void fenceExtent(Extent extent) {
-    if (fenceUncommitted || extent.getState() != State.CLOSED) {
+  /** Fences {@code first} and as many more as the backlog covers, since each commit takes time. */
+  private void fenceExtents(Extent first) {
+    if (uncommittedFences > 0) {
       return;
     }
-    fenceUncommitted = true;
-    boolean hasUnusedPads = extent.getWrappedSeed() != null;
-    proposer.enqueue(
-        new Command.AdvanceExtent(extent.getNumber(), State.FENCED),
-        _ -> {
-          fenceUncommitted = false;
-          if (hasUnusedPads) {
-            padPool.invalidatePads();
-          }
-        });
+    long remainingPages = getBacklog();
+    Extent extent = first;
+    while (extent != null && extent.getState() == State.CLOSED) {
+      uncommittedFences++;
+      boolean hasUnusedPads = extent.getWrappedSeed() != null;
+      proposer.enqueue(
+          new Command.AdvanceExtent(extent.getNumber(), State.FENCED),
+          _ -> {
+            uncommittedFences--;
+            if (hasUnusedPads) {
+              padPool.invalidatePads();
+            }
+          });
+      remainingPages -= extent.getPageCount();
+      extent =
+          remainingPages > 0 && uncommittedFences < MAX_FENCES_PER_ENTRY
+              ? context.pages.findExtent(extent.getNumber() + 1)
+              : null;
+    }
   }
 
-  /** Releases the oldest extent behind the cursor, passing over any that a quarantine pins. */
+  /** Releases the oldest extents behind the cursor, passing over any that a quarantine pins. */
   void releaseExtents() {
-    if (releaseUncommitted) {
+    if (uncommittedReleases > 0) {
       return;
     }
     for (Extent extent : context.pages.getExtents()) {
@@ -175,21 +187,19 @@ final class Sweeper {
         return;
       }
       if (!extent.isReferenced()) {
-        releaseUncommitted = true;
+        uncommittedReleases++;
         proposer.enqueue(
             new Command.AdvanceExtent(extent.getNumber(), State.RELEASED),
             result -> finishRelease(extent, result));
-        return;
       }
     }
   }
 
   private void finishRelease(Extent extent, Result result) {
-    releaseUncommitted = false;
+    uncommittedReleases--;
     if (result.status() == Result.Status.APPLIED) {
       pagesBehindCursor -= extent.getPageCount();
       onReleased.accept(extent);
-      releaseExtents();
     }
   }
 
