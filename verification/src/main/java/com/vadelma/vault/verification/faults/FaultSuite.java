@@ -40,11 +40,7 @@ final class FaultSuite {
       for (Scenario scenario : scenarios) {
         output.printf("%-22s", scenario);
         output.flush();
-        if (scenario == Scenario.CLOCK_JUMPS && !FakeClocks.isAvailable()) {
-          output.println("SKIPPED: install the package libfaketime to run it");
-        } else {
-          runScenario(scenario, cluster, run, random.split());
-        }
+        runScenario(scenario, cluster, run, random.split());
       }
     }
   }

@@ -105,6 +105,13 @@ public final class FaultsCommand implements Callable<Integer> {
       throw new ConfigException(
           "--cluster " + clusterFile + " is not a file; give the cluster's cluster.json");
     }
+    if (clusterFile == null
+        && scenarios.contains(Scenario.CLOCK_JUMPS)
+        && !FakeClocks.isAvailable()) {
+      throw new ConfigException(
+          "the scenario clock-jumps needs libfaketime, which is not installed; install it"
+              + " (apt-get install libfaketime), or give a --scenario list without clock-jumps");
+    }
     long runSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(1_000_000_000);
     Path directory =
         Files.createTempDirectory(
