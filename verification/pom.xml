@@ -44,4 +44,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- From 32 cores on, the fault suite and the leakage suite run at once. -->
+          <forkCount>0.0625C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
