@@ -104,3 +104,14 @@ in writes, but keeps most large records in gateway memory and makes a new leader
 - Store and miss rounds could be made alike by reading one sweep group and one other group in every
   quiet round. That doubles a quiet shard's reads to hide an aggregate rate, so it was not built.
 - Backup pages could take pads from the pool, but recovery must find all four labels without the directory.
+
+## False alarms of the hedge check
+
+"A hedge repeats a whole get request" failed in 5 of 6 runs on an overloaded machine, with 2 to 6
+partial requests of 85 to 216. The request logs showed two causes, both in the check:
+
+- It exempted items with fewer than three puts, to allow the retry of a share that a node lacks. A
+  delayed put also makes a node lack a share. It now exempts exactly the items that a node logged as
+  missing, 4 to 39 in a run. That alone repaired one of the five runs.
+- After an election, the new leader's refill was counted as a hedge of its predecessor's requests.
+  Only a repetition by the same leader counts now.

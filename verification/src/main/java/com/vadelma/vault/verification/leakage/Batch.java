@@ -10,6 +10,7 @@ import com.vadelma.vault.verification.instrumentation.TruthEvent;
  * @param owner empty if the request had none
  * @param labels the first 64 bits of each label, in arrival order; extents in a delete
  * @param labelSuffixes the last 64 bits of each label
+ * @param missingLabels those of {@code labels} in a get that the node did not hold
  */
 record Batch(
     int node,
@@ -19,7 +20,8 @@ record Batch(
     String owner,
     long extent,
     long[] labels,
-    long[] labelSuffixes) {
+    long[] labelSuffixes,
+    long[] missingLabels) {
   /**
    * Requests with equal labels that arrive within this time are copies of one request: replicas of
    * a put, hedges or retries.

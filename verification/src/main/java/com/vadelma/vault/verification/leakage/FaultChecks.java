@@ -1,6 +1,5 @@
 package com.vadelma.vault.verification.leakage;
 
-import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import java.util.Collection;
@@ -17,7 +16,7 @@ final class FaultChecks {
     var hedgesByRequest =
         view.items.stream()
             // A node that lacks a share causes a retry of that share alone.
-            .filter(item -> item.putCount == StorageKind.NATIVE.getReplicaCount())
+            .filter(item -> !item.wasMissing)
             .flatMap(item -> item.reads.stream())
             .collect(
                 Collectors.groupingBy(

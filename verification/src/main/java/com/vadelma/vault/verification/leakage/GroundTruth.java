@@ -114,6 +114,12 @@ final class GroundTruth {
     return Math.max(0, countRoundsBefore(batch.timeMicros()) - 1);
   }
 
+  boolean hasSameLeader(int round, int otherRound) {
+    return leaderStartRounds
+        .intStream()
+        .allMatch(start -> (start <= round) == (start <= otherRound));
+  }
+
   boolean isPageLabel(long label) {
     return pagesByLabel.containsKey(label);
   }

@@ -109,11 +109,15 @@ record ProviderLog(List<Batch> batches, IntSet itemSizes) {
     Line first = lines.getFirst();
     var labels = new LongArrayList(lines.size());
     var suffixes = new LongArrayList(lines.size());
+    var missingLabels = new LongArrayList();
     for (Line line : lines) {
       String label = line.label != null ? line.label : line.extent;
       if (label != null) {
         labels.add(parsePrefix(label));
         suffixes.add(HexFormat.fromHexDigitsToLong(label, LONG_HEX_DIGITS, label.length()));
+        if (line.op.equals("get") && line.bytes == 0) {
+          missingLabels.add(parsePrefix(label));
+        }
       }
       if (line.op.equals("put")) {
         itemSizes.add(line.bytes);
@@ -130,7 +134,8 @@ record ProviderLog(List<Batch> batches, IntSet itemSizes) {
               Objects.requireNonNullElse(first.owner, "").intern(),
               first.extent == null ? 0 : parsePrefix(first.extent),
               labels.toLongArray(),
-              suffixes.toLongArray()));
+              suffixes.toLongArray(),
+              missingLabels.toLongArray()));
     }
   }
 

@@ -27,8 +27,11 @@ final class ProviderView {
 
     final List<Read> reads = new ArrayList<>(1);
     int deleteRound = NONE;
-    int putCount;
     int repairCount;
+
+    /** Whether a node was asked for the item while it did not hold it. */
+    boolean wasMissing;
+
     long putFingerprint;
     long putTimeMicros;
 
@@ -181,17 +184,23 @@ final class ProviderView {
         itemsByLabel.put(label, item);
         itemsByExtent.computeIfAbsent(batch.extent(), _ -> new ArrayList<>()).add(item);
       }
-      itemsByLabel.get(label).putCount++;
     }
   }
 
   private void addGet(Batch batch) {
     List<Item> requested = findItems(batch);
+    Arrays.stream(batch.missingLabels())
+        .filter(this::hasItem)
+        .forEach(label -> itemsByLabel.get(label).wasMissing = true);
+    int round = truth.findRound(batch);
     if (requested.stream().allMatch(item -> wasJustRead(item, batch))) {
-      requested.forEach(item -> item.reads.getLast().copyCount++);
+      // A new leader's refill repeats labels too, but it is no hedge of its predecessor's request.
+      requested.stream()
+          .map(item -> item.reads.getLast())
+          .filter(read -> truth.hasSameLeader(read.round, round))
+          .forEach(read -> read.copyCount++);
       return;
     }
-    int round = truth.findRound(batch);
     for (int position = 0; position < requested.size(); position++) {
       var read = new Read(requested.get(position), round, position, batch, getBatchCounts[round]);
       read.item.reads.add(read);

@@ -113,6 +113,7 @@ final class StatementLog {
                 owner,
                 extent,
                 labels.stream().mapToLong(UUID::getMostSignificantBits).toArray(),
-                labels.stream().mapToLong(UUID::getLeastSignificantBits).toArray()));
+                labels.stream().mapToLong(UUID::getLeastSignificantBits).toArray(),
+                new long[0]));
   }
 }
