@@ -45,3 +45,49 @@ blocks, each on the newest commit at its start. [bugs-found.md](bugs-found.md) e
 | 10,000 to 19,999 | 2 | A flaw of the workload |
 | 20,000 to 29,999 | 2 | A stale orphan deletion; the open `SPACE_IS_BOUNDED` case |
 | 30,000 to 39,999 | 1 | The same stale orphan deletion, before its fix |
+
+## The independent check after the last fix
+
+A reviewer who wrote none of the code repeated the check on commit 2a2738a, which has the last change
+to the sweep. The machine had 32 cores and a load average near 200.
+
+| Run | Result |
+| --- | --- |
+| `verify faults --seed 210107`, native providers | 19 of 19 scenarios passed: 140,648 calls, 29,534 refused, 342 unknown |
+| Simulation, seeds 100,000 to 105,999 | 0 of 6,000 failed: 5,212,826 calls |
+| provider-outage, seed 210108, with a temporary counter | Passed. The three outages contained 684, 113 and 890 calls, so `REFUSES_DURING_OUTAGE` was not vacuous. |
+| Mutation 5, whose patch changed with the sweep | Caught in 40 of 40 seeds |
+
+The histories were checked for Durable, Linearizable, Deleted, Refuses, torn writes, the first six
+request promises of [guarantees.md](../docs/guarantees.md), and the return of service and redundancy.
+The simulation adds the traffic invariants, recovery and bounded space. A history cannot show the
+other promises; every test and rule that the document names for them exists. The full leakage suite
+and `--postgresql` were not repeated.
+
+### What nothing checks
+
+- **Tail amplification.** Tests show that hedges are sent and that a paused node causes no outage.
+  None measures latency with 200 ms pauses, and none disables `HEDGED_READS`.
+- **Label collisions at 240 million labels.** This rests on the 128-bit length; the runs are far smaller.
+- **Export under faults.** The recorded workload has no exports.
+- **That an outage contains calls.** `REFUSES_DURING_OUTAGE` would pass on none, and it ignores a call
+  that ends after the outage (21 of 134 in one outage above).
+- **The ETag of a HEAD or 304** for a store whose outcome is unknown and whose body nobody fetches.
+  It need only differ from the known ETags.
+
+### Second reading of changes to tests
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| f61e596 | Conditions do not use ETags from a 304 | As strict. No rule changed, and every 304 is still checked. Only `If-None-Match: *` could reveal a new ETag, which the model cannot match to its store. |
+| e445625 | Mutation 6 expects `RECOVERY_REQUIRED` | Stricter |
+| 42bdcfa, 100b96c | PostgreSQL in both suites | As strict for native providers, with one more scenario |
+| 6627b7b | A fixture uses `SplittableRandom` | As strict; the checks did not change. |
+| 92b4da1 | A hedge is a request whose labels were all just read | Stricter for mixed requests. Looser for a whole repetition at the same node within 5 s, which only the exact read-once check now sees. |
+| 92b4da1, aad8d00 | The hedge check exempts missing shares and a new leader's refill | Narrower, but justified, and it still fails without hedges. The linking tests do not see a refill within 5 s that repeats only labels just read. |
+| b713135 | One failed get waives a run's write-once and read-once checks | Looser. The suite fails only if every run is waived. The simulation still checks both. |
+| 481641c | Two rows with faults moved to the small scale; 12 leader stops for 15; 2 measured periods for 3 in quiet runs | Less statistical power at equal limits. Three other limits became stricter. |
+| 16edd8e, b713135 | Overwritten pages: limit 0.75 on a new workload, for 0.60. Two controls changed their workload or test. | Not comparable. These were calibrated on results, so they detect regressions and are no independent targets. |
+
+`verify faults` used to skip clock-jumps with exit code 0 when libfaketime was missing. It now exits
+with code 2 before it starts a node, unless `--scenario` leaves that scenario out.
