@@ -63,8 +63,27 @@ already exists is worked off at 8 pages per round. In virtual time with a disk l
 offered load, stored pages then stayed level (4.45, 4.38 and 4.34 times the live bytes in successive
 quarters).
 
+That was not the whole cause: on a real cluster stored bytes still doubled, and only after restarts.
+The virtual-time runs had 1 ms commits and never changed leader. Three more faults showed with both:
+
+- A new leader loaded the *oldest* unused pads, left by failed rounds or a full pool. Using one pinned
+  its extent, and all after it, for another pass of the sweep. It now loads only recent ones.
+- One fence and one release per commit could not keep up with 150 ms commits. Both are now batched.
+- Full rounds left no room for pads, so the pool stayed at 635 of 3,700. Pads now get up to a quarter.
+
+With all three, a 300,000-record store stayed at 53 to 57 times its live bytes through six minutes of
+overload, a restart and a burst at 110,000 operations/s.
+
+## Open: large stores are slower
+
+The tuning runs above promised 45,000 to 50,000 operations/s within the limit. With 300,000 records
+and 120 s runs, 42,000 overloaded the cluster at 650 MB/s of disk writes, with half the cores idle.
+Two suspects, neither tested: the virtual disk may absorb a few gigabytes in a host cache and be much
+slower beyond that, or zeroing and unlinking surplus segment files on a file system mounted with
+`discard` may stall syncs. Measure the disk over 33 GB for 120 s first.
+
 ## Not built
 
 Erasure coding inside a provider, forwarding inside a provider, separate hot and cold sweep
-generations and a RocksDB engine. On paper a (2, 2) code over four nodes writes two thirds of the
+generations, a RocksDB engine, io_uring and the JDK's TLS. On paper a (2, 2) code over four nodes writes two thirds of the
 bytes, the largest gain in sight, but it needs a fourth node per provider and a repair that decodes.
