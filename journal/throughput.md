@@ -74,13 +74,17 @@ The virtual-time runs had 1 ms commits and never changed leader. Three more faul
 With all three, a 300,000-record store stayed at 53 to 57 times its live bytes through six minutes of
 overload, a restart and a burst at 110,000 operations/s.
 
-## Open: large stores are slower
+## Large stores are slower, because the disk is
 
 The tuning runs above promised 45,000 to 50,000 operations/s within the limit. With 300,000 records
-and 120 s runs, 42,000 overloaded the cluster at 650 MB/s of disk writes, with half the cores idle.
-Two suspects, neither tested: the virtual disk may absorb a few gigabytes in a host cache and be much
-slower beyond that, or zeroing and unlinking surplus segment files on a file system mounted with
-`discard` may stall syncs. Measure the disk over 33 GB for 120 s first.
+and 120 s runs, 42,000 overloaded the cluster at 650 MB/s of disk writes. The disk had been measured
+for 6 s over 3 GB, at 1,625 to 1,907 MB/s. For 40 s over 25 GB it gives 677 MB/s, probably because a
+host cache no longer absorbs the writes. So the cluster saturates at the disk's sustained rate, the
+tuning runs were flattered, and only fewer bytes can raise it.
+
+Still open: at 22,000 operations/s, well below saturation, the store p99 over 120 s was 47 ms. The
+disk's own p99 at its limit was 11 ms. Whether the rest comes from the disk, from checkpoints or from
+unlinking segment files on a file system mounted with `discard` is not known.
 
 ## Not built
 
