@@ -14,6 +14,10 @@ package com.vadelma.vault.common;
  *     provider bytes almost fourfold. Off by default: shares are then not of one size, so a
  *     provider knows which are closing shares. Turn it on only where bytes matter more than
  *     unlinkability; see journal/seeded-shares.md. Fixed when the cluster is created.
+ * @param forwardWrites 0 for the gateway to send each copy, or 1 to send one copy to a node that
+ *     forwards it, which cuts the gateway's share traffic threefold. Off by default: it adds a
+ *     network hop to each store and saves no bytes overall. Turn it on where the gateways' network
+ *     or CPU is the limit; see journal/write-forwarding.md.
  */
 public record ShardSettings(
     int pageBytes,
@@ -23,7 +27,8 @@ public record ShardSettings(
     long nodeReplacementSeconds,
     int minPadPoolSize,
     int relocationFloor,
-    int padSeedBytes) {
+    int padSeedBytes,
+    int forwardWrites) {
   public static final int PAD_SEED_BYTES = 32;
 
   public static final ShardSettings DEFAULT =
@@ -33,6 +38,10 @@ public record ShardSettings(
     if (padSeedBytes != 0 && padSeedBytes != PAD_SEED_BYTES) {
       throw new IllegalArgumentException(
           "the setting 'pad_seed_bytes' is " + padSeedBytes + "; set it to 0 or " + PAD_SEED_BYTES);
+    }
+    if (forwardWrites != 0 && forwardWrites != 1) {
+      throw new IllegalArgumentException(
+          "the setting 'forward_writes' is " + forwardWrites + "; set it to 0 or 1");
     }
   }
 
@@ -53,6 +62,7 @@ public record ShardSettings(
         nodeReplacementSeconds,
         minPadPoolSize,
         relocationFloor,
+        0,
         0);
   }
 }

@@ -8,18 +8,24 @@ import static com.vadelma.vault.protocol.WireFormat.writeLabels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.List;
 
 /**
  * Encodes requests in the frames of {@link WireFormat}.
  *
  * <pre>
  * 1 Put:         owner (8) | extent (16) | list of labels (16) | length (4) | shares
+ *                | list of peers
  * 2 Get:         list of labels (16)
  * 3 Probe:       empty
  * 4 Delete:      list of extents (16)
  * 5 ListExtents: owner (8)
  * 6 ListLabels:  extent (16)
- * 7 Repair:      owner (8) | extent (16) | list of [name | host | port (2)]
+ * 7 Repair:      owner (8) | extent (16) | list of peers
+ * 8 PutHeader:   owner (8) | extent (16) | list of labels (16) | share bytes (4)
+ *                | length (4) | authenticator
+ * 9 PutBody:     first label (16) | length (4) | shares
+ * peer:          name | host | port (2)
  * </pre>
  */
 public final class RequestCodec {
@@ -30,8 +36,10 @@ public final class RequestCodec {
   private static final int LIST_EXTENTS = 5;
   private static final int LIST_LABELS = 6;
   private static final int REPAIR = 7;
+  private static final int PUT_HEADER = 8;
+  private static final int PUT_BODY = 9;
 
-  private static final int MAX_FIXED_BYTES = WireFormat.HEADER_BYTES + 32;
+  private static final int MAX_FIXED_BYTES = WireFormat.HEADER_BYTES + 36;
   private static final int MIN_SOURCE_BYTES = 4;
   private static final int MAX_SOURCE_BYTES = 514;
 
@@ -41,7 +49,13 @@ public final class RequestCodec {
   static int estimateFrameBytes(Request request) {
     return MAX_FIXED_BYTES
         + switch (request) {
-          case Request.Put put -> put.labels().size() * Label.BYTES + put.shares().length;
+          case Request.Put put ->
+              put.labels().size() * Label.BYTES
+                  + put.shares().length
+                  + put.forwardTargets().size() * MAX_SOURCE_BYTES;
+          case Request.PutHeader header ->
+              header.labels().size() * Label.BYTES + header.authenticator().length;
+          case Request.PutBody body -> body.shares().length;
           case Request.Get get -> get.labels().size() * Label.BYTES;
           case Request.Delete delete -> delete.extents().size() * Label.BYTES;
           case Request.Repair repair -> repair.sources().size() * MAX_SOURCE_BYTES;
@@ -58,6 +72,17 @@ public final class RequestCodec {
         writeLabel(frame.writeByte(PUT).writeLong(put.owner()), put.extent());
         writeLabels(frame, put.labels());
         frame.writeInt(put.shares().length).writeBytes(put.shares());
+        WireFormat.writeList(frame, put.forwardTargets(), RequestCodec::writeSource);
+      }
+      case Request.PutHeader header -> {
+        writeLabel(frame.writeByte(PUT_HEADER).writeLong(header.owner()), header.extent());
+        writeLabels(frame, header.labels());
+        frame.writeInt(header.shareBytes());
+        frame.writeInt(header.authenticator().length).writeBytes(header.authenticator());
+      }
+      case Request.PutBody body -> {
+        writeLabel(frame.writeByte(PUT_BODY), body.firstLabel());
+        frame.writeInt(body.shares().length).writeBytes(body.shares());
       }
       case Request.Get get -> writeLabels(frame.writeByte(GET), get.labels());
       case Request.Probe _ -> frame.writeByte(PROBE);
@@ -86,17 +111,22 @@ public final class RequestCodec {
                   frame.readLong(),
                   readLabel(frame),
                   readLabels(frame),
+                  WireFormat.readBytes(frame),
+                  readSources(frame));
+          case PUT_HEADER ->
+              new Request.PutHeader(
+                  frame.readLong(),
+                  readLabel(frame),
+                  readLabels(frame),
+                  frame.readInt(),
                   WireFormat.readBytes(frame));
+          case PUT_BODY -> new Request.PutBody(readLabel(frame), WireFormat.readBytes(frame));
           case GET -> new Request.Get(readLabels(frame));
           case PROBE -> new Request.Probe();
           case DELETE -> new Request.Delete(readLabels(frame));
           case LIST_EXTENTS -> new Request.ListExtents(frame.readLong());
           case LIST_LABELS -> new Request.ListLabels(readLabel(frame));
-          case REPAIR ->
-              new Request.Repair(
-                  frame.readLong(),
-                  readLabel(frame),
-                  WireFormat.readList(frame, MIN_SOURCE_BYTES, RequestCodec::readSource));
+          case REPAIR -> new Request.Repair(frame.readLong(), readLabel(frame), readSources(frame));
           default -> throw new CorruptedFrameException("unknown request type " + type);
         };
     WireFormat.checkFullyRead(frame);
@@ -107,6 +137,10 @@ public final class RequestCodec {
     WireFormat.writeString(frame, source.name());
     WireFormat.writeString(frame, source.host());
     frame.writeShort(source.port());
+  }
+
+  private static List<Request.Source> readSources(ByteBuf frame) {
+    return WireFormat.readList(frame, MIN_SOURCE_BYTES, RequestCodec::readSource);
   }
 
   private static Request.Source readSource(ByteBuf frame) {

@@ -1,7 +1,5 @@
 package com.vadelma.vault.provider;
 
-import com.vadelma.vault.common.Membership.StorageKind;
-import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -157,21 +155,11 @@ final class PeerCopier {
     }
 
     private void sendToSource(Request.Source source, Request message, Consumer<Response> handler) {
-      var member =
-          new StorageMember(
-              0,
-              source.name(),
-              environment.provider(),
-              "",
-              StorageKind.NATIVE,
-              "",
-              source.host(),
-              source.port(),
-              false);
+
       environment
           .peers()
           .send(
-              member,
+              source.toMember(environment.provider()),
               message,
               PEER_TIMEOUT_NANOS,
               response -> environment.writer().execute(() -> handler.accept(response)));

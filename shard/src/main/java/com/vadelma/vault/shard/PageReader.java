@@ -1,7 +1,5 @@
 package com.vadelma.vault.shard;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.crypto.PageEntry;
@@ -13,20 +11,18 @@ import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds pages from the shares of all four providers and authenticates them. */
 final class PageReader {
-  private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(6);
-  private static final long MAX_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
-  private static final int HEDGE_LATENCY_MULTIPLE = 3;
-  private static final int LATENCY_SMOOTHING = 32;
 
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
   private final Inventory inventory;
-  private final long[] meanLatencyNanos = new long[Membership.PROVIDER_COUNT];
+  private final List<HedgeDelay> hedgeDelays =
+      Stream.generate(HedgeDelay::new).limit(Membership.PROVIDER_COUNT).toList();
   private int pagesInFlight;
 
   /** Receives exactly one call for each page. */
@@ -70,16 +66,12 @@ final class PageReader {
     Runnable recordLatency =
         () -> {
           long latencyNanos = context.nanoTime() - startNanos;
-          meanLatencyNanos[provider] +=
-              (latencyNanos - meanLatencyNanos[provider]) / LATENCY_SMOOTHING;
+          hedgeDelays.get(provider).recordLatency(latencyNanos);
           context.environment.metrics().recordProviderLatency(provider, false, latencyNanos);
         };
-    long hedgeDelayNanos =
-        Math.clamp(
-            meanLatencyNanos[provider] * HEDGE_LATENCY_MULTIPLE,
-            MIN_HEDGE_DELAY_NANOS,
-            MAX_HEDGE_DELAY_NANOS);
-    new HedgedRead(context, nodes, shares, recordLatency).start(hedgeDelayNanos);
+
+    new HedgedRead(context, nodes, shares, recordLatency)
+        .start(hedgeDelays.get(provider).getNanos());
   }
 
   /** The read of one page. It takes what it needs at the start: a dead page's extents may go. */

@@ -41,9 +41,7 @@ final class QuorumWrite {
       return;
     }
     var write = new QuorumWrite(quorum, replicas.size(), onComplete, onNodeFailed);
-    for (StorageNode node : replicas) {
-      nodes.send(node, put, response -> write.handleResponse(node, response));
-    }
+    nodes.sendPut(replicas, put, quorum, write::handleResponse);
   }
 
   private void handleResponse(StorageNode node, Response response) {

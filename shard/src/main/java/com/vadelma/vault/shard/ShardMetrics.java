@@ -18,6 +18,7 @@ public interface ShardMetrics {
     SWEEP_READS,
     ENTRY_BYTES_WRITTEN,
     HEDGES,
+    WRITE_HEDGES,
     EXTENTS_DELETED,
     EXTENTS_REPAIRED,
     BACKUP_PAGES

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -26,6 +27,7 @@ final class StorageNodes {
   private static final int BARRIER_PROBE_NODES = 2;
 
   private final LeaderContext context;
+  private final PutForwarder forwarder;
   private final Int2ObjectMap<StorageNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
   private List<List<StorageNode>> nodesByProvider = List.of();
   private @Nullable Membership membership;
@@ -39,6 +41,7 @@ final class StorageNodes {
 
   StorageNodes(LeaderContext context) {
     this.context = context;
+    forwarder = new PutForwarder(context, this);
     refreshMembership();
   }
 
@@ -97,6 +100,19 @@ final class StorageNodes {
   /** Returns whether some provider has only its reserve for relocation left. */
   boolean isSpaceLow() {
     return spaceLow;
+  }
+
+  /** Calls {@code callback} once with the answer of each of {@code replicas}. */
+  void sendPut(
+      List<StorageNode> replicas,
+      Request.Put put,
+      int quorum,
+      BiConsumer<StorageNode, Response> callback) {
+    if (context.settings.forwardWrites() == 1 && replicas.size() > 1) {
+      forwarder.sendPut(replicas, put, quorum, callback);
+    } else {
+      replicas.forEach(node -> send(node, put, response -> callback.accept(node, response)));
+    }
   }
 
   void send(StorageNode node, Request request, Consumer<Response> callback) {

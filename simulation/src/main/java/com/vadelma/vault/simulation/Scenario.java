@@ -50,7 +50,9 @@ record Scenario(
             random.nextInt(4) == 0 ? 12 : 86_400,
             random.nextBoolean() ? 1 : 60,
             64,
-            random.nextInt(1, 24));
+            random.nextInt(1, 24),
+            0,
+            random.nextInt(3) == 0 ? 1 : 0);
     return new Scenario(
         kind,
         settings,

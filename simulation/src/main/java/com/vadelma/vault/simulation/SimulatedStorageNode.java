@@ -5,6 +5,7 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.provider.MemoryDisk;
 import com.vadelma.vault.provider.StorageEnvironment;
 import com.vadelma.vault.provider.StorageService;
@@ -85,10 +86,23 @@ final class SimulatedStorageNode implements SimulatedNode {
                   new DiskThread(process),
                   new DiskThread(process),
                   Runnable::run,
-                  cluster.network.createTransport(member.name(), process)));
+                  createPeerTransport()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private StorageTransport createPeerTransport() {
+    StorageTransport transport = cluster.network.createTransport(member.name(), process);
+    return (peer, request, timeoutNanos, callback) -> {
+      Request sent = request;
+      if (forgesShares && request instanceof Request.PutBody body) {
+        byte[] shares = body.shares().clone();
+        alterShare(shares);
+        sent = new Request.PutBody(body.firstLabel(), shares);
+      }
+      transport.send(peer, sent, timeoutNanos, callback);
+    };
   }
 
   /** Makes the node crash between a write and its sync. */
@@ -120,7 +134,10 @@ final class SimulatedStorageNode implements SimulatedNode {
     disk.setCapacityBytes(full ? disk.getUsedBytes() + freeBytes : Long.MAX_VALUE);
   }
 
-  /** Makes the node send altered shares to gateways, as a dishonest operator could. */
+  /**
+   * Makes the node send altered shares to gateways and forward altered puts, as a dishonest
+   * operator could.
+   */
   void setForgingShares(boolean enabled) {
     forgesShares = enabled;
   }

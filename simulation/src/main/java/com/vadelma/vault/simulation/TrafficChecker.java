@@ -65,6 +65,8 @@ final class TrafficChecker {
     List<Label> durableLabels = List.of();
     if (request instanceof Request.Put put && response instanceof Response.Done) {
       durableLabels = put.labels();
+    } else if (request instanceof Request.PutHeader header && response instanceof Response.Done) {
+      durableLabels = header.labels();
     } else if (response instanceof Response.Labels listing) {
       durableLabels = listing.labels();
     }
@@ -100,7 +102,7 @@ final class TrafficChecker {
     return Objects.requireNonNull(shares.get(label), "label that was never written");
   }
 
-  @SuppressWarnings("ReferenceEquality") // One round sends one object to all replicas.
+  /** One round sends one array to all replicas. */
   private void checkPut(StorageMember node, Request.Put put) {
     int pageBytes = scenario.settings().pageBytes();
     Invariant.ONE_ITEM_SIZE.check(
@@ -112,7 +114,8 @@ final class TrafficChecker {
       Label label = put.labels().get(index);
       checkIdentifier(node, label.high());
       Share earlier = shares.putIfAbsent(label, new Share(put));
-      Invariant.LABEL_WRITTEN_ONCE.check(earlier == null || earlier.put == put, label::toString);
+      Invariant.LABEL_WRITTEN_ONCE.check(
+          earlier == null || earlier.put.shares() == put.shares(), label::toString);
       Invariant.SHARES_ARE_DISTINCT.check(
           earlier != null
               || sharePrefixes.add(ByteBuffer.wrap(put.shares()).getLong(index * pageBytes)),

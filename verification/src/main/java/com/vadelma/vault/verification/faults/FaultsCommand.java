@@ -3,15 +3,18 @@ package com.vadelma.vault.verification.faults;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.verification.faults.RecordedRun.LoadSettings;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,16 @@ public final class FaultsCommand implements Callable<Integer> {
       description =
           "Start a PostgreSQL server as provider 3, and make it the target of the provider faults.")
   private boolean usesPostgresql;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      showDefaultValue = Help.Visibility.NEVER,
+      description = "A key of the topology's [settings] table, such as forward_writes=1.")
+  private Map<String, BigDecimal> settingValues = new TreeMap<>();
+
+  @Option(names = "--nodes-per-provider", paramLabel = "N", description = "Nodes in each provider.")
+  private int nodesPerProvider = 3;
 
   @Option(names = "--records", paramLabel = "N", description = "The number of records.")
   private int recordCount = 1000;
@@ -127,7 +140,10 @@ public final class FaultsCommand implements Callable<Integer> {
                 System.out)
             .runScenarios(
                 directory,
-                new LocalClusterOptions().setBasePort(basePort),
+                FaultyCluster.createOptions()
+                    .setBasePort(basePort)
+                    .setNodesPerProvider(nodesPerProvider)
+                    .overrideSettings(new SettingsOverrides(settingValues)),
                 usesPostgresql,
                 scenarios);
       } else {

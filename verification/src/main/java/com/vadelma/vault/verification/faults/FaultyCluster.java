@@ -79,7 +79,6 @@ final class FaultyCluster implements AutoCloseable {
             options
                 .setShardCount(SHARD_COUNT)
                 .setCacheMib(0)
-                .setShardSettings(SETTINGS)
                 .setGatewayHeapMib(768)
                 .setProviderHeapMib(256)
                 .setGatewayMainClass(CheckpointingGatewayMain.class.getName())
@@ -99,6 +98,11 @@ final class FaultyCluster implements AutoCloseable {
       MembershipFile.writeDurably(file, proxied);
     }
     enableCache(getGatewayNames().getFirst());
+  }
+
+  /** Returns options with {@link #SETTINGS}, which the caller may override. */
+  static LocalClusterOptions createOptions() {
+    return new LocalClusterOptions().setShardSettings(SETTINGS);
   }
 
   /** The smallest cache holds all records, so the other gateways have none and must read pages. */

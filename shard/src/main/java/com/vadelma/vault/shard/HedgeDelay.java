@@ -1,0 +1,21 @@
+package com.vadelma.vault.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** Derives the delay before a hedge from the recent latency of one kind of request. */
+final class HedgeDelay {
+  static final long MAX_NANOS = MILLISECONDS.toNanos(200);
+  private static final long MIN_NANOS = MILLISECONDS.toNanos(6);
+  private static final int LATENCY_MULTIPLE = 3;
+  private static final int LATENCY_SMOOTHING = 32;
+
+  private long meanLatencyNanos;
+
+  void recordLatency(long latencyNanos) {
+    meanLatencyNanos += (latencyNanos - meanLatencyNanos) / LATENCY_SMOOTHING;
+  }
+
+  long getNanos() {
+    return Math.clamp(meanLatencyNanos * LATENCY_MULTIPLE, MIN_NANOS, MAX_NANOS);
+  }
+}
