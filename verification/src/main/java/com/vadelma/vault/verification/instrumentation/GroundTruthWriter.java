@@ -43,8 +43,8 @@ final class GroundTruthWriter implements ShardObserver {
           request,
           timeoutNanos,
           response -> {
-            if (request instanceof Request.Get && !(response instanceof Response.Shares)) {
-              writeEvent(EventType.GET_FAILED);
+            if (request instanceof Request.Get get && !(response instanceof Response.Shares)) {
+              writeEvent(EventType.GET_FAILED, TruthEvent.truncateLabels(get.labels()));
             }
             callback.accept(response);
           });

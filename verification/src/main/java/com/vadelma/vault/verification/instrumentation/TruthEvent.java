@@ -35,7 +35,7 @@ public record TruthEvent(EventType type, long... values) {
     PAGE_READ,
     /** Time in microseconds and {@link #computeFingerprint} of a put or get. */
     REQUEST_SENT,
-    /** No values. A get had no reply in time, so its labels may be read again. */
+    /** The labels of a get that had no reply in time, whose pages may be read again. */
     GET_FAILED
   }
 

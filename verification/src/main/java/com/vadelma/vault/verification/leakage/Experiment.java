@@ -40,23 +40,31 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
 
   /** With {@code usesPostgresql}, the provider that runs the tests is a PostgreSQL server. */
   RunResult runTests(
-      Path directory, long seed, Collection<LinkingTest> tests, boolean usesPostgresql)
+      Path directory,
+      long seed,
+      Collection<LinkingTest> tests,
+      ClusterOverrides overrides,
+      boolean usesPostgresql)
       throws IOException {
     String[] settings = StatementLog.createSettings(StatementLog.SHORT_PARAMETER_BYTES);
     try (var server = usesPostgresql ? PostgresqlServer.startPrimary(settings) : null) {
-      return runTestsWith(server, directory, seed, tests);
+      return runTestsWith(server, directory, seed, tests, overrides);
     }
   }
 
   private RunResult runTestsWith(
-      @Nullable PostgresqlServer server, Path directory, long seed, Collection<LinkingTest> tests)
+      @Nullable PostgresqlServer server,
+      Path directory,
+      long seed,
+      Collection<LinkingTest> tests,
+      ClusterOverrides overrides)
       throws IOException {
     Path truthDirectory = directory.resolve("truth");
     var cluster =
         new InstrumentedCluster(
             directory.resolve("cluster"),
-            InstrumentedCluster.createOptions(server)
-                .setShardSettings(scale.createSettings(workload))
+            InstrumentedCluster.createOptions(overrides, server)
+                .overrideSettings(scale.createSettings(workload, overrides.getSettings()))
                 .setCacheMib(scale.getCacheMib(workload)),
             new InstrumentationOptions(
                 truthDirectory,
@@ -102,8 +110,8 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
               new Random(seed));
       scores.put(test, test.function.apply(run));
     }
-    boolean hadFaults = workload.hasFaults() || truth.hadFaults();
-    var checks = new ArrayList<>(LogChecks.checkLogs(logs, hadFaults));
+    var checks = new ArrayList<>(LogChecks.checkLogs(logs));
+    checks.addAll(RoundChecks.checkWithTruth(logs, truth));
     if (workload == Workload.FAULTY) {
       checks.addAll(FaultChecks.checkFaultTraffic(view));
     }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,17 @@ final class GroundTruth {
     final int round;
     final List<Entry> entries = new ArrayList<>(2);
 
+    /** The number of rounds that read the page. */
+    int readCount;
+
+    /** Whether a get of one of its labels failed since its last read began. */
+    boolean hasFailedGet;
+
+    /** Whether one leader read it twice with no such failure in between. */
+    boolean wasRereadWithoutFault;
+
+    private long lastReadingLeader = NONE;
+
     Page(int round) {
       this.round = round;
     }
@@ -55,7 +67,8 @@ final class GroundTruth {
   /** A store or cache miss of a record that fits in one page, with its previous one if any. */
   record Access(int round, long record, boolean isStore, @Nullable Access previous) {}
 
-  private record RoundEvents(long timeMicros, boolean isFirstOfLeader, List<TruthEvent> events) {}
+  /** {@code leader} identifies a leader by the time of its first round. */
+  private record RoundEvents(long timeMicros, long leader, List<TruthEvent> events) {}
 
   final List<Access> accesses = new ArrayList<>();
   final IntList leaderStartRounds = new IntArrayList();
@@ -77,7 +90,6 @@ final class GroundTruth {
   private final Long2ObjectOpenHashMap<Entry> lastVersions = new Long2ObjectOpenHashMap<>();
   private final Object2IntOpenHashMap<Entry> overwriteRounds = new Object2IntOpenHashMap<>();
   private int cursorRound;
-  private boolean hadFaults;
 
   /** Reads and merges the files of all gateways. */
   static GroundTruth readDirectory(Path directory) throws IOException {
@@ -129,9 +141,13 @@ final class GroundTruth {
     return pagesByLabel.get(label);
   }
 
-  /** Returns whether a get failed or the leader changed, as can happen on a busy machine. */
-  boolean hadFaults() {
-    return hadFaults;
+  /** Returns the number of rounds in which a gateway sent a request equal to {@code batch}. */
+  long countSendingRounds(Batch batch) {
+    LongArrayList pairs = sends.getOrDefault(batch.computeFingerprint(), new LongArrayList());
+    return IntStream.range(0, pairs.size() / 2)
+        .mapToLong(index -> pairs.getLong(2 * index + 1))
+        .distinct()
+        .count();
   }
 
   /** Returns whether every entry of a page that has some was overwritten up to {@code round}. */
@@ -163,18 +179,18 @@ final class GroundTruth {
         throw new IOException(file + " has the unknown format version " + version);
       }
       List<TruthEvent> events = new ArrayList<>();
-      boolean isFirstOfLeader = false;
+      long leader = NONE;
       while (true) {
         TruthEvent event = TruthEvent.readEvent(input);
         switch (event.type()) {
           case LEADER_STARTED -> {
-            isFirstOfLeader = true;
+            leader = NONE;
             events = new ArrayList<>();
           }
           case ROUND_STARTED -> {
             events = new ArrayList<>();
-            rounds.add(new RoundEvents(event.values()[0], isFirstOfLeader, events));
-            isFirstOfLeader = false;
+            leader = leader == NONE ? event.values()[0] : leader;
+            rounds.add(new RoundEvents(event.values()[0], leader, events));
           }
           default -> events.add(event);
         }
@@ -187,9 +203,8 @@ final class GroundTruth {
   private void addRound(RoundEvents roundEvents) {
     int round = getRoundCount();
     roundTimesMicros.add(roundEvents.timeMicros);
-    if (roundEvents.isFirstOfLeader) {
+    if (roundEvents.timeMicros == roundEvents.leader) {
       leaderStartRounds.add(round);
-      hadFaults |= readCounts.intStream().anyMatch(count -> count > 0);
     }
     readCounts.add(0);
     sweepCounts.add(0);
@@ -197,8 +212,11 @@ final class GroundTruth {
       long[] values = event.values();
       switch (event.type()) {
         case PAGE_WRITTEN -> addWrite(round, values);
-        case PAGE_READ -> addRead(round, values);
-        case GET_FAILED -> hadFaults = true;
+        case PAGE_READ -> addRead(round, roundEvents.leader, values);
+        case GET_FAILED ->
+            Arrays.stream(values)
+                .filter(this::isPageLabel)
+                .forEach(label -> pagesByLabel.get(label).hasFailedGet = true);
         default -> {
           LongArrayList times = sends.computeIfAbsent(values[1], _ -> new LongArrayList(6));
           times.add(values[0]);
@@ -230,9 +248,15 @@ final class GroundTruth {
     }
   }
 
-  private void addRead(int round, long[] values) {
+  private void addRead(int round, long leader, long[] values) {
     readCounts.set(round, readCounts.getInt(round) + 1);
     Page page = pagesBySlot.get(values[0]);
+    if (page != null) {
+      page.readCount++;
+      page.wasRereadWithoutFault |= page.lastReadingLeader == leader && !page.hasFailedGet;
+      page.lastReadingLeader = leader;
+      page.hasFailedGet = false;
+    }
     if (values[1] == 1 && page != null) {
       sweepCounts.set(round, sweepCounts.getInt(round) + 1);
       cursorRound = Math.max(cursorRound, page.round);

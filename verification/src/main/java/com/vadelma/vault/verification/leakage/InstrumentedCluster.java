@@ -34,8 +34,9 @@ final class InstrumentedCluster implements AutoCloseable {
   private final Map<String, Closeable> stopActions = new HashMap<>();
 
   /** Makes {@code server}, which logs its statements, provider 0. Does nothing if it is null. */
-  static LocalClusterOptions createOptions(@Nullable PostgresqlServer server) {
-    var options = new LocalClusterOptions();
+  static LocalClusterOptions createOptions(
+      ClusterOverrides overrides, @Nullable PostgresqlServer server) {
+    LocalClusterOptions options = overrides.createOptions();
     return server == null
         ? options
         : options.setPostgresqlProvider(0, PostgresqlServer.describeConnection(server.getPort()));

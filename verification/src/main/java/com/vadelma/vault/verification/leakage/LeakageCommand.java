@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -72,6 +73,8 @@ public final class LeakageCommand implements Callable<Integer> {
       description = "With --workload, switch these off, one in each run: ${COMPLETION-CANDIDATES}.")
   private List<Mechanism> mechanisms = new ArrayList<>();
 
+  @Mixin private ClusterOverrides overrides = new ClusterOverrides();
+
   @Option(
       names = "--cluster",
       paramLabel = "FILE",
@@ -81,7 +84,8 @@ public final class LeakageCommand implements Callable<Integer> {
   @Option(
       names = "--had-faults",
       description =
-          "With --cluster, allow labels in two rounds, as after a fault or change of leader.")
+          "With --cluster, allow repeated reads and late replicas, as after a fault or change of"
+              + " leader.")
   private boolean hadFaults;
 
   @Override
@@ -96,11 +100,14 @@ public final class LeakageCommand implements Callable<Integer> {
       throw new ConfigException(
           "--cluster and --workload faulty need provider nodes; omit them or --postgresql");
     }
+    // Refuses an invalid --set before any cluster starts.
+    overrides.getSettings();
     var report = new Report(specification.commandLine().getOut());
     if (clusterFile != null) {
-      report.printChecks(
-          "Exact checks on the request logs of " + clusterFile,
-          LogChecks.checkLogs(ProviderLog.readLogs(ClusterFile.read(clusterFile)), hadFaults));
+      List<ProviderLog> logs = ProviderLog.readLogs(ClusterFile.read(clusterFile));
+      var checks = new ArrayList<>(LogChecks.checkLogs(logs));
+      checks.addAll(RoundChecks.checkLogs(logs, hadFaults));
+      report.printChecks("Exact checks on the request logs of " + clusterFile, checks);
     } else {
       runClusters(report);
     }
@@ -116,7 +123,12 @@ public final class LeakageCommand implements Callable<Integer> {
     Scale scale = small ? Scale.SMALL : Scale.FULL;
     try (var suite =
         new LeakageSuite(
-            directory, seed, usesPostgresql, clusterCount, specification.commandLine().getErr())) {
+            directory,
+            seed,
+            overrides,
+            usesPostgresql,
+            clusterCount,
+            specification.commandLine().getErr())) {
       if (workloads.isEmpty()) {
         suite.runSuite(scale, report);
       } else {

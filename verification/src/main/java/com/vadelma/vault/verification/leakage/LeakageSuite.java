@@ -1,6 +1,7 @@
 package com.vadelma.vault.verification.leakage;
 
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.shard.Mechanism;
 import com.vadelma.vault.verification.leakage.Criteria.Row;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -22,6 +23,7 @@ import java.util.stream.Collectors;
 final class LeakageSuite implements AutoCloseable {
   private final Path directory;
   private final long seed;
+  private final ClusterOverrides overrides;
   private final boolean usesPostgresql;
   private final PrintWriter progress;
   private final ExecutorService executor;
@@ -31,9 +33,15 @@ final class LeakageSuite implements AutoCloseable {
   }
 
   LeakageSuite(
-      Path directory, long seed, boolean usesPostgresql, int clusterCount, PrintWriter progress) {
+      Path directory,
+      long seed,
+      ClusterOverrides overrides,
+      boolean usesPostgresql,
+      int clusterCount,
+      PrintWriter progress) {
     this.directory = directory;
     this.seed = seed;
+    this.overrides = overrides;
     this.usesPostgresql = usesPostgresql;
     this.progress = progress;
     executor = Executors.newFixedThreadPool(clusterCount);
@@ -44,7 +52,10 @@ final class LeakageSuite implements AutoCloseable {
     Future<List<CheckResult>> markerChecks =
         submitRun(
             MarkerExperiment.NAME,
-            usesPostgresql ? MarkerExperiment::runPostgresqlChecks : MarkerExperiment::runChecks);
+            path ->
+                usesPostgresql
+                    ? MarkerExperiment.runPostgresqlChecks(path, overrides)
+                    : MarkerExperiment.runChecks(path, overrides));
     List<Row> rows =
         Criteria.listRows(scale).stream()
             .filter(row -> !usesPostgresql || row.experiment().workload() != Workload.FAULTY)
@@ -53,17 +64,7 @@ final class LeakageSuite implements AutoCloseable {
     report.printChecks(
         "Exact checks with sequential ids and all-zero records", waitForRun(markerChecks));
     report.printRunChecks(results);
-    if (results.values().stream()
-        .flatMap(result -> result.checks().stream())
-        .noneMatch(check -> check.name().equals(LogChecks.READ_ONCE))) {
-      report.printChecks(
-          "Exact checks on rounds",
-          List.of(
-              new CheckResult(
-                  LogChecks.READ_ONCE,
-                  false,
-                  "every run had a timeout or election; lower --parallel")));
-    }
+    report.printChecks("Controls of the exact checks", List.of(checkReadOnceControl(results)));
     report.printRows(
         "Linking tests: success must be at most the limit",
         rows.stream().filter(row -> !row.isControl()).toList(),
@@ -73,6 +74,20 @@ final class LeakageSuite implements AutoCloseable {
         rows.stream().filter(Row::isControl).toList(),
         results);
     report.printCosts(results);
+  }
+
+  private static CheckResult checkReadOnceControl(Map<Experiment, RunResult> results) {
+    List<String> failures =
+        results.entrySet().stream()
+            .filter(run -> run.getKey().disabledMechanisms().contains(Mechanism.READ_ONCE))
+            .flatMap(run -> run.getValue().checks().stream())
+            .filter(check -> check.name().equals(RoundChecks.READ_ONCE) && !check.passed())
+            .map(CheckResult::detail)
+            .toList();
+    return new CheckResult(
+        "Without read-once, labels are read in two rounds",
+        !failures.isEmpty(),
+        String.join("; ", failures));
   }
 
   /** Runs every test on each of {@code experiments}, without limits. */
@@ -107,7 +122,8 @@ final class LeakageSuite implements AutoCloseable {
                     experiment,
                     submitRun(
                         experiment.getName(),
-                        path -> experiment.runTests(path, seed, tests, usesPostgresql))));
+                        path ->
+                            experiment.runTests(path, seed, tests, overrides, usesPostgresql))));
     var results = new LinkedHashMap<Experiment, RunResult>();
     for (Map.Entry<Experiment, Future<RunResult>> run : runs.entrySet()) {
       try {

@@ -2,36 +2,25 @@ package com.vadelma.vault.verification.leakage;
 
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** The exact checks that need only request logs. They work with any number of shards. */
 final class LogChecks {
   static final String SHARED_IDENTIFIERS = "No label or other identifier is at two providers";
-  static final String WRITE_ONCE = "No label is written in two rounds";
-  static final String READ_ONCE = "No label is read in two rounds";
+
   static final String LABEL_ORDER = "Requests are sorted by label";
 
   private LogChecks() {}
 
-  /** The checks on rounds hold only for a run without faults or changes of leader. */
-  static List<CheckResult> checkLogs(List<ProviderLog> logs, boolean hadFaults) {
-    List<CheckResult> results = new ArrayList<>();
-    results.add(checkItemSize(logs));
-    results.add(checkSharedIdentifiers(logs));
-    results.add(checkLabelRandomness(logs));
-    results.add(checkLabelOrder(logs));
-    if (!hadFaults) {
-      results.add(checkSingleRound(WRITE_ONCE, logs, Batch::isPut));
-      results.add(checkSingleRound(READ_ONCE, logs, Batch::isGet));
-    }
-    return results;
+  static List<CheckResult> checkLogs(List<ProviderLog> logs) {
+    return List.of(
+        checkItemSize(logs),
+        checkSharedIdentifiers(logs),
+        checkLabelRandomness(logs),
+        checkLabelOrder(logs));
   }
 
   private static CheckResult checkItemSize(List<ProviderLog> logs) {
@@ -107,37 +96,5 @@ final class LogChecks {
       }
     }
     return true;
-  }
-
-  /** A label may appear again only at another node, as a replica or a hedge of its round. */
-  private static CheckResult checkSingleRound(
-      String name, List<ProviderLog> logs, Predicate<Batch> filter) {
-    long labelCount = 0;
-    long repeatCount = 0;
-    for (ProviderLog log : logs) {
-      var batchesByLabel = new Long2ObjectOpenHashMap<List<Batch>>();
-      for (Batch batch : log.batches().stream().filter(filter).toList()) {
-        for (long label : batch.labels()) {
-          List<Batch> earlier = batchesByLabel.computeIfAbsent(label, _ -> new ArrayList<>(3));
-          if (earlier.stream().allMatch(other -> isCopy(other, batch))) {
-            earlier.add(batch);
-          } else {
-            repeatCount++;
-          }
-        }
-      }
-      labelCount += batchesByLabel.size();
-    }
-    return new CheckResult(
-        name,
-        repeatCount == 0 && labelCount > 0,
-        repeatCount + " repeats of " + labelCount + " labels");
-  }
-
-  /** Hedges are regrouped by replica set, but the replicas of a put receive equal requests. */
-  private static boolean isCopy(Batch earlier, Batch later) {
-    return earlier.node() != later.node()
-        && later.timeMicros() - earlier.timeMicros() < Batch.COPY_WINDOW_MICROS
-        && (later.isGet() || Arrays.equals(earlier.labels(), later.labels()));
   }
 }

@@ -37,16 +37,17 @@ final class MarkerExperiment {
 
   private MarkerExperiment() {}
 
-  static List<CheckResult> runChecks(Path directory) throws IOException, InterruptedException {
-    return runChecks(directory, null);
+  static List<CheckResult> runChecks(Path directory, ClusterOverrides overrides)
+      throws IOException, InterruptedException {
+    return runChecks(directory, overrides, null);
   }
 
   /** Runs the same checks with a PostgreSQL server as provider 0. */
-  static List<CheckResult> runPostgresqlChecks(Path directory)
+  static List<CheckResult> runPostgresqlChecks(Path directory, ClusterOverrides overrides)
       throws IOException, InterruptedException {
     try (var server =
         PostgresqlServer.startPrimary(StatementLog.createSettings(StatementLog.WHOLE_PARAMETERS))) {
-      List<CheckResult> results = runChecks(directory, server);
+      List<CheckResult> results = runChecks(directory, overrides, server);
       results.add(checkServerShares(server));
       results.add(checkServerFiles(server));
       return results;
@@ -96,12 +97,13 @@ final class MarkerExperiment {
         .toList();
   }
 
-  private static List<CheckResult> runChecks(Path directory, @Nullable PostgresqlServer server)
+  private static List<CheckResult> runChecks(
+      Path directory, ClusterOverrides overrides, @Nullable PostgresqlServer server)
       throws IOException, InterruptedException {
     var cluster =
         new InstrumentedCluster(
             directory.resolve("cluster"),
-            InstrumentedCluster.createOptions(server).setCacheMib(1),
+            InstrumentedCluster.createOptions(overrides, server).setCacheMib(1),
             new InstrumentationOptions(null, Set.of(), 0),
             false);
     LocalCluster nodes = cluster.nodes;
@@ -120,7 +122,8 @@ final class MarkerExperiment {
     List<ProviderLog> logs = cluster.readLogs(server);
     results.add(checkFiles(nodes));
     results.add(checkShares(nodes));
-    results.addAll(LogChecks.checkLogs(logs, true));
+    results.addAll(LogChecks.checkLogs(logs));
+    results.addAll(RoundChecks.checkLogs(logs, true));
     return results;
   }
 

@@ -68,7 +68,7 @@ final class Report {
         (experiment, result) -> {
           RunResult.Cost cost = result.cost();
           printLine(
-              "%-44s %9.1f %10.2f %8.2f %6.2f %9.3f %8d %7.1f",
+              "%-44s %9.1f %10.3f %8.3f %6.2f %9.3f %8d %7.1f",
               experiment.getName(),
               cost.operationsPerRound(),
               cost.sharesWritten(),

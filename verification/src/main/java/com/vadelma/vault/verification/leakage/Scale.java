@@ -1,6 +1,9 @@
 package com.vadelma.vault.verification.leakage;
 
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.deployment.SettingsOverrides;
+import java.math.BigDecimal;
+import java.util.TreeMap;
 
 /**
  * The size of the suite. Runs are shortened in ways that do not change which pages share a round:
@@ -42,8 +45,11 @@ enum Scale {
   }
 
   int getPageBytes(Workload workload) {
-    return ShardSettings.DEFAULT.pageBytes()
-        / (getRecordCount(workload) > MAX_RECORDS_AT_FULL_SIZE ? SIZE_DIVISOR : 1);
+    return ShardSettings.DEFAULT.pageBytes() / getSizeDivisor(workload);
+  }
+
+  private int getSizeDivisor(Workload workload) {
+    return getRecordCount(workload) > MAX_RECORDS_AT_FULL_SIZE ? SIZE_DIVISOR : 1;
   }
 
   /** Returns the operations in which the sweep passes once over the store. */
@@ -60,17 +66,16 @@ enum Scale {
     return Math.max(1, (int) (0.05 * getRecordCount(workload) * getPageBytes(workload) / 2) >> 20);
   }
 
-  ShardSettings createSettings(Workload workload) {
-    ShardSettings defaults = ShardSettings.DEFAULT;
-    return new ShardSettings(
-        getPageBytes(workload),
-        defaults.spaceFactor(),
+  /** Applies {@code overrides} to the workload's settings, and then shrinks the page size. */
+  SettingsOverrides createSettings(Workload workload, SettingsOverrides overrides) {
+    int roundDelayMicros =
         workload.isSequential()
             ? 0
-            : workload.operationsPerRound * 1_000_000 / busyOperationsPerSecond,
-        defaults.erasureDeadlineSeconds(),
-        defaults.nodeReplacementSeconds(),
-        defaults.minPadPoolSize(),
-        defaults.relocationFloor());
+            : workload.operationsPerRound * 1_000_000 / busyOperationsPerSecond;
+    int pageBytes = overrides.toSettings().pageBytes() / getSizeDivisor(workload);
+    var values = new TreeMap<>(overrides.values());
+    values.putIfAbsent("round_delay_micros", BigDecimal.valueOf(roundDelayMicros));
+    values.put("page_bytes", BigDecimal.valueOf(pageBytes));
+    return new SettingsOverrides(values);
   }
 }

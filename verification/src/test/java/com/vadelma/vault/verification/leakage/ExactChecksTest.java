@@ -82,7 +82,7 @@ class ExactChecksTest {
     appendRequest(0, "put", 512, List.of(firstLabels.get(0)));
     appendRequest(1, "get", 512, List.of(firstLabels.get(1)));
     assertThat(findFailures(text -> text))
-        .containsExactly(LogChecks.WRITE_ONCE, LogChecks.READ_ONCE);
+        .containsExactly(RoundChecks.WRITE_ONCE, RoundChecks.READ_ONCE);
   }
 
   @Test
@@ -161,7 +161,10 @@ class ExactChecksTest {
               "p" + provider, "provider", provider, file, directory, file, directory, "", 0));
     }
     var cluster = new ClusterFile(List.of(), directory, directory, nodes);
-    return LogChecks.checkLogs(ProviderLog.readLogs(cluster), false).stream()
+    List<ProviderLog> parsedLogs = ProviderLog.readLogs(cluster);
+    return Stream.concat(
+            LogChecks.checkLogs(parsedLogs).stream(),
+            RoundChecks.checkLogs(parsedLogs, false).stream())
         .filter(check -> !check.passed())
         .map(CheckResult::name)
         .toList();

@@ -11,7 +11,7 @@ class PostgresqlLeakageTest {
   @Test
   void exactChecksPassOnWhatTheServerReceivesAndHolds(@TempDir Path directory)
       throws IOException, InterruptedException {
-    assertThat(MarkerExperiment.runPostgresqlChecks(directory))
+    assertThat(MarkerExperiment.runPostgresqlChecks(directory, new ClusterOverrides()))
         .isNotEmpty()
         .allMatch(CheckResult::passed);
   }

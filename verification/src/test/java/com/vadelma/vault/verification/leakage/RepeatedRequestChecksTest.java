@@ -1,0 +1,177 @@
+package com.vadelma.vault.verification.leakage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.gateway.Instrumentation;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.verification.instrumentation.InstrumentationOptions;
+import com.vadelma.vault.verification.instrumentation.TruthEvent;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the checks on rounds, hedges and repair against a scripted leader, correct and broken. */
+class RepeatedRequestChecksTest {
+  private static final Response.NodeState NODE_STATE = new Response.NodeState(1, false);
+  private static final Response SHARES = new Response.Shares(NODE_STATE, List.of());
+  private static final Response TIMEOUT = new Response.Unreachable("timeout");
+
+  @TempDir Path directory;
+  private final List<Batch> batches = new ArrayList<>();
+  private final List<ProviderLog> logs = List.of(new ProviderLog(batches, IntSet.of(512)));
+  private Instrumentation instrumentation;
+  private long arrivalDelayMicros;
+
+  /** Writes four pages, whose slots equal their labels, and reads 10 and 20. */
+  @BeforeEach
+  void writeAndReadPages() throws IOException {
+    instrumentation = new InstrumentationOptions(directory, Set.of(), 0).createInstrumentation();
+    instrumentation.observer().onLeaderStarted(0);
+    startRound();
+    for (long slot : new long[] {10, 20, 40, 80}) {
+      instrumentation
+          .observer()
+          .onPageWritten(0, slot, 0, toLabels(slot, slot + 1, slot + 2, slot + 3), List.of());
+    }
+    sendPut(0, 10, 20, 40, 80);
+    sendPut(1, 10, 20, 40, 80);
+    readPages(0, SHARES, 10, 20);
+  }
+
+  @Test
+  void failedGetAllowsOneMoreReadOfItsOwnLabelsOnly() throws IOException {
+    readPages(0, TIMEOUT, 40, 80);
+    readPages(0, SHARES, 40, 80);
+    assertThat(findFailuresWithTruth()).isEmpty();
+
+    readPages(1, SHARES, 10);
+    assertThat(findFailuresWithTruth()).containsExactly("1 of 4 labels {sent in a second round=1}");
+    readPages(1, SHARES, 40);
+    assertThat(findFailuresWithTruth()).containsExactly("2 of 4 labels {sent in a second round=2}");
+  }
+
+  @Test
+  void newLeaderMayReadEachLabelOnce() throws IOException {
+    instrumentation.observer().onLeaderStarted(0);
+    readPages(0, SHARES, 10, 20);
+    assertThat(findFailuresWithTruth()).isEmpty();
+
+    readPages(1, SHARES, 10);
+    assertThat(findFailuresWithTruth()).containsExactly("1 of 2 labels {sent in a second round=1}");
+  }
+
+  @Test
+  void findsARepeatedGetThatTheLeaderDidNotReport() throws IOException {
+    logRequest(0, "get", 10);
+    assertThat(findFailuresWithTruth()).containsExactly("1 of 2 labels {repeated at one node=1}");
+  }
+
+  @Test
+  void findsAPutThatIsSentAgainInALaterRound() throws IOException {
+    sendPut(2, 10, 20, 40, 80);
+    assertThat(findFailuresWithTruth()).containsExactly("4 of 4 labels {sent in a second round=4}");
+  }
+
+  @Test
+  void lateReplicaIsAFaultButNoSecondRound() throws IOException {
+    sendPut(0, 160);
+    arrivalDelayMicros = Batch.COPY_WINDOW_MICROS;
+    sendPut(1, 160);
+    assertThat(findFailuresWithTruth()).isEmpty();
+    assertThat(listFailures(RoundChecks.checkLogs(logs, true))).isEmpty();
+    assertThat(listFailures(RoundChecks.checkLogs(logs, false)))
+        .singleElement()
+        .asString()
+        .contains("at two nodes over 5 s apart");
+  }
+
+  @Test
+  void findsALabelInTwoDifferentPutsDespiteFaults() {
+    sendPut(2, 10, 160);
+    assertThat(listFailures(RoundChecks.checkLogs(logs, true)))
+        .containsExactly("1 of 5 labels {in different requests=1}");
+  }
+
+  @Test
+  void findsAHedgeOrRepairThatSelectsLabels() throws IOException {
+    sendGet(1, SHARES, 10, 20);
+    logRequest(0, Batch.REPAIR, 10, 20);
+    assertThat(findFaultTrafficFailures()).containsExactly("Repair copies whole put requests");
+    logRequest(0, Batch.REPAIR, 40, 80);
+    assertThat(findFaultTrafficFailures()).isEmpty();
+
+    readPages(0, SHARES, 40, 80);
+    sendGet(1, SHARES, 40);
+    assertThat(findFaultTrafficFailures()).containsExactly("A hedge repeats a whole get request");
+  }
+
+  /** Rounds are ordered by their start times, which must therefore differ. */
+  private void startRound() {
+    long previousMicros = TruthEvent.getTimeMicros();
+    while (TruthEvent.getTimeMicros() == previousMicros) {
+      Thread.onSpinWait();
+    }
+    instrumentation.observer().onRoundStarted(0, 0);
+  }
+
+  private void readPages(int node, Response response, long... slots) {
+    startRound();
+    for (long slot : slots) {
+      instrumentation.observer().onPageRead(0, slot, List.of(), false);
+    }
+    sendGet(node, response, slots);
+  }
+
+  private void sendGet(int node, Response response, long... labels) {
+    sendRequest(new Request.Get(toLabels(labels)), response);
+    logRequest(node, "get", labels);
+  }
+
+  private void sendPut(int node, long... labels) {
+    sendRequest(
+        new Request.Put(0, new Label(0, 0), toLabels(labels), new byte[512 * labels.length]),
+        new Response.Done(NODE_STATE));
+    logRequest(node, "put", labels);
+  }
+
+  private void sendRequest(Request request, Response response) {
+    instrumentation
+        .transportDecorator()
+        .apply((_, _, _, callback) -> callback.accept(response))
+        .send(null, request, 0, _ -> {});
+  }
+
+  private void logRequest(int node, String operation, long... labels) {
+    long timeMicros = TruthEvent.getTimeMicros() + arrivalDelayMicros;
+    batches.add(new Batch(node, timeMicros, operation, "", "", 0, labels, labels, new long[0]));
+  }
+
+  private static List<Label> toLabels(long... prefixes) {
+    return Arrays.stream(prefixes).mapToObj(prefix -> new Label(prefix, 0)).toList();
+  }
+
+  private List<String> findFailuresWithTruth() throws IOException {
+    return listFailures(RoundChecks.checkWithTruth(logs, GroundTruth.readDirectory(directory)));
+  }
+
+  private List<String> findFaultTrafficFailures() throws IOException {
+    var view = new ProviderView(batches, GroundTruth.readDirectory(directory));
+    return FaultChecks.checkFaultTraffic(view).stream()
+        .filter(check -> !check.passed())
+        .map(CheckResult::name)
+        .toList();
+  }
+
+  private static List<String> listFailures(List<CheckResult> checks) {
+    return checks.stream().filter(check -> !check.passed()).map(CheckResult::detail).toList();
+  }
+}
