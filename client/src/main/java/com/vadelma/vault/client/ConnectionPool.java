@@ -40,6 +40,7 @@ final class ConnectionPool {
   private final Map<Channel, Connection> connections = new HashMap<>();
   private final Set<Channel> connectingChannels = new HashSet<>();
   private final SequencedSet<Exchange> queue = new LinkedHashSet<>();
+  private final Set<Exchange> outstandingExchanges = new HashSet<>();
 
   /** One element for each further request that a connection can carry. */
   private final ArrayDeque<Connection> freeSlots = new ArrayDeque<>();
@@ -51,12 +52,13 @@ final class ConnectionPool {
       Bootstrap template,
       EventLoop eventLoop,
       SslContext sslContext,
-      ClientConfig config) {
+      ClientConfig config,
+      int maxConnections) {
     this.gateway = gateway;
     this.eventLoop = eventLoop;
     this.sslContext = sslContext;
     bootstrap = template.clone(eventLoop).handler(new TlsInitializer());
-    maxConnections = Math.ceilDiv(config.connectionsPerGateway, config.threadCount);
+    this.maxConnections = maxConnections;
     maxQueuedRequests = Math.ceilDiv(config.maxQueuedRequests, config.threadCount);
     maxOnDemandHandshakes = config.http2 ? 1 : MAX_ON_DEMAND_HANDSHAKES;
     timeoutNanos = config.attemptTimeout.toNanos();
@@ -72,7 +74,14 @@ final class ConnectionPool {
     }
     Future<?> timer =
         eventLoop.schedule(() -> expire(exchange), getTimeoutNanos(exchange), TimeUnit.NANOSECONDS);
-    exchange.result.whenComplete((response, failure) -> timer.cancel(false));
+    outstandingExchanges.add(exchange);
+    gateway.recordExchangeStart();
+    exchange.result.whenComplete(
+        (response, failure) -> {
+          timer.cancel(false);
+          outstandingExchanges.remove(exchange);
+          gateway.recordExchangeEnd(response != null);
+        });
     queue.add(exchange);
     dispatch();
   }
@@ -96,6 +105,15 @@ final class ConnectionPool {
     if (!exchange.result.isDone()) {
       gateway.reachable = false;
       exchange.fail("no response from " + gateway.url + ": " + cause);
+    }
+  }
+
+  /** Fails the attempts that their callers will repeat at another gateway. */
+  void abortRetriedExchanges() {
+    for (Exchange exchange : List.copyOf(outstandingExchanges)) {
+      if (exchange.isRetried.getAsBoolean()) {
+        abortExchange(exchange, "the gateway is silent");
+      }
     }
   }
 
@@ -135,10 +153,14 @@ final class ConnectionPool {
     exchange.timedOut = true;
     String cause =
         "timeout after " + TimeUnit.NANOSECONDS.toMillis(getTimeoutNanos(exchange)) + " ms";
+    abortExchange(
+        exchange, exchange.abortAction == null ? cause + " without a free connection" : cause);
+  }
+
+  private void abortExchange(Exchange exchange, String cause) {
     Runnable abortAction = exchange.abortAction;
     if (abortAction == null) {
       queue.remove(exchange);
-      cause += " without a free connection";
     } else {
       eventLoop.execute(abortAction);
     }

@@ -3,6 +3,7 @@ package com.vadelma.vault.client;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class Exchange {
 
   /** Aborts the transfer. Null until the request is handed to a connection. */
   @Nullable Runnable abortAction;
+
+  /** Whether the caller repeats the request at another gateway if this attempt fails now. */
+  BooleanSupplier isRetried = () -> false;
 
   boolean timedOut;
 

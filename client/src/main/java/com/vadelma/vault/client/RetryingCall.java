@@ -46,6 +46,7 @@ final class RetryingCall {
   private void sendAttempt() {
     gatewayIndex = router.chooseGateway(request.path(), gatewayIndex);
     var exchange = new Exchange(request, expectedResponseBytes);
+    exchange.isRetried = this::hasTimeForRetry;
     transport
         .send(gatewayIndex, exchange)
         .whenComplete(
@@ -92,6 +93,10 @@ final class RetryingCall {
     return seconds != null && seconds.matches("[0-9]{1,6}")
         ? TimeUnit.SECONDS.toNanos(Long.parseLong(seconds))
         : 0;
+  }
+
+  private boolean hasTimeForRetry() {
+    return System.nanoTime() + MAX_BACKOFF_NANOS - deadlineNanos < 0;
   }
 
   private boolean scheduleRetry(long minDelayNanos) {

@@ -3,7 +3,6 @@ package com.vadelma.vault.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses the gateway for a request: the leader of the record's shard if that is known and
@@ -18,37 +17,20 @@ import java.util.concurrent.TimeUnit;
  * </pre>
  */
 final class Router {
-  private static final long PROBE_INTERVAL_MILLIS = 500;
   private static final int SHARD_MASK = 0xffff;
-  private static final ApiRequest ROUTING_REQUEST = ApiRequest.of("GET", "/v1/routing");
 
-  private final Transport transport;
   private final List<Gateway> gateways;
   private final int[] shardCache;
 
-  /** Confined to the first I/O thread. */
-  private final boolean[] probeInFlight;
-
   private volatile int[] leaderByShard = {};
 
-  Router(Transport transport, int cacheSize) {
-    this.transport = transport;
-    gateways = transport.gateways;
+  Router(List<Gateway> gateways, int cacheSize) {
+    this.gateways = gateways;
     shardCache = new int[cacheSize];
-    probeInFlight = new boolean[gateways.size()];
   }
 
-  void startProbes() {
-    if (gateways.size() > 1) {
-      transport
-          .eventLoops
-          .getFirst()
-          .scheduleWithFixedDelay(
-              this::probeGateways,
-              PROBE_INTERVAL_MILLIS,
-              PROBE_INTERVAL_MILLIS,
-              TimeUnit.MILLISECONDS);
-    }
+  boolean isLeaderRoutingEnabled() {
+    return shardCache.length > 0;
   }
 
   /** Returns a gateway index for {@code path}, other than {@code excludedIndex} if possible. */
@@ -105,33 +87,8 @@ final class Router {
     return hash;
   }
 
-  private void probeGateways() {
-    int routingSource = shardCache.length > 0 ? chooseGateway("", -1) : -1;
-    for (int index = 0; index < gateways.size(); index++) {
-      if (!probeInFlight[index] && (index == routingSource || !gateways.get(index).reachable)) {
-        probeGateway(index);
-      }
-    }
-  }
-
-  private void probeGateway(int index) {
-    probeInFlight[index] = true;
-    transport
-        .send(index, ROUTING_REQUEST)
-        .whenComplete(
-            (response, failure) -> {
-              probeInFlight[index] = false;
-              if (response != null) {
-                gateways.get(index).reachable = true;
-                if (response.getStatus() == 200) {
-                  updateLeaders(response.parseJson());
-                }
-              }
-            });
-  }
-
   /** Ignores leaders outside the configured URLs, so that the token goes nowhere else. */
-  private void updateLeaders(JsonNode routing) {
+  void updateLeaders(JsonNode routing) {
     List<String> urls = gateways.stream().map(gateway -> gateway.url.toString()).toList();
     leaderByShard =
         routing.path("leaders").valueStream().mapToInt(url -> urls.indexOf(url.asText())).toArray();

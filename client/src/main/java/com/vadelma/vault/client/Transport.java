@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -33,6 +34,9 @@ final class Transport implements AutoCloseable {
   final List<EventLoop> eventLoops = new ArrayList<>();
   private final EventLoopGroup group;
   private final ConnectionPool[][] pools;
+
+  /** One more connection to each gateway, so that a probe never queues behind slow requests. */
+  private final ConnectionPool[] probePools;
 
   Transport(ClientConfig config, TrustManagerFactory trust) throws IOException {
     SslContext sslContext = createSslContext(trust, config.http2);
@@ -47,14 +51,20 @@ final class Transport implements AutoCloseable {
         new Bootstrap()
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
-    pools = new ConnectionPool[eventLoops.size()][];
-    for (int index = 0; index < pools.length; index++) {
-      EventLoop eventLoop = eventLoops.get(index);
-      pools[index] =
-          gateways.stream()
-              .map(gateway -> new ConnectionPool(gateway, template, eventLoop, sslContext, config))
-              .toArray(ConnectionPool[]::new);
-    }
+    BiFunction<EventLoop, Integer, ConnectionPool[]> createPools =
+        (eventLoop, maxConnections) ->
+            gateways.stream()
+                .map(
+                    gateway ->
+                        new ConnectionPool(
+                            gateway, template, eventLoop, sslContext, config, maxConnections))
+                .toArray(ConnectionPool[]::new);
+    int connectionsPerPool = Math.ceilDiv(config.connectionsPerGateway, config.threadCount);
+    pools =
+        eventLoops.stream()
+            .map(eventLoop -> createPools.apply(eventLoop, connectionsPerPool))
+            .toArray(ConnectionPool[][]::new);
+    probePools = createPools.apply(eventLoops.getFirst(), 1);
   }
 
   private static SslContext createSslContext(TrustManagerFactory trust, boolean http2)
@@ -74,10 +84,6 @@ final class Transport implements AutoCloseable {
   }
 
   /** Makes one attempt. A call from an I/O thread stays on that thread. */
-  CompletableFuture<ApiResponse> send(int gatewayIndex, ApiRequest request) {
-    return send(gatewayIndex, new Exchange(request, 0));
-  }
-
   CompletableFuture<ApiResponse> send(int gatewayIndex, Exchange exchange) {
     int loopIndex = findCurrentLoop();
     if (loopIndex >= 0) {
@@ -92,6 +98,22 @@ final class Transport implements AutoCloseable {
       exchange.fail("the client is closed");
     }
     return exchange.result;
+  }
+
+  /** Must be called on the first I/O thread. */
+  CompletableFuture<ApiResponse> sendProbe(int gatewayIndex, ApiRequest request) {
+    var exchange = new Exchange(request, 0);
+    probePools[gatewayIndex].submit(exchange);
+    return exchange.result;
+  }
+
+  void abortRetriedExchanges(Gateway gateway) {
+    forEachPool(
+        pool -> {
+          if (pool.gateway == gateway) {
+            pool.abortRetriedExchanges();
+          }
+        });
   }
 
   /** Returns the index of the calling I/O thread, or -1 on any other thread. */

@@ -44,9 +44,9 @@ public final class VaultClient implements AutoCloseable {
     TrustManagerFactory trust = readTrust(config.getCaFile());
     streams = new ResponseStreams(trust);
     transport = new Transport(config, trust);
-    router = new Router(transport, config.routeCacheSize);
+    router = new Router(transport.gateways, config.routeCacheSize);
     retryTimeoutNanos = config.retryTimeout.toNanos();
-    router.startProbes();
+    new GatewayMonitor(transport, router).start();
   }
 
   /** Creates a client with default settings from a cluster.json. */
@@ -141,7 +141,8 @@ public final class VaultClient implements AutoCloseable {
   }
 
   public CompletableFuture<ApiResponse> sendAsync(int gatewayIndex, ApiRequest request) {
-    return transport.send(gatewayIndex, request);
+    // The caller may complete its future on any thread, but an exchange belongs to an I/O thread.
+    return transport.send(gatewayIndex, new Exchange(request, 0)).copy();
   }
 
   /** Streams the response to {@code GET path} from a reachable gateway, without retries. */

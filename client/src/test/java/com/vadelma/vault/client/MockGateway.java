@@ -21,6 +21,7 @@ final class MockGateway implements AutoCloseable {
   final List<HttpExchange> recordRequests = new CopyOnWriteArrayList<>();
   volatile HttpHandler handler = exchange -> respond(exchange, 201, "");
   volatile String routing = "{}";
+  volatile HttpHandler probeHandler = exchange -> respond(exchange, 200, routing);
   private final HttpsServer server;
 
   MockGateway(X509Bundle authority) throws Exception {
@@ -34,7 +35,7 @@ final class MockGateway implements AutoCloseable {
     server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.setHttpsConfigurator(new HttpsConfigurator(context));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/v1/routing", exchange -> respond(exchange, 200, routing));
+    server.createContext("/v1/routing", exchange -> probeHandler.handle(exchange));
     server.createContext(
         "/v1/records/",
         exchange -> {

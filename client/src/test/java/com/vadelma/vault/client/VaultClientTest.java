@@ -11,11 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +145,38 @@ class VaultClientTest {
         client.put("record" + index, BODY);
       }
       assertThat(gateway.recordRequests).hasSize(20);
+    }
+  }
+
+  @Test
+  void failsOverFromASilentGatewayWithoutTheAttemptTimeout() throws Exception {
+    try (var silent = new MockGateway(authority)) {
+      silent.handler = _ -> {};
+      silent.probeHandler = _ -> {};
+      openClient(config -> config.setAttemptTimeout(Duration.ofHours(1)), silent, gateway);
+      List<CompletableFuture<StoreResult>> stores =
+          IntStream.range(0, 40)
+              .mapToObj(index -> client.putAsync("record" + index, BODY))
+              .toList();
+      assertThat(stores).allMatch(store -> store.join().created());
+    }
+  }
+
+  @Test
+  void slowRequestIsNotRepeatedWhileItsGatewayAnswersProbes() throws Exception {
+    try (var other = new MockGateway(authority)) {
+      openClient(config -> config.setThreadCount(1).setConnectionsPerGateway(1), other, gateway);
+      client.put("warm-up", BODY);
+      var attemptCount = new AtomicInteger();
+      gateway.handler =
+          exchange -> {
+            attemptCount.incrementAndGet();
+            new CompletableFuture<Void>().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
+            MockGateway.respond(exchange, 201, "");
+          };
+      other.handler = gateway.handler;
+      client.put("a", BODY);
+      assertThat(attemptCount).hasValue(1);
     }
   }
 

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a group towards its {@link Placement}: one member at a time, and then the leadership. It
- * also shortens the election after a leader's process has died. Used by the member's thread only.
+ * also starts the election after a leader has died or become silent. Used by the member's thread
+ * only.
  *
  * <p>Ratis priorities are not used, because they make members refuse votes and so slow elections.
  */
@@ -57,7 +58,7 @@ final class GroupBalancer {
       if (state.role() != Role.LEADER) {
         readySinceNanos.clear();
         if (!isDraining) {
-          replaceStoppedLeader(state, reports, stoppedPeers);
+          replaceFailedLeader(state, reports, stoppedPeers);
         }
         return;
       }
@@ -159,22 +160,29 @@ final class GroupBalancer {
     return report != null && report.getState(shard).role() != Role.WAITING;
   }
 
-  /** Starts an election if a majority finds the leader's port closed and this log is their best. */
-  private void replaceStoppedLeader(
+  /**
+   * Starts an election if a majority finds the leader silent or its port closed, and this log is
+   * their best. Only one member stands, so the votes are not split.
+   */
+  private void replaceFailedLeader(
       MemberState state, Map<String, PeerReport> reports, Set<String> stoppedPeers)
       throws IOException {
     String leader = state.leader();
-    if (leader == null || !stoppedPeers.contains(leader)) {
+    if (leader == null || !(state.isLeaderSilent() || stoppedPeers.contains(leader))) {
       return;
     }
     int witnessCount = 1;
     for (String peer : state.members()) {
       PeerReport report = reports.get(peer);
-      if (report != null && report.stoppedPeers().contains(leader) && isRunning(reports, peer)) {
-        int logOrder = report.getState(shard).getLastEntry().compareTo(state.getLastEntry());
+      if (report == null || peer.equals(leader) || !isRunning(reports, peer)) {
+        continue;
+      }
+      MemberState peerState = report.getState(shard);
+      if (peerState.isLeaderSilent() || report.stoppedPeers().contains(leader)) {
+        int logOrder = peerState.getLastEntry().compareTo(state.getLastEntry());
         if (logOrder > 0
-            || (logOrder == 0 && rankMember(peer) < rankMember(self))
-            || report.getState(shard).term() > state.term()) {
+            || (logOrder == 0 && !report.isDraining() && rankMember(peer) < rankMember(self))
+            || peerState.term() > state.term()) {
           return;
         }
         witnessCount++;

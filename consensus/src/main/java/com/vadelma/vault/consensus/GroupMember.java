@@ -323,6 +323,7 @@ final class GroupMember {
       throws IOException, InterruptedException {
     var balancer = new GroupBalancer(config, shard, running);
     while (shouldContinue() && running.isHealthy()) {
+      running.recordTick();
       MemberState state = running.getState();
       minimumTerm = Math.max(minimumTerm, state.term());
       if (running.isStalled(state)) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param members the Raft configuration; empty if the member has none
  * @param oldMembers the other half of a joint configuration; usually empty
  * @param isConfigurationStable whether {@code members} is committed and not joint
+ * @param isLeaderSilent whether the member has received no append request for its silence timeout
  */
 record MemberState(
     boolean isLogKnown,
@@ -24,12 +25,14 @@ record MemberState(
     @Nullable String leader,
     List<String> members,
     List<String> oldMembers,
-    boolean isConfigurationStable) {
+    boolean isConfigurationStable,
+    boolean isLeaderSilent) {
   /** The last entry of an empty log. */
   static final TermIndex NO_ENTRY = TermIndex.valueOf(0, -1);
 
   static final MemberState UNKNOWN =
-      new MemberState(false, Role.WAITING, 0, 0, -1, -1, -1, null, List.of(), List.of(), false);
+      new MemberState(
+          false, Role.WAITING, 0, 0, -1, -1, -1, null, List.of(), List.of(), false, false);
 
   /** The state of a gateway that does not host the group. */
   static final MemberState EMPTY = createWaiting(0, NO_ENTRY, List.of(), List.of());
@@ -47,6 +50,7 @@ record MemberState(
         null,
         members,
         oldMembers,
+        false,
         false);
   }
 

@@ -11,8 +11,8 @@ import java.time.Duration;
 final class PreVoteLimiter {
   private static final int MAX_GRANT_COUNT = 4;
 
-  /** More than twice the longest election timeout, which is the first after a start. */
-  private static final Duration PAUSE = Duration.ofMillis(1900);
+  /** More than twice the longest election timeout. */
+  private static final Duration PAUSE = Duration.ofMillis(2700);
 
   private long term = -1;
   private int grantCount;

@@ -64,6 +64,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final PreVoteLimiter preVoteLimiter = new PreVoteLimiter();
+  private final LeaderSilenceDetector silenceDetector = new LeaderSilenceDetector();
   private final Lock appendLock = new ReentrantLock();
   private volatile boolean isStarted;
   private volatile boolean isClosed;
@@ -149,6 +150,10 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
         || now - commitProgressNanos > STALLED_COMMIT_TIMEOUT.toNanos();
   }
 
+  void recordTick() {
+    silenceDetector.recordTick(division.getInfo().isLeader());
+  }
+
   @Nullable String getLeader() {
     RaftPeerId leader = division.getInfo().getLeaderId();
     return leader == null ? null : leader.toString();
@@ -176,7 +181,8 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
         toNames(configuration.getCurrentPeers()),
         toNames(configuration.getPreviousPeers()),
         configuration.getPreviousPeers().isEmpty()
-            && configuration.getLogEntryIndex() <= commitIndex);
+            && configuration.getLogEntryIndex() <= commitIndex,
+        silenceDetector.isLeaderSilent());
   }
 
   @Override
@@ -210,6 +216,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
       if (!appendLock.tryLock(1, TimeUnit.SECONDS)) {
         throw new IOException("an earlier append is still being written");
       }
+      silenceDetector.startAppend();
       try {
         AppendEntriesReplyProto reply = server.appendEntriesAsync(request).get(1, TimeUnit.MINUTES);
         long matchIndex =
@@ -220,6 +227,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
         }
         return reply;
       } finally {
+        silenceDetector.finishAppend();
         appendLock.unlock();
       }
     } catch (InterruptedException | ExecutionException | TimeoutException e) {

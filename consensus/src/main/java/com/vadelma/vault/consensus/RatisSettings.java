@@ -27,9 +27,9 @@ final class RatisSettings {
     properties.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisTransport.Type.class.getName());
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.getRatisDirectory().toFile()));
 
-    // Ratis notices silence after one to two timeouts. A killed leader is noticed sooner.
-    Rpc.setTimeoutMin(properties, toDuration(350));
-    Rpc.setTimeoutMax(properties, toDuration(500));
+    // A fallback, which fires after one to two timeouts. GroupBalancer starts most elections.
+    Rpc.setTimeoutMin(properties, toDuration(1100));
+    Rpc.setTimeoutMax(properties, toDuration(1300));
     // The preferred leader gets a head start, which saves a transfer after the cluster starts.
     boolean isPreferred =
         config.getDesiredMembers(storage.shard()).indexOf(config.gatewayName()) == 0;

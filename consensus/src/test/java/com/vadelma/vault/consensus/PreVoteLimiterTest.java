@@ -15,7 +15,7 @@ class PreVoteLimiterTest {
     assertThatIOException()
         .isThrownBy(() -> createExhaustedLimiter().checkRequest(7, SECOND_NANOS));
     assertThatNoException()
-        .isThrownBy(() -> createExhaustedLimiter().checkRequest(7, 2 * SECOND_NANOS));
+        .isThrownBy(() -> createExhaustedLimiter().checkRequest(7, 3 * SECOND_NANOS));
     assertThatNoException().isThrownBy(() -> createExhaustedLimiter().checkRequest(8, 0));
   }
 

@@ -1,0 +1,85 @@
+package com.vadelma.vault.client;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Probes gateways, and so detects one that has become silent, as a destroyed machine does, without
+ * limiting how long a request may take. It counts ticks instead of time, so a pause of this process
+ * does not count against a gateway. Confined to the first I/O thread.
+ */
+final class GatewayMonitor {
+  private static final long TICK_MILLIS = 100;
+  private static final int PERIODIC_PROBE_TICKS = 5;
+
+  // The ticks with outstanding requests and no response after which each step is taken.
+  private static final int PROBE_AFTER_TICKS = 2;
+  private static final int UNREACHABLE_AFTER_TICKS = 4;
+  private static final int ABORT_AFTER_TICKS = 12;
+
+  private static final ApiRequest ROUTING_REQUEST = ApiRequest.of("GET", "/v1/routing");
+
+  private final Transport transport;
+  private final Router router;
+  private final List<Gateway> gateways;
+  private final boolean[] probeInFlight;
+  private final int[] silentTickCounts;
+  private long tickCount;
+
+  GatewayMonitor(Transport transport, Router router) {
+    this.transport = transport;
+    this.router = router;
+    gateways = transport.gateways;
+    probeInFlight = new boolean[gateways.size()];
+    silentTickCounts = new int[gateways.size()];
+  }
+
+  void start() {
+    if (gateways.size() > 1) {
+      transport
+          .eventLoops
+          .getFirst()
+          .scheduleWithFixedDelay(
+              this::checkGateways, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkGateways() {
+    boolean isProbeDue = ++tickCount % PERIODIC_PROBE_TICKS == 0;
+    int routingSource =
+        isProbeDue && router.isLeaderRoutingEnabled() ? router.chooseGateway("", -1) : -1;
+    for (int index = 0; index < gateways.size(); index++) {
+      Gateway gateway = gateways.get(index);
+      int silentTickCount = gateway.pollSilence() ? silentTickCounts[index] + 1 : 0;
+      silentTickCounts[index] = Math.min(silentTickCount, ABORT_AFTER_TICKS);
+      if (silentTickCount >= UNREACHABLE_AFTER_TICKS) {
+        gateway.reachable = false;
+      }
+      if (silentTickCount >= ABORT_AFTER_TICKS
+          && gateways.stream().anyMatch(other -> other.reachable)) {
+        transport.abortRetriedExchanges(gateway);
+      }
+      if (!probeInFlight[index]
+          && (index == routingSource
+              || (gateway.reachable ? silentTickCount >= PROBE_AFTER_TICKS : isProbeDue))) {
+        probeGateway(index);
+      }
+    }
+  }
+
+  private void probeGateway(int index) {
+    probeInFlight[index] = true;
+    transport
+        .sendProbe(index, ROUTING_REQUEST)
+        .whenComplete(
+            (response, failure) -> {
+              probeInFlight[index] = false;
+              if (response != null) {
+                gateways.get(index).reachable = true;
+                if (response.getStatus() == 200) {
+                  router.updateLeaders(response.parseJson());
+                }
+              }
+            });
+  }
+}
