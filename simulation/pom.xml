@@ -22,5 +22,13 @@
       <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-history</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-deployment</artifactId>
+    </dependency>
   </dependencies>
 </project>

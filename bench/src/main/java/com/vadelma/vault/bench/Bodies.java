@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A body shorter than {@link #MIN_VERSIONED_BYTES} has no header and depends only on the record
  * number, so its freshness cannot be checked.
  */
-final class Bodies {
+public final class Bodies {
   /** The body is not one that the benchmark wrote for this record. */
   static final int CORRUPT = -1;
 
@@ -46,9 +46,11 @@ final class Bodies {
   }
 
   int drawLength(RandomGenerator random) {
-    if (fixedLength != null) {
-      return fixedLength;
-    }
+    return fixedLength != null ? fixedLength : drawDefaultLength(random);
+  }
+
+  /** Draws a lognormal length with a mean of 2 KiB, or rarely one of 64 KiB to 1 MiB. */
+  public static int drawDefaultLength(RandomGenerator random) {
     if (random.nextInt(LARGE_RECORD_INTERVAL) == 0) {
       return random.nextInt(64 << 10, (1 << 20) + 1);
     }

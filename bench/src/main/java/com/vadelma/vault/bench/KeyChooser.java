@@ -6,34 +6,49 @@ import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
 /** Draws the record of each request. Confined to one thread. */
-final class KeyChooser {
+public final class KeyChooser {
   private static final double WORKING_SET_FRACTION = 0.02;
   private static final double WORKING_SET_TRAFFIC = 0.8;
   private static final double ZIPF_EXPONENT = 0.99;
   private static final long TURNOVER_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  private final BenchOptions options;
+  private final boolean hasWorkingSet;
+  private final double hotShare;
+  private final long seed;
   private final RandomGenerator random;
   private final int recordCount;
   private final DiscreteSampler ranks;
 
   KeyChooser(BenchOptions options, RandomGenerator random) {
-    this.options = options;
+    this(
+        options.getOwnedRecordCount(),
+        options.workload == Workload.HOSPITAL,
+        options.hotShare,
+        options.seed,
+        random);
+  }
+
+  /** Record 0 takes {@code hotShare} of the requests; {@code seed} selects the working set. */
+  public KeyChooser(
+      int recordCount, boolean hasWorkingSet, double hotShare, long seed, RandomGenerator random) {
+    this.recordCount = recordCount;
+    this.hasWorkingSet = hasWorkingSet;
+    this.hotShare = hotShare;
+    this.seed = seed;
     this.random = random;
-    recordCount = options.getOwnedRecordCount();
     int workingSetSize = (int) Math.ceil(recordCount * WORKING_SET_FRACTION);
     ranks = RejectionInversionZipfSampler.of(random::nextLong, workingSetSize, ZIPF_EXPONENT);
   }
 
   /** Returns a record index. Each rank gets a new record every 10 minutes, at its own phase. */
-  int drawIndex(long nowNanos) {
-    if (random.nextDouble() < options.hotShare) {
+  public int drawIndex(long nowNanos) {
+    if (random.nextDouble() < hotShare) {
       return 0;
     }
-    if (options.workload != Workload.HOSPITAL || random.nextDouble() >= WORKING_SET_TRAFFIC) {
+    if (!hasWorkingSet || random.nextDouble() >= WORKING_SET_TRAFFIC) {
       return random.nextInt(recordCount);
     }
-    long rankHash = Bodies.mixBits(Bodies.mixBits(options.seed) + ranks.sample());
+    long rankHash = Bodies.mixBits(Bodies.mixBits(seed) + ranks.sample());
     long generation =
         Math.floorDiv(nowNanos + Math.floorMod(rankHash, TURNOVER_NANOS), TURNOVER_NANOS);
     return Math.floorMod(Bodies.mixBits(rankHash + generation), recordCount);

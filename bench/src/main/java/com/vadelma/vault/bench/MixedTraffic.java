@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * The operation mix of the hospital and uniform workloads. A conditional store is the second half
  * of a read-modify-write: it names the record and ETag of this thread's latest fetch.
  */
-final class MixedTraffic implements Traffic {
-  private static final double FETCH_SHARE = 0.76;
-  private static final double DELETE_SHARE = 0.01;
-  private static final double CONDITIONAL_STORE_SHARE = 0.23 / 5;
+public final class MixedTraffic implements Traffic {
+  public static final double FETCH_SHARE = 0.76;
+  public static final double DELETE_SHARE = 0.01;
+  public static final double CONDITIONAL_STORE_SHARE = 0.23 / 5;
 
   private final CheckedOperations operations;
   private final KeyChooser keys;

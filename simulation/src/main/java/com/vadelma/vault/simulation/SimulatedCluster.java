@@ -38,7 +38,7 @@ final class SimulatedCluster {
   private Membership membership;
 
   /** Predictable on purpose, so that a seed repeats its keys, epochs and pads. */
-  private static final class SeededSecureRandom extends SecureRandom {
+  static final class SeededSecureRandom extends SecureRandom {
     private final transient RandomGenerator source;
 
     SeededSecureRandom(RandomGenerator source) {
@@ -62,14 +62,18 @@ final class SimulatedCluster {
         new DirectoryChecker(this::getCommittedDirectory, traffic, names, recoveryChecker);
     network = new SimulatedNetwork(events, random, traffic, scenario.meanLatencyNanos());
     log = new SimulatedLog(events, random, network, directoryChecker);
+    membership = createMembership(scenario.nodesPerProvider());
+  }
+
+  static Membership createMembership(int nodesPerProvider) {
     List<StorageMember> members = new ArrayList<>();
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      for (int index = 0; index < scenario.nodesPerProvider(); index++) {
+      for (int index = 0; index < nodesPerProvider; index++) {
         members.add(
             createMember(members.size() + 1, provider, "p" + provider + "-n" + index, false));
       }
     }
-    membership = new Membership(1, List.of(), members);
+    return new Membership(1, List.of(), members);
   }
 
   private static StorageMember createMember(int id, int provider, String name, boolean draining) {

@@ -1,0 +1,190 @@
+package com.vadelma.vault.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.vadelma.vault.bench.KeyChooser;
+import com.vadelma.vault.bench.MixedTraffic;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTable;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.RecordLocator;
+import com.vadelma.vault.shard.ShardEnvironment;
+import com.vadelma.vault.shard.ShardReplica;
+import com.vadelma.vault.shard.TinyLfuCache;
+import com.vadelma.vault.simulation.PageCostMeter.Quantity;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one production shard in virtual time under its part of a benchmark workload. */
+final class PageCostRun {
+  private static final long COMMIT_LATENCY_NANOS = 2_000_000;
+
+  /** Gives all ids one length, that of the load generator's. */
+  private static final int FIRST_RECORD_NUMBER = 1_000_000_000;
+
+  private final PageCostCommand options;
+  private final int shard;
+  private final EventQueue events = new EventQueue();
+  private final SplittableRandom random;
+  private final RecordTag[] tags;
+  private final KeyChooser keys;
+  private final PageCostMeter meter;
+  private final ShardReplica replica;
+  private final Queue<Integer> deletedIndexes = new ArrayDeque<>();
+  private int fetchedIndex;
+  private long fetchedVersion = Precondition.ABSENT;
+
+  PageCostRun(PageCostCommand options, int shard) {
+    this.options = options;
+    this.shard = shard;
+    random = new SplittableRandom(options.seed * options.shardCount + shard).split();
+    Keyring keyring =
+        Keyring.generate(
+            new SimulatedCluster.SeededSecureRandom(new SplittableRandom(options.seed)));
+    var locator = new RecordLocator(keyring);
+    tags = new RecordTag[options.recordCount];
+    Arrays.setAll(tags, index -> locator.computeTag(formatId(index)));
+    keys =
+        new KeyChooser(
+            options.recordCount, !options.uniform, options.hotShare, options.seed, random);
+    ShardSettings settings = options.createSettings();
+    meter = new PageCostMeter(this::getRecords, settings.pageBytes(), formatId(0).length);
+    Membership membership = SimulatedCluster.createMembership(3);
+    replica =
+        new ShardReplica(
+            new ShardEnvironment(
+                0,
+                settings,
+                new SimulatedProcess(events, 0),
+                new SimulatedCluster.SeededSecureRandom(random.split()),
+                () -> keyring,
+                () -> membership,
+                new MemoryProviders(events),
+                new TinyLfuCache(options.computeCacheBytes()),
+                meter,
+                meter,
+                options.disabledMechanisms));
+  }
+
+  /** Loads the records, runs until the sweep has passed twice, and counts a third pass. */
+  Map<Enum<?>, Long> measureSteadyState() {
+    replica.startLeading(
+        (term, entry, _) ->
+            events.schedule(COMMIT_LATENCY_NANOS, () -> replica.applyEntry(term, entry)),
+        1);
+    events.runFor(SECONDS.toNanos(1));
+    for (int index = 0; index < tags.length; index++) {
+      waitForArrival();
+      if (isInShard(index)) {
+        storeRecord(index, Precondition.NONE, true);
+      }
+    }
+    runSweepPass();
+    runSweepPass();
+    meter.takeTotals();
+    runSweepPass();
+    meter.addQuantity(Quantity.LIVE_BYTES, getRecords().getLiveBytes());
+    for (Extent extent : replica.getDirectory().getPages().getExtents()) {
+      meter.addQuantity(Quantity.STORED_SLOTS, extent.getWrittenSlotCount());
+    }
+    return meter.takeTotals();
+  }
+
+  /** Sends operations until the sweep has fenced every extent that exists now. */
+  private void runSweepPass() {
+    Extent newest = replica.getDirectory().getPages().getExtents().stream().toList().getLast();
+    while (newest.getState().compareTo(Extent.State.FENCED) < 0) {
+      waitForArrival();
+      int index = keys.drawIndex(events.getNowNanos());
+      if (isInShard(index)) {
+        sendOperation(index);
+      }
+    }
+  }
+
+  private void waitForArrival() {
+    events.runFor((long) (random.nextExponential() * SECONDS.toNanos(1) / options.rate));
+  }
+
+  private boolean isInShard(int index) {
+    return RecordLocator.selectShard(tags[index], options.shardCount) == shard;
+  }
+
+  private void sendOperation(int index) {
+    double draw = random.nextDouble() - MixedTraffic.FETCH_SHARE;
+    if (draw < 0) {
+      submitOperation(
+          new Operation.Fetch(tags[index], Precondition.NONE, false),
+          outcome -> {
+            if (outcome instanceof Outcome.Found found) {
+              fetchedIndex = index;
+              fetchedVersion = found.version();
+            }
+          });
+    } else if (draw < MixedTraffic.DELETE_SHARE) {
+      submitOperation(
+          new Operation.Delete(tags[index], Precondition.NONE, drawIdempotencyKey()),
+          _ -> deletedIndexes.add(index));
+    } else if (draw < MixedTraffic.DELETE_SHARE + MixedTraffic.CONDITIONAL_STORE_SHARE
+        && fetchedVersion != Precondition.ABSENT) {
+      storeRecord(fetchedIndex, new Precondition(new long[] {fetchedVersion}, null), false);
+      fetchedVersion = Precondition.ABSENT;
+    } else if (deletedIndexes.isEmpty()) {
+      storeRecord(index, Precondition.NONE, false);
+    } else {
+      storeRecord(deletedIndexes.remove(), Precondition.NONE, true);
+    }
+  }
+
+  private void storeRecord(int index, Precondition precondition, boolean isCreate) {
+    byte[] body = new byte[options.drawRecordSize(random)];
+    meter.onStoreSubmitted(body.length);
+    submitOperation(
+        new Operation.Store(tags[index], precondition, drawIdempotencyKey(), formatId(index), body),
+        outcome -> {
+          if (isCreate && !(outcome instanceof Outcome.Stored)) {
+            deletedIndexes.add(index);
+          }
+        });
+  }
+
+  private @Nullable IdempotencyKey drawIdempotencyKey() {
+    return options.usesIdempotencyKeys
+        ? new IdempotencyKey(random.nextLong(), random.nextInt(), random.nextLong())
+        : null;
+  }
+
+  private void submitOperation(Operation operation, Consumer<Outcome> callback) {
+    replica.submit(
+        operation,
+        outcome -> {
+          boolean failed = outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown;
+          meter.addQuantity(failed ? Quantity.FAILED_OPERATIONS : Quantity.OPERATIONS, 1);
+          if (outcome instanceof Outcome.PreconditionFailed) {
+            meter.addQuantity(Quantity.FAILED_PRECONDITIONS, 1);
+          }
+          callback.accept(outcome);
+        });
+  }
+
+  private RecordTable getRecords() {
+    return replica.getDirectory().getRecords();
+  }
+
+  private static byte[] formatId(int index) {
+    return ("page-cost/" + (FIRST_RECORD_NUMBER + index)).getBytes(UTF_8);
+  }
+}
