@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One change to the directory. A log entry holds a list of them, applied in order. */
 public sealed interface Command {
-  /** A command that points an entry at a page. It shares a log entry with that page's AddSlot. */
+  /** A command that depends on a new page. It shares a log entry with that page's AddSlot. */
   sealed interface Placement extends Command {}
 
   /**
@@ -56,6 +56,16 @@ public sealed interface Command {
       RecordLocation location,
       Precondition precondition,
       @Nullable IdempotencyKey key)
+      implements Placement {}
+
+  /**
+   * A store whose body is in no page. It fails its precondition or repeats the result of its key
+   * like a {@link Store}. It takes effect only if the next command of another type is a Store that
+   * is certain to replace it, so no state between log entries ever names its version. In every
+   * other case it is rejected, and must be written.
+   */
+  record UnwrittenStore(
+      RecordTag tag, long version, Precondition precondition, @Nullable IdempotencyKey key)
       implements Placement {}
 
   /**

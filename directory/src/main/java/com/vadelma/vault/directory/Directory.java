@@ -12,7 +12,7 @@ import com.vadelma.vault.directory.Command.RetirePage;
 import com.vadelma.vault.directory.Command.SetReplicas;
 import com.vadelma.vault.directory.Command.StageFragment;
 import com.vadelma.vault.directory.Command.Store;
-import com.vadelma.vault.directory.Result.Status;
+import com.vadelma.vault.directory.Command.UnwrittenStore;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +37,7 @@ public final class Directory {
   private final PageTable pages;
   private final RecordTable records;
   private final IdempotencyTable idempotentResults;
+  private final WriteApplier writes;
   private long epoch;
   private long nextSequence;
   private long clockMillis;
@@ -47,6 +48,7 @@ public final class Directory {
     pages = new PageTable();
     records = new RecordTable(pages, pageCapacity);
     idempotentResults = new IdempotencyTable();
+    writes = new WriteApplier(records, idempotentResults, this::getClockMillis);
   }
 
   /** Reads what {@link #createSnapshot} wrote. */
@@ -63,6 +65,7 @@ public final class Directory {
     pages = PageTable.readFrom(input);
     records = RecordTable.readFrom(input, pages, pageCapacity);
     idempotentResults = IdempotencyTable.readFrom(input);
+    writes = new WriteApplier(records, idempotentResults, this::getClockMillis);
   }
 
   /** Freezes the state, copying only one byte per slot. */
@@ -115,14 +118,22 @@ public final class Directory {
     nextSequence = entry.sequence() + 1;
     clockMillis += entry.elapsedMillis();
     idempotentResults.expireResults(clockMillis);
-    var results = new ArrayList<Result>(entry.commands().size());
-    for (Command command : entry.commands()) {
-      results.add(applyCommand(command));
+    List<Command> commands = entry.commands();
+    var results = new ArrayList<Result>(commands.size());
+    int successorIndex = 0;
+    for (int index = 0; index < commands.size(); index++) {
+      while (successorIndex < index
+          || (successorIndex < commands.size() - 1
+              && commands.get(successorIndex) instanceof UnwrittenStore)) {
+        successorIndex++;
+      }
+      results.add(applyCommand(commands.get(index), commands.get(successorIndex)));
     }
     return results;
   }
 
-  private Result applyCommand(Command command) {
+  /** {@code successor} is the command that ends the run of unwritten stores at {@code command}. */
+  private Result applyCommand(Command command, Command successor) {
     return switch (command) {
       case OpenExtent open -> Result.of(pages.openExtent(open, epoch, clockMillis));
       case AdvanceExtent(long number, Extent.State state) ->
@@ -142,48 +153,9 @@ public final class Directory {
         yield Result.APPLIED;
       }
       case Command.ConfirmBackup _ -> Result.APPLIED;
-      case Store store -> applyStore(store);
-      case Delete delete -> applyWrite(delete.tag(), null, delete.precondition(), delete.key());
+      case Store store -> writes.applyStore(store);
+      case UnwrittenStore store -> writes.applyUnwrittenStore(store, successor);
+      case Delete delete -> writes.applyDelete(delete);
     };
-  }
-
-  private Result applyStore(Store store) {
-    if (!records.isPublishable(store.tag(), store.location())) {
-      return Result.REJECTED;
-    }
-    Result result = applyWrite(store.tag(), store.location(), store.precondition(), store.key());
-    // Fragments are still staged only if the store did not take effect.
-    records.abortStore(store.location().version());
-    return result;
-  }
-
-  /** Sets the record to {@code location}, or deletes it if that is null. */
-  private Result applyWrite(
-      RecordTag tag,
-      @Nullable RecordLocation location,
-      Precondition precondition,
-      @Nullable IdempotencyKey key) {
-    Result firstResult = key == null ? null : idempotentResults.findResult(key);
-    if (firstResult != null) {
-      return firstResult;
-    }
-    RecordLocation current = records.findRecord(tag);
-    long currentVersion = current == null ? Precondition.ABSENT : current.version();
-    Result result;
-    if (!precondition.passesIfMatch(currentVersion)
-        || !precondition.passesIfNoneMatch(currentVersion)) {
-      result = new Result(Status.PRECONDITION_FAILED, 0, false);
-    } else if (location == null) {
-      records.removeRecord(tag);
-      result = new Result(Status.DELETED, 0, false);
-    } else {
-      records.putRecord(tag, location);
-      result =
-          new Result(current == null ? Status.CREATED : Status.REPLACED, location.version(), false);
-    }
-    if (key != null) {
-      idempotentResults.putResult(key, result, clockMillis);
-    }
-    return result;
   }
 }

@@ -1,5 +1,7 @@
 package com.vadelma.vault.directory;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Identifies a store or delete that is applied at most once.
  *
@@ -9,4 +11,9 @@ package com.vadelma.vault.directory;
 public record IdempotencyKey(long high, int low, long fingerprint) {
   /** How long the first result is kept, at least. */
   public static final long RETENTION_MILLIS = 300_000;
+
+  /** Returns whether {@code other} is the same key, whatever its fingerprint. */
+  boolean hasSameHash(@Nullable IdempotencyKey other) {
+    return other != null && high == other.high && low == other.low;
+  }
 }

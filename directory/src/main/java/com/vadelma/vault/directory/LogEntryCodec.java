@@ -46,6 +46,7 @@ public final class LogEntryCodec {
   private static final byte STORE = 12;
   private static final byte DELETE = 13;
   private static final byte CONFIRM_BACKUP = 14;
+  private static final byte UNWRITTEN_STORE = 15;
 
   private LogEntryCodec() {}
 
@@ -114,6 +115,11 @@ public final class LogEntryCodec {
         output.put((byte) location.idWords()).putLong(location.address());
         writeConditions(output, store.precondition(), store.key());
       }
+      case Command.UnwrittenStore store ->
+          writeConditions(
+              writeTag(output.put(UNWRITTEN_STORE), store.tag()).putLong(store.version()),
+              store.precondition(),
+              store.key());
       case Delete delete ->
           writeConditions(
               writeTag(output.put(DELETE), delete.tag()), delete.precondition(), delete.key());
@@ -142,6 +148,9 @@ public final class LogEntryCodec {
               new RecordLocation(input.getLong(), input.getInt(), input.get(), input.getLong()),
               readPrecondition(input),
               readKey(input));
+      case UNWRITTEN_STORE ->
+          new Command.UnwrittenStore(
+              readTag(input), input.getLong(), readPrecondition(input), readKey(input));
       case CONFIRM_BACKUP -> new Command.ConfirmBackup(input.getLong(), input.getInt());
       case DELETE -> new Delete(readTag(input), readPrecondition(input), readKey(input));
       default -> throw new IllegalArgumentException("command type " + type + " is unknown");

@@ -16,6 +16,15 @@ public record Precondition(long @Nullable [] ifMatch, long @Nullable [] ifNoneMa
   /** The longest list of versions. */
   public static final int MAX_VERSIONS = 64;
 
+  public boolean isUnconditional() {
+    return ifMatch == null && ifNoneMatch == null;
+  }
+
+  /** Returns whether both conditions hold for a record at {@code version}. */
+  public boolean allowsWrite(long version) {
+    return passesIfMatch(version) && passesIfNoneMatch(version);
+  }
+
   /** Returns whether {@code If-Match} holds for a record at {@code version}. */
   public boolean passesIfMatch(long version) {
     return ifMatch == null || contains(ifMatch, version);

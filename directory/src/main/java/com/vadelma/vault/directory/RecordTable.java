@@ -54,6 +54,12 @@ public final class RecordTable {
     return row == null ? null : toLocation(row);
   }
 
+  /** Returns the current version, or {@link Precondition#ABSENT}. */
+  public long findVersion(RecordTag tag) {
+    Row row = records.get(tag.high(), tag.low());
+    return row == null ? Precondition.ABSENT : row.first();
+  }
+
   /** Returns the page of a current or staged entry, or {@link Slots#NONE} if the entry is dead. */
   public long findEntrySlot(RecordTag tag, long version, int fragmentIndex) {
     Row row = findEntryRow(tag, version, fragmentIndex);

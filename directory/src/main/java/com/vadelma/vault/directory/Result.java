@@ -22,6 +22,12 @@ public record Result(Status status, long version, boolean repeated) {
     IDEMPOTENCY_CONFLICT
   }
 
+  /** Returns whether this command, not an earlier one with its key, stored or deleted a record. */
+  public boolean changesRecord() {
+    return !repeated
+        && (status == Status.CREATED || status == Status.REPLACED || status == Status.DELETED);
+  }
+
   static Result of(boolean applied) {
     return applied ? APPLIED : REJECTED;
   }

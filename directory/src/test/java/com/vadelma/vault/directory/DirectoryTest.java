@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.Command.AdvanceExtent;
 import com.vadelma.vault.directory.Command.Relocate;
 import com.vadelma.vault.directory.Command.RetirePage;
 import com.vadelma.vault.directory.Command.StageFragment;
+import com.vadelma.vault.directory.Command.UnwrittenStore;
 import com.vadelma.vault.directory.Extent.State;
 import com.vadelma.vault.directory.Result.Status;
 import java.io.ByteArrayInputStream;
@@ -133,6 +134,59 @@ class DirectoryTest {
         .isEqualTo(new Result(Status.REPLACED, 2, false));
   }
 
+  @Test
+  void supersededStoresTakeEffectInOrderAndKeepTheirResults() {
+    var key = new IdempotencyKey(5, 6, 700);
+    assertThat(
+            applyCommands(
+                0,
+                new UnwrittenStore(TAG, 1, Precondition.NONE, key),
+                new UnwrittenStore(TAG, 2, createIfMatch(1), null),
+                new UnwrittenStore(new RecordTag(1, 2), 3, createIfMatch(2), null),
+                new UnwrittenStore(TAG, 4, createIfMatch(1), null),
+                createStore(5, getPage(0), Precondition.NONE, null),
+                new UnwrittenStore(TAG, 6, createIfMatch(2), null)))
+        .containsExactly(
+            new Result(Status.CREATED, 1, false),
+            new Result(Status.REPLACED, 2, false),
+            new Result(Status.PRECONDITION_FAILED, 0, false),
+            new Result(Status.PRECONDITION_FAILED, 0, false),
+            new Result(Status.REPLACED, 5, false),
+            new Result(Status.PRECONDITION_FAILED, 0, false));
+    assertThat(applyAfter(0, createStore(7, getPage(1), Precondition.NONE, key)))
+        .isEqualTo(new Result(Status.CREATED, 1, true));
+    assertThat(directory.getRecords().findVersion(TAG)).isEqualTo(5);
+  }
+
+  @Test
+  void unwrittenStoreIsRejectedUnlessItsSuccessorReplacesIt() {
+    var usedKey = new IdempotencyKey(1, 2, 300);
+    var key = new IdempotencyKey(5, 6, 700);
+    applyCommand(createStore(1, getPage(0), Precondition.NONE, usedKey));
+    var unwritten = new UnwrittenStore(TAG, 2, Precondition.NONE, key);
+    assertThat(applyCommand(unwritten)).isEqualTo(Status.REJECTED);
+    for (Command successor :
+        List.of(
+            new UnwrittenStore(TAG, 3, Precondition.NONE, null),
+            createStore(3, getPage(7), Precondition.NONE, null),
+            createStore(3, getPage(1), createIfMatch(9), null),
+            createStore(3, getPage(1), Precondition.NONE, usedKey),
+            new Command.Store(
+                new RecordTag(1, 2),
+                new RecordLocation(3, 10, 1, getPage(1)),
+                Precondition.NONE,
+                null))) {
+      assertThat(applyCommands(0, unwritten, successor)).startsWith(Result.REJECTED);
+      assertThat(directory.getRecords().findVersion(TAG)).isEqualTo(1);
+    }
+    assertThat(applyCommands(0, unwritten, createStore(4, getPage(1), Precondition.NONE, key)))
+        .containsExactly(Result.REJECTED, new Result(Status.REPLACED, 4, false));
+  }
+
+  private static Precondition createIfMatch(long version) {
+    return new Precondition(new long[] {version}, null);
+  }
+
   private void restoreFromSnapshot() throws IOException {
     var bytes = new ByteArrayOutputStream();
     directory.createSnapshot().writeTo(new DataOutputStream(bytes));
@@ -161,9 +215,11 @@ class DirectoryTest {
   }
 
   private Result applyAfter(long elapsedMillis, Command command) {
-    return directory
-        .applyEntry(
-            TERM, new LogEntry(TERM, epoch, sequence++, (int) elapsedMillis, List.of(command)))
-        .getFirst();
+    return applyCommands(elapsedMillis, command).getFirst();
+  }
+
+  private List<Result> applyCommands(long elapsedMillis, Command... commands) {
+    return directory.applyEntry(
+        TERM, new LogEntry(TERM, epoch, sequence++, (int) elapsedMillis, List.of(commands)));
   }
 }

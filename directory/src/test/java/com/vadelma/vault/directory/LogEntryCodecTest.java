@@ -65,6 +65,7 @@ class LogEntryCodecTest {
             new Command.AbortStore(random.nextLong()),
             new Command.Relocate(tag, random.nextLong(), random.nextInt(), slot),
             new Command.Store(tag, location, precondition, key),
+            new Command.UnwrittenStore(tag, random.nextLong(), precondition, key),
             new Command.Delete(tag, precondition, key));
     return candidates.get(random.nextInt(candidates.size()));
   }

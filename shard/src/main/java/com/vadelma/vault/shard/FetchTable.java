@@ -26,15 +26,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchTable {
   private static final int MAX_QUEUED_READS = 2048;
-  private static final long MAX_LARGE_BYTES = 128L << 20;
-  private static final int LARGE_RECORD_BYTES = 64 << 10;
 
   private final LeaderContext context;
   private final OperationTracker tracker;
   private final RelocationPool pool;
   private final Map<RecordTag, RecordRead> reads = new LinkedHashMap<>();
   private final ArrayDeque<RecordRead> queue = new ArrayDeque<>();
-  private long largeBytes;
+  private final LargeRecordBudget largeRecords = new LargeRecordBudget();
 
   /** Receives the pages that fetches need. */
   interface PageRequester {
@@ -59,7 +57,7 @@ final class FetchTable {
 
   /** Returns the most fragments that any waiting read has left to request. */
   int getMaxRemainingFragments() {
-    return largeBytes == 0
+    return largeRecords.isUnused()
         ? 0
         : queue.stream()
             .mapToInt(read -> read.location.getEntryCount() - read.nextIndex)
@@ -110,14 +108,12 @@ final class FetchTable {
       read.addWaiter(pending);
       return;
     }
-    read = new RecordRead(tag, location);
-    if (queue.size() >= MAX_QUEUED_READS
-        || (read.budgetBytes > 0 && largeBytes + read.budgetBytes > MAX_LARGE_BYTES)) {
+    if (queue.size() >= MAX_QUEUED_READS || !largeRecords.tryReserveBytes(location.size())) {
       tracker.abandon(pending, RefusalCause.OVERLOADED);
       return;
     }
+    read = new RecordRead(tag, location);
     reads.put(tag, read);
-    largeBytes += read.budgetBytes;
     read.addWaiter(pending);
     read.skipAvailableEntries();
     context.addCount(read.finished ? Counter.POOL_HITS : Counter.CACHE_MISSES, 1);
@@ -193,7 +189,6 @@ final class FetchTable {
   private final class RecordRead {
     private final RecordTag tag;
     private final RecordLocation location;
-    private final int budgetBytes;
     private final List<PendingOperation> waiters = new ArrayList<>(1);
     private final BitSet received = new BitSet();
     private byte @Nullable [] body;
@@ -204,7 +199,6 @@ final class FetchTable {
     RecordRead(RecordTag tag, RecordLocation location) {
       this.tag = tag;
       this.location = location;
-      budgetBytes = location.size() > LARGE_RECORD_BYTES ? location.size() : 0;
     }
 
     void addWaiter(PendingOperation pending) {
@@ -278,7 +272,7 @@ final class FetchTable {
       if (!finished) {
         finished = true;
         reads.remove(tag);
-        largeBytes -= budgetBytes;
+        largeRecords.releaseBytes(location.size());
       }
     }
   }

@@ -11,29 +11,52 @@ import com.vadelma.vault.directory.Result.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds accepted stores into rounds, in turns, and proposes each when its pages are durable. The
  * fragments of a large record are staged over several rounds, and one final command publishes them.
+ *
+ * <p>Two kinds of store are not written: one that an unconditional store of the same record
+ * supersedes before its round leaves, and one whose precondition is expected to fail. Each is
+ * attached to a store that has sent nothing yet, and is proposed with it as a {@link
+ * Command.UnwrittenStore}, so all providers have replied since it arrived. Only the directory
+ * decides its result. If the directory rejects it, or the other store is abandoned, it is queued
+ * and written.
  */
 final class StoreQueue {
   private static final int MAX_QUEUED_STORES = 2048;
 
-  /** Bounds the fragmented records in progress. Small ones never wait for this budget. */
-  private static final long MAX_LARGE_BYTES = 128L << 20;
-
-  private static final int LARGE_RECORD_BYTES = 64 << 10;
+  /** A store of more fragments takes several rounds, so no other store waits for it. */
+  private static final int MAX_SUPERSEDING_FRAGMENTS = 4;
 
   private final LeaderContext context;
   private final OperationTracker tracker;
   private final Proposer proposer;
   private final FetchTable fetches;
   private final BackupWriter backup;
-  private final ArrayDeque<PendingStore> queue = new ArrayDeque<>();
+  private final ArrayDeque<QueueNode> queue = new ArrayDeque<>();
+
+  /** For each record, the last store in progress that is expected to take effect soon. */
+  private final Map<RecordTag, PendingStore> latestStores = new HashMap<>();
+
+  private final LargeRecordBudget largeRecords = new LargeRecordBudget();
   private long nextVersion;
-  private long largeBytes;
   private long queuedHeadBytes;
+  private int attachedCount;
+
+  /** A superseding store inherits the node, so a busy record is not moved back again and again. */
+  private static final class QueueNode {
+    private PendingStore store;
+
+    QueueNode(PendingStore store) {
+      this.store = store;
+    }
+  }
 
   StoreQueue(
       LeaderContext context,
@@ -52,7 +75,7 @@ final class StoreQueue {
 
   /** Returns the number of stores that wait for a round. */
   int size() {
-    while (!queue.isEmpty() && queue.element().pending.finished) {
+    while (!queue.isEmpty() && queue.element().store.pending.finished) {
       removeFirst();
     }
     return queue.size();
@@ -65,23 +88,76 @@ final class StoreQueue {
 
   /** Returns the most fragments that any waiting store has left to send. */
   int getMaxRemainingFragments() {
-    return largeBytes == 0
+    return largeRecords.isUnused()
         ? 0
-        : queue.stream().mapToInt(store -> store.fragmentCount - store.nextIndex).max().orElse(0);
+        : queue.stream()
+            .mapToInt(node -> node.store.fragmentCount - node.store.nextIndex)
+            .max()
+            .orElse(0);
   }
 
   void addStore(PendingOperation pending, Operation.Store request) {
-    int size = request.body().length;
-    if (queue.size() >= MAX_QUEUED_STORES
-        || (size > LARGE_RECORD_BYTES && largeBytes + size > MAX_LARGE_BYTES)) {
+    if (queue.size() + attachedCount >= MAX_QUEUED_STORES
+        || !largeRecords.tryReserveBytes(request.body().length)) {
       tracker.abandon(pending, Outcome.RefusalCause.OVERLOADED);
       return;
     }
     nextVersion += nextVersion == Precondition.ABSENT ? 1 : 0;
     var store = new PendingStore(pending, request, nextVersion++);
-    largeBytes += store.budgetBytes;
     pending.onAbandoned = store::discard;
-    enqueueStore(store);
+    PendingStore previous = latestStores.get(request.tag());
+    boolean unconditional = request.precondition().isUnconditional();
+    if (!unconditional
+        && !request
+            .precondition()
+            .allowsWrite(
+                previous == null ? context.records.findVersion(request.tag()) : previous.version)) {
+      attachFailingStore(store);
+    } else if (store.fragmentCount > MAX_SUPERSEDING_FRAGMENTS) {
+      enqueueStore(store);
+    } else {
+      latestStores.put(request.tag(), store);
+      if (unconditional && previous != null && previous.node != null && previous.isUnsent()) {
+        supersedeStore(previous.node, store);
+      } else {
+        enqueueStore(store);
+      }
+    }
+  }
+
+  /** Without a waiting store it is written: the round's floor has room for it. */
+  private void attachFailingStore(PendingStore store) {
+    PendingStore last = queue.isEmpty() ? null : queue.getLast().store;
+    if (last != null && last.isUnsent() && last.fragmentCount <= MAX_SUPERSEDING_FRAGMENTS) {
+      last.storesAfter.add(store);
+      attachedCount++;
+    } else {
+      enqueueStore(store);
+    }
+  }
+
+  private void supersedeStore(QueueNode node, PendingStore store) {
+    PendingStore previous = node.store;
+    store.storesBefore = previous.storesBefore;
+    store.storesBefore.add(previous);
+    store.storesBefore.addAll(previous.storesAfter);
+    previous.storesBefore = new ArrayList<>();
+    previous.storesAfter.clear();
+    previous.node = null;
+    store.node = node;
+    node.store = store;
+    attachedCount++;
+    queuedHeadBytes += store.headBytes - previous.headBytes;
+  }
+
+  private void detachStores(List<PendingStore> stores, Consumer<PendingStore> action) {
+    for (PendingStore store : stores) {
+      if (!store.pending.finished) {
+        action.accept(store);
+      }
+    }
+    attachedCount -= stores.size();
+    stores.clear();
   }
 
   /**
@@ -92,7 +168,7 @@ final class StoreQueue {
    */
   int fillPages(List<PageDraft> pages, int maxPages, int fragmentQuota) {
     var served = new ArrayList<PendingStore>();
-    while (size() > 0 && queue.element().addEntries(pages, maxPages, fragmentQuota)) {
+    while (size() > 0 && queue.element().store.addEntries(pages, maxPages, fragmentQuota)) {
       served.add(removeFirst());
     }
     served.stream().filter(PendingStore::hasUnsentEntries).forEach(this::enqueueStore);
@@ -100,16 +176,16 @@ final class StoreQueue {
   }
 
   private void enqueueStore(PendingStore store) {
-    if (!store.queued && !store.pending.finished) {
-      store.queued = true;
+    if (store.node == null && !store.pending.finished) {
+      store.node = new QueueNode(store);
       queuedHeadBytes += store.headBytes;
-      queue.add(store);
+      queue.add(store.node);
     }
   }
 
   private PendingStore removeFirst() {
-    PendingStore store = queue.remove();
-    store.queued = false;
+    PendingStore store = queue.remove().store;
+    store.node = null;
     queuedHeadBytes -= store.headBytes;
     return store;
   }
@@ -122,10 +198,15 @@ final class StoreQueue {
     private final int fragmentCount;
     private final int headBytes;
     private final ArrayDeque<StoreEntry> failedEntries = new ArrayDeque<>(0);
-    private int budgetBytes;
+    private boolean holdsBudget = true;
     private int nextIndex;
     private int stagedCount;
-    private boolean queued;
+    private @Nullable QueueNode node;
+
+    /** The unwritten stores that are proposed just before this one, in order of arrival. */
+    private List<PendingStore> storesBefore = new ArrayList<>();
+
+    private final List<PendingStore> storesAfter = new ArrayList<>();
 
     PendingStore(PendingOperation pending, Operation.Store request, long version) {
       this.pending = pending;
@@ -136,7 +217,10 @@ final class StoreQueue {
           PageCipher.getFragmentCapacity(context.settings.pageBytes(), request.id().length);
       fragmentCount = Math.max(1, Math.ceilDiv(size, fragmentCapacity));
       headBytes = context.pageCapacity - Math.max(0, fragmentCapacity - size);
-      budgetBytes = size > LARGE_RECORD_BYTES ? size : 0;
+    }
+
+    boolean isUnsent() {
+      return nextIndex == 0 && !pending.proposed && !pending.finished;
     }
 
     boolean hasUnsentEntries() {
@@ -196,30 +280,44 @@ final class StoreQueue {
     }
 
     void proposeStore(long address, Runnable onRejected) {
-      pending.proposed = true;
-      pending.lastProgressNanos = context.nanoTime();
       var location =
           new RecordLocation(
               version,
               request.body().length,
               RecordLocation.countIdWords(request.id().length),
               address);
-      proposer.enqueue(
+      detachStores(storesBefore, PendingStore::proposeUnwrittenStore);
+      proposeCommand(
           new Command.Store(
               request.tag(), location, request.precondition(), request.idempotencyKey()),
+          onRejected);
+      detachStores(storesAfter, PendingStore::proposeUnwrittenStore);
+    }
+
+    private void proposeUnwrittenStore() {
+      proposeCommand(
+          new Command.UnwrittenStore(
+              request.tag(), version, request.precondition(), request.idempotencyKey()),
+          () -> enqueueStore(this));
+    }
+
+    private void proposeCommand(Command command, Runnable onRejected) {
+      pending.proposed = true;
+      pending.lastProgressNanos = context.nanoTime();
+      proposer.enqueue(
+          command,
           result -> {
             if (result.status() == Status.REJECTED) {
               onRejected.run();
             } else {
-              finishStore(result);
+              finishStore(result, command instanceof Command.Store);
             }
           });
     }
 
-    private void finishStore(Result result) {
-      releaseBudget();
-      if (!result.repeated()
-          && (result.status() == Status.CREATED || result.status() == Status.REPLACED)) {
+    private void finishStore(Result result, boolean written) {
+      releaseResources();
+      if (written && result.changesRecord()) {
         fetches.onRecordChanged(
             request.tag(), new Outcome.Found(version, request.id(), request.body()));
       }
@@ -227,15 +325,20 @@ final class StoreQueue {
     }
 
     void discard() {
-      releaseBudget();
+      releaseResources();
+      detachStores(storesBefore, StoreQueue.this::enqueueStore);
+      detachStores(storesAfter, StoreQueue.this::enqueueStore);
       if (stagedCount > 0) {
         proposer.enqueue(new Command.AbortStore(version));
       }
     }
 
-    private void releaseBudget() {
-      largeBytes -= budgetBytes;
-      budgetBytes = 0;
+    private void releaseResources() {
+      latestStores.remove(request.tag(), this);
+      if (holdsBudget) {
+        holdsBudget = false;
+        largeRecords.releaseBytes(request.body().length);
+      }
     }
   }
 

@@ -39,6 +39,8 @@ final class RecoveryChecker {
     }
     if (command instanceof Command.Store store) {
       writesByKey.put(store.key(), addVersion(store.tag(), result.version()));
+    } else if (command instanceof Command.UnwrittenStore store) {
+      writesByKey.put(store.key(), addVersion(store.tag(), result.version()));
     } else if (command instanceof Command.Delete delete) {
       writesByKey.put(delete.key(), addVersion(delete.tag(), Precondition.ABSENT));
     }

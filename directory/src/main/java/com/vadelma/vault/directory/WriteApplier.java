@@ -1,0 +1,100 @@
+package com.vadelma.vault.directory;
+
+import com.vadelma.vault.directory.Command.Delete;
+import com.vadelma.vault.directory.Command.Store;
+import com.vadelma.vault.directory.Command.UnwrittenStore;
+import com.vadelma.vault.directory.Result.Status;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies stores and deletes, and decides their preconditions and idempotency keys. */
+final class WriteApplier {
+  private final RecordTable records;
+  private final IdempotencyTable idempotentResults;
+  private final LongSupplier clockMillis;
+
+  /** The unwritten store that is current until its successor is applied; null between entries. */
+  private @Nullable UnwrittenStore supersededStore;
+
+  WriteApplier(RecordTable records, IdempotencyTable idempotentResults, LongSupplier clockMillis) {
+    this.records = records;
+    this.idempotentResults = idempotentResults;
+    this.clockMillis = clockMillis;
+  }
+
+  Result applyStore(Store store) {
+    RecordLocation location = store.location();
+    if (!records.isPublishable(store.tag(), location)) {
+      return Result.REJECTED;
+    }
+    Result result =
+        decideResult(store.tag(), location.version(), store.precondition(), store.key());
+    if (result.changesRecord()) {
+      records.putRecord(store.tag(), location);
+    }
+    supersededStore = null;
+    // Fragments are still staged only if the store did not take effect.
+    records.abortStore(location.version());
+    return saveResult(store.key(), result);
+  }
+
+  /** {@code successor} must be applied in the same log entry, after only unwritten stores. */
+  Result applyUnwrittenStore(UnwrittenStore store, Command successor) {
+    Result result = decideResult(store.tag(), store.version(), store.precondition(), store.key());
+    if (result.changesRecord()) {
+      if (!(successor instanceof Store replacement && isCertainToReplace(replacement, store))) {
+        return Result.REJECTED;
+      }
+      supersededStore = store;
+    }
+    return saveResult(store.key(), result);
+  }
+
+  Result applyDelete(Delete delete) {
+    Result result =
+        decideResult(delete.tag(), Precondition.ABSENT, delete.precondition(), delete.key());
+    if (result.changesRecord()) {
+      records.removeRecord(delete.tag());
+    }
+    return saveResult(delete.key(), result);
+  }
+
+  private boolean isCertainToReplace(Store replacement, UnwrittenStore store) {
+    IdempotencyKey key = replacement.key();
+    return replacement.tag().equals(store.tag())
+        && replacement.precondition().isUnconditional()
+        && (key == null
+            || (!key.hasSameHash(store.key()) && idempotentResults.findResult(key) == null))
+        && records.isPublishable(replacement.tag(), replacement.location());
+  }
+
+  /** {@code newVersion} is {@link Precondition#ABSENT} for a delete. Changes nothing. */
+  private Result decideResult(
+      RecordTag tag, long newVersion, Precondition precondition, @Nullable IdempotencyKey key) {
+    Result firstResult = key == null ? null : idempotentResults.findResult(key);
+    if (firstResult != null) {
+      return firstResult;
+    }
+    long currentVersion =
+        supersededStore != null && supersededStore.tag().equals(tag)
+            ? supersededStore.version()
+            : records.findVersion(tag);
+    if (!precondition.allowsWrite(currentVersion)) {
+      return new Result(Status.PRECONDITION_FAILED, 0, false);
+    }
+    if (newVersion == Precondition.ABSENT) {
+      return new Result(Status.DELETED, 0, false);
+    }
+    return new Result(
+        currentVersion == Precondition.ABSENT ? Status.CREATED : Status.REPLACED,
+        newVersion,
+        false);
+  }
+
+  private Result saveResult(@Nullable IdempotencyKey key, Result result) {
+    if (key != null && !result.repeated()) {
+      idempotentResults.putResult(key, result, clockMillis.getAsLong());
+    }
+    return result;
+  }
+}
