@@ -14,5 +14,9 @@
       <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-common</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.ozone</groupId>
+      <artifactId>hdds-erasurecode</artifactId>
+    </dependency>
   </dependencies>
 </project>

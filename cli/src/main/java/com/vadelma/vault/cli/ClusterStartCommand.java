@@ -31,7 +31,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--nodes-per-provider",
       paramLabel = "N",
-      description = "Nodes in each of the four providers (default: 3).")
+      description = "Nodes in each of the four providers (default: 3, or data_pieces + 2).")
   private @Nullable Integer nodesPerProvider;
 
   @Option(

@@ -59,19 +59,18 @@ public record Membership(long version, List<GatewayMember> gateways, List<Storag
 
   /** The software behind a storage node. */
   public enum StorageKind {
-    /** A {@code vadelma provider} process. The gateway writes three copies. */
-    NATIVE(3),
+    /** A {@code vadelma provider} process. The gateway writes three copies, or coded pieces. */
+    NATIVE,
     /** A PostgreSQL server, which replicates by itself. The gateway writes one copy. */
-    POSTGRESQL(1);
+    POSTGRESQL;
 
-    private final int replicaCount;
-
-    StorageKind(int replicaCount) {
-      this.replicaCount = replicaCount;
+    /** Returns the size of a replica set under the setting {@code data_pieces}. */
+    public int getReplicaCount(int dataPieces) {
+      return this == NATIVE ? dataPieces + ShardSettings.PARITY_PIECES : 1;
     }
 
-    public int getReplicaCount() {
-      return replicaCount;
+    public boolean supportsDataPieces(int dataPieces) {
+      return this == NATIVE || dataPieces == 1;
     }
   }
 }

@@ -18,6 +18,11 @@ package com.vadelma.vault.common;
  *     forwards it, which cuts the gateway's share traffic threefold. Off by default: it adds a
  *     network hop to each store and saves no bytes overall. Turn it on where the gateways' network
  *     or CPU is the limit; see journal/write-forwarding.md.
+ * @param dataPieces 1 for three copies in each provider, or k from 2 to 4 for a Reed-Solomon code
+ *     on k + 2 nodes, which writes (k + 2) / k times a share's bytes instead of 3. Off by default:
+ *     it needs more nodes, requests and gateway CPU, and reads wait for k nodes. Turn it on where
+ *     disk or network bytes are the limit; see journal/erasure-coding.md. Fixed when the cluster is
+ *     created.
  */
 public record ShardSettings(
     int pageBytes,
@@ -28,8 +33,11 @@ public record ShardSettings(
     int minPadPoolSize,
     int relocationFloor,
     int padSeedBytes,
-    int forwardWrites) {
+    int forwardWrites,
+    int dataPieces) {
   public static final int PAD_SEED_BYTES = 32;
+  public static final int MAX_DATA_PIECES = 4;
+  public static final int PARITY_PIECES = 2;
 
   public static final ShardSettings DEFAULT =
       new ShardSettings(4608, 3, 6000, 86_400, 60, 1024, 1000);
@@ -42,6 +50,26 @@ public record ShardSettings(
     if (forwardWrites != 0 && forwardWrites != 1) {
       throw new IllegalArgumentException(
           "the setting 'forward_writes' is " + forwardWrites + "; set it to 0 or 1");
+    }
+    checkDataPieces(dataPieces);
+    if (pageBytes % dataPieces != 0 || padSeedBytes % dataPieces != 0) {
+      throw new IllegalArgumentException(
+          "the setting 'data_pieces' is %d; set it to a divisor of page_bytes (%d) and pad_seed_bytes (%d)"
+              .formatted(dataPieces, pageBytes, padSeedBytes));
+    }
+    if (dataPieces > 1 && forwardWrites == 1) {
+      throw new IllegalArgumentException(
+          "the setting 'forward_writes' is 1, but with data_pieces = %d each node gets different bytes; set it to 0"
+              .formatted(dataPieces));
+    }
+  }
+
+  /** Throws IllegalArgumentException unless {@code dataPieces} is a valid value of its setting. */
+  public static void checkDataPieces(int dataPieces) {
+    if (dataPieces < 1 || dataPieces > MAX_DATA_PIECES) {
+      throw new IllegalArgumentException(
+          "the setting 'data_pieces' is %d; set it to a value from 1 to %d"
+              .formatted(dataPieces, MAX_DATA_PIECES));
     }
   }
 
@@ -63,6 +91,7 @@ public record ShardSettings(
         minPadPoolSize,
         relocationFloor,
         0,
-        0);
+        0,
+        1);
   }
 }

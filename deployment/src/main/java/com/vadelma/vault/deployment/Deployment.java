@@ -197,6 +197,7 @@ public final class Deployment {
             clusterId,
             topology.resolveSettings().toSettings().pageBytes(),
             topology.resolveSettings().toSettings().padSeedBytes(),
+            topology.resolveSettings().toSettings().dataPieces(),
             topology.resolveShardCount(),
             topology.resolveReplicaCount(),
             nodeNames,
@@ -214,6 +215,10 @@ public final class Deployment {
         "settings.pad_seed_bytes",
         topology.resolveSettings().toSettings().padSeedBytes(),
         state.padSeedBytes());
+    checkFixedKey(
+        "settings.data_pieces",
+        topology.resolveSettings().toSettings().dataPieces(),
+        state.dataPieces());
   }
 
   private void checkAddresses(Topology topology, Membership committed) {

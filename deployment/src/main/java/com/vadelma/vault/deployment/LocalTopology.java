@@ -46,7 +46,11 @@ public final class LocalTopology {
 
   static Topology createTopology(LocalClusterOptions options) throws IOException {
     int gatewayCount = checkCount("--gateways", options.gatewayCount);
-    int nodesPerProvider = checkCount("--nodes-per-provider", options.nodesPerProvider);
+    int replicaSetSize =
+        Membership.StorageKind.NATIVE.getReplicaCount(options.settings.toSettings().dataPieces());
+    int nodesPerProvider =
+        checkCount(
+            "--nodes-per-provider", requireNonNullElse(options.nodesPerProvider, replicaSetSize));
     int portCount = PORTS_PER_GATEWAY * gatewayCount + Membership.PROVIDER_COUNT * nodesPerProvider;
     int basePort = options.basePort == null ? FreePorts.findRange(portCount) : options.basePort;
     var gateways = new ArrayList<Topology.Gateway>();

@@ -3,6 +3,7 @@ package com.vadelma.vault.deployment;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.ShardSettings;
 import java.math.BigDecimal;
@@ -38,9 +39,17 @@ public record SettingsOverrides(@JsonValue Map<String, BigDecimal> values) {
     return new SettingsOverrides(merged);
   }
 
+  /** Throws IllegalArgumentException for values that {@link ShardSettings} refuses. */
   public ShardSettings toSettings() {
-    return Json.MAPPER.convertValue(
-        of(ShardSettings.DEFAULT).merge(this).values, ShardSettings.class);
+    try {
+      return Json.MAPPER.convertValue(
+          of(ShardSettings.DEFAULT).merge(this).values, ShardSettings.class);
+    } catch (IllegalArgumentException e) {
+      throw e.getCause() instanceof ValueInstantiationException wrapper
+              && wrapper.getCause() instanceof IllegalArgumentException refusal
+          ? refusal
+          : e;
+    }
   }
 
   private static void checkValue(String key, BigDecimal value, Map<String, BigDecimal> defaults) {

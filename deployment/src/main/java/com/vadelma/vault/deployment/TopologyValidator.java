@@ -38,6 +38,7 @@ final class TopologyValidator {
         "gateways",
         "has %d that are not draining; list at least %d, one for each replica"
             .formatted(gatewayCount, replicaCount));
+    checkSettings();
     checkRange("shards", topology.resolveShardCount(), 1, MAX_SHARD_COUNT);
     checkRange("cache_mib", topology.resolveCacheMib(), 0, 1 << 20);
     checkRange("certificate_days", topology.resolveCertificateDays(), 1, 3650);
@@ -49,6 +50,14 @@ final class TopologyValidator {
     }
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       checkProvider(provider);
+    }
+  }
+
+  private void checkSettings() {
+    try {
+      topology.resolveSettings().toSettings();
+    } catch (IllegalArgumentException e) {
+      require(false, "settings", String.valueOf(e.getMessage()));
     }
   }
 
@@ -91,7 +100,13 @@ final class TopologyValidator {
             .filter(node -> node.provider() == provider && !Boolean.TRUE.equals(node.draining()))
             .toList();
     long nativeCount = nodes.stream().filter(node -> node.postgresql() == null).count();
-    int requiredCount = StorageKind.NATIVE.getReplicaCount();
+    int dataPieces = topology.resolveSettings().toSettings().dataPieces();
+    int requiredCount = StorageKind.NATIVE.getReplicaCount(dataPieces);
+    require(
+        StorageKind.POSTGRESQL.supportsDataPieces(dataPieces) || nativeCount >= requiredCount,
+        "settings.data_pieces",
+        "is %d, which needs %d nodes in each provider and no PostgreSQL server, but provider %d has %d that are not draining; add nodes or lower it"
+            .formatted(dataPieces, requiredCount, provider, nativeCount));
     require(
         nativeCount == 0 ? !nodes.isEmpty() : nativeCount >= requiredCount,
         "nodes",

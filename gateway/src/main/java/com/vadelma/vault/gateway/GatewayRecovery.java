@@ -80,7 +80,7 @@ public final class GatewayRecovery {
             .equals(config.name())) {
           RestoredShard result =
               BackupRestorer.restoreShard(
-                  shard, config.shardSettings().pageBytes(), keyring, membership, transport);
+                  shard, config.shardSettings(), keyring, membership, transport);
           if (!result.damage().isEmpty() && !options.acceptsDamage()) {
             throw new IOException(
                 "shard %d: %s. Start all provider nodes and use the current keyring, or repeat with --accept-damage, after which deleted records may return and others may be missing"

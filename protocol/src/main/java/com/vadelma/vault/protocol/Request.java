@@ -2,6 +2,7 @@ package com.vadelma.vault.protocol;
 
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.ShardSettings;
 import java.util.List;
 
 /**
@@ -62,8 +63,23 @@ public sealed interface Request {
    * provider. Answered with {@link Response.Done} once the copies are durable.
    *
    * @param sources the other nodes that hold the extent
+   * @param dataPieceCount selects the {@link ShareCode}
+   * @param row the row of that code in which the node stores the shares
    */
-  record Repair(long owner, Label extent, List<Source> sources) implements Request {}
+  record Repair(long owner, Label extent, List<Source> sources, int dataPieceCount, int row)
+      implements Request {
+    /** The reason of the rejection if some shares were skipped because a source is forged. */
+    public static final String SOURCES_DISAGREE = "the sources disagree on the contents of a share";
+
+    public Repair {
+      ShardSettings.checkDataPieces(dataPieceCount);
+    }
+
+    /** Creates the repair of whole copies. */
+    public Repair(long owner, Label extent, List<Source> sources) {
+      this(owner, extent, sources, 1, 0);
+    }
+  }
 
   /** The address of a node of the same provider. */
   record Source(String name, String host, int port) {

@@ -21,7 +21,7 @@ import java.util.List;
  * 4 Delete:      list of extents (16)
  * 5 ListExtents: owner (8)
  * 6 ListLabels:  extent (16)
- * 7 Repair:      owner (8) | extent (16) | list of peers
+ * 7 Repair:      owner (8) | extent (16) | list of peers | data pieces (1) | row (1)
  * 8 PutHeader:   owner (8) | extent (16) | list of labels (16) | share bytes (4)
  *                | length (4) | authenticator
  * 9 PutBody:     first label (16) | length (4) | shares
@@ -92,6 +92,7 @@ public final class RequestCodec {
       case Request.Repair repair -> {
         writeLabel(frame.writeByte(REPAIR).writeLong(repair.owner()), repair.extent());
         WireFormat.writeList(frame, repair.sources(), RequestCodec::writeSource);
+        frame.writeByte(repair.dataPieceCount()).writeByte(repair.row());
       }
     }
     return WireFormat.finishFrame(frame);
@@ -126,7 +127,7 @@ public final class RequestCodec {
           case DELETE -> new Request.Delete(readLabels(frame));
           case LIST_EXTENTS -> new Request.ListExtents(frame.readLong());
           case LIST_LABELS -> new Request.ListLabels(readLabel(frame));
-          case REPAIR -> new Request.Repair(frame.readLong(), readLabel(frame), readSources(frame));
+          case REPAIR -> readRepair(frame);
           default -> throw new CorruptedFrameException("unknown request type " + type);
         };
     WireFormat.checkFullyRead(frame);
@@ -137,6 +138,19 @@ public final class RequestCodec {
     WireFormat.writeString(frame, source.name());
     WireFormat.writeString(frame, source.host());
     frame.writeShort(source.port());
+  }
+
+  private static Request.Repair readRepair(ByteBuf frame) {
+    try {
+      return new Request.Repair(
+          frame.readLong(),
+          readLabel(frame),
+          readSources(frame),
+          frame.readUnsignedByte(),
+          frame.readUnsignedByte());
+    } catch (IllegalArgumentException e) {
+      throw new CorruptedFrameException(e);
+    }
   }
 
   private static List<Request.Source> readSources(ByteBuf frame) {

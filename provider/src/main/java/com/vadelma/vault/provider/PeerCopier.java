@@ -3,20 +3,25 @@ package com.vadelma.vault.provider;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.ShareCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out {@link Request.Repair}, one extent at a time and at a limited rate: lists each source
- * and copies the shares that this node lacks. A repair succeeds if some source answered and the
- * node then holds every share that any source listed. Belongs to the writer thread.
+ * and rebuilds the pieces that this node lacks. A repair succeeds if enough sources answered and
+ * the node then holds every share that they can supply. Belongs to the writer thread.
+ *
+ * <p>A node cannot authenticate a share. So it reads from one source more than it needs, where one
+ * exists, and skips a share on which they disagree.
  */
 final class PeerCopier {
   private static final int MAX_QUEUED_JOBS = 256;
@@ -27,6 +32,8 @@ final class PeerCopier {
   private final Catalog catalog;
   private final LogWriter log;
   private final Deque<Job> jobs = new ArrayDeque<>();
+
+  private record Batch(List<Request.Source> sources, List<Label> labels) {}
 
   PeerCopier(StorageEnvironment environment, Catalog catalog, LogWriter log) {
     this.environment = environment;
@@ -58,75 +65,128 @@ final class PeerCopier {
   private final class Job {
     private final Request.Repair request;
     private final Consumer<@Nullable String> callback;
-    private final Deque<Request.Source> sources;
-    private final Set<Label> missingLabels = new HashSet<>();
-    private boolean hasListedSource;
+    private final ShareCode code;
+    private final Deque<Request.Source> unlistedSources;
+
+    /** For each missing label, the sources to read it from. */
+    private final Map<Label, List<Request.Source>> sourcesByLabel = new LinkedHashMap<>();
+
+    private final Deque<Batch> batches = new ArrayDeque<>();
+    private int listedSourceCount;
+    private boolean hasDisagreement;
     private @Nullable String failure;
 
     Job(Request.Repair request, Consumer<@Nullable String> callback) {
       this.request = request;
       this.callback = callback;
-      sources = new ArrayDeque<>(request.sources());
+      code = ShareCode.of(request.dataPieceCount());
+      unlistedSources = new ArrayDeque<>(request.sources());
     }
 
     void listNextSource() {
-      Request.Source source = sources.poll();
+      Request.Source source = unlistedSources.poll();
       if (source == null || failure != null) {
-        finishJob();
+        planBatches();
+        copyNextBatch();
         return;
       }
       sendToSource(
           source,
           new Request.ListLabels(request.extent()),
           response -> {
-            List<Label> missing = List.of();
             if (response instanceof Response.Labels listing) {
-              hasListedSource = true;
-              missing = listing.labels().stream().filter(this::isMissing).toList();
-              missingLabels.addAll(missing);
+              listedSourceCount++;
+              listing.labels().stream()
+                  .filter(this::isMissing)
+                  .forEach(label -> addSource(label, source));
             }
-            copyShares(source, missing, 0);
+            listNextSource();
           });
+    }
+
+    private void addSource(Label label, Request.Source source) {
+      List<Request.Source> sources = sourcesByLabel.computeIfAbsent(label, _ -> new ArrayList<>());
+      if (sources.size() <= code.getDataPieceCount() && !sources.contains(source)) {
+        sources.add(source);
+      }
     }
 
     private boolean isMissing(Label label) {
       return catalog.find(label) == null;
     }
 
-    private void copyShares(Request.Source source, List<Label> labels, int start) {
-      if (start == labels.size() || failure != null) {
-        listNextSource();
-        return;
-      }
-      int end = Math.min(labels.size(), start + SHARES_PER_GET);
-      List<Label> batch = labels.subList(start, end);
-      sendToSource(
-          source,
-          new Request.Get(batch),
-          response -> {
-            if (response instanceof Response.Shares shares && failure == null) {
-              storeShares(batch, shares, () -> copyShares(source, labels, end));
-            } else {
-              listNextSource();
+    private void planBatches() {
+      sourcesByLabel.values().removeIf(sources -> sources.size() < code.getDataPieceCount());
+      var openBatches = new HashMap<List<Request.Source>, Batch>();
+      sourcesByLabel.forEach(
+          (label, sources) -> {
+            Batch batch = openBatches.get(sources);
+            if (batch == null || batch.labels().size() == SHARES_PER_GET) {
+              batch = new Batch(sources, new ArrayList<>());
+              openBatches.put(sources, batch);
+              batches.add(batch);
             }
+            batch.labels().add(label);
           });
     }
 
-    private void storeShares(List<Label> batch, Response.Shares response, Runnable next) {
+    private void copyNextBatch() {
+      Batch batch = batches.poll();
+      if (batch == null || failure != null) {
+        finishJob();
+        return;
+      }
+      var responses = new ArrayList<Response>();
+      for (Request.Source source : batch.sources()) {
+        sendToSource(
+            source,
+            new Request.Get(batch.labels()),
+            response -> {
+              responses.add(response);
+              if (failure == null && !(response instanceof Response.Shares)) {
+                failure = "the source " + source.name() + " stopped answering";
+              }
+              if (responses.size() == batch.sources().size()) {
+                storeShares(batch.labels(), responses);
+              }
+            });
+      }
+    }
+
+    /** Returns the share at {@code index}, or null unless every source delivered a piece of it. */
+    private byte @Nullable [] decodeShare(List<Response> responses, int index) {
+      var pieces = new ArrayList<byte[]>();
+      for (Response response : responses) {
+        byte[] piece = ((Response.Shares) response).shares().get(index);
+        if (piece == null) {
+          return null;
+        }
+        pieces.add(piece);
+      }
+      byte[] share = code.decodeShare(pieces.subList(0, code.getDataPieceCount()));
+      if (share == null || !code.isPieceOf(pieces.getLast(), share)) {
+        hasDisagreement = true;
+        return null;
+      }
+      return share;
+    }
+
+    private void storeShares(List<Label> batch, List<Response> responses) {
       var labels = new ArrayList<Label>();
-      var shares = new ArrayList<byte[]>();
-      for (int index = 0; index < batch.size(); index++) {
-        byte[] share = response.shares().get(index);
-        if (share != null && (shares.isEmpty() || share.length == shares.getFirst().length)) {
+      var pieces = new ArrayList<byte[]>();
+      for (int index = 0; index < batch.size() && failure == null; index++) {
+        byte[] share = decodeShare(responses, index);
+        if (share != null
+            && (pieces.isEmpty() || code.getPieceBytes(share.length) == pieces.getFirst().length)) {
           labels.add(batch.get(index));
-          shares.add(share);
+          pieces.add(code.encodePieces(share, 1, request.row()));
         }
       }
       if (labels.isEmpty()) {
-        next.run();
+        copyNextBatch();
         return;
       }
-      Request.Put put = Append.createPut(request.owner(), request.extent(), labels, shares);
+      Request.Put put = Append.createPut(request.owner(), request.extent(), labels, pieces);
       long delayNanos =
           TimeUnit.SECONDS.toNanos(put.shares().length)
               / environment.settings().repairBytesPerSecond();
@@ -136,15 +196,17 @@ final class PeerCopier {
               null,
               appendFailure -> {
                 failure = failure == null ? appendFailure : failure;
-                environment.writer().schedule(delayNanos, next);
+                environment.writer().schedule(delayNanos, this::copyNextBatch);
               }));
     }
 
     private void finishJob() {
-      if (failure == null && !hasListedSource) {
-        failure = "no source answered";
-      } else if (failure == null && missingLabels.stream().anyMatch(this::isMissing)) {
-        failure = "no source delivered some of the listed shares";
+      if (failure == null && hasDisagreement) {
+        failure = Request.Repair.SOURCES_DISAGREE;
+      } else if (failure == null && listedSourceCount < code.getDataPieceCount()) {
+        failure = listedSourceCount + " sources answered; repair needs " + code.getDataPieceCount();
+      } else if (failure == null && sourcesByLabel.keySet().stream().anyMatch(this::isMissing)) {
+        failure = "a source did not deliver a share that it listed";
       }
       jobs.removeFirst();
       Job next = jobs.peekFirst();

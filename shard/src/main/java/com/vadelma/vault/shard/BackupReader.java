@@ -5,11 +5,11 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.shard.BackupFormat.Page;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +37,7 @@ final class BackupReader {
   private final BackupFormat format;
   private final List<StorageMember> holders;
   private final int pageBytes;
+  private final ShareCode code;
   private final BiFunction<StorageMember, Request, CompletableFuture<Response>> sender;
   private final Map<Long, Page> pages = new HashMap<>();
   private long lastPresentPageId = -1;
@@ -45,10 +46,12 @@ final class BackupReader {
       BackupFormat format,
       List<StorageMember> holders,
       int pageBytes,
+      ShareCode code,
       BiFunction<StorageMember, Request, CompletableFuture<Response>> sender) {
     this.format = format;
     this.holders = holders;
     this.pageBytes = pageBytes;
+    this.code = code;
     this.sender = sender;
   }
 
@@ -107,21 +110,21 @@ final class BackupReader {
     }
     for (int index = 0; index < pageIds.size(); index++) {
       long pageId = pageIds.get(index);
-      List<List<byte[]>> candidates = collectShares(responses, index);
-      if (candidates.stream().anyMatch(shares -> !shares.isEmpty())) {
+      List<List<byte[]>> pieces = collectPieces(responses, index);
+      if (!pieces.stream().allMatch(List::isEmpty)) {
         lastPresentPageId = Math.max(lastPresentPageId, pageId);
       }
-      Page page = format.openPage(pageId, candidates);
+      Page page = format.openPage(pageId, pieces.stream().map(code::listCandidates).toList());
       if (page != null) {
         pages.put(pageId, page);
       }
     }
   }
 
-  /** Returns, for each provider, the distinct shares that its nodes returned at {@code index}. */
-  private List<List<byte[]>> collectShares(List<CompletableFuture<Response>> responses, int index)
+  /** Returns, for each provider, the pieces that its nodes returned at {@code index}. */
+  private List<List<byte[]>> collectPieces(List<CompletableFuture<Response>> responses, int index)
       throws IOException {
-    List<List<byte[]>> candidates =
+    List<List<byte[]>> pieces =
         IntStream.range(0, Membership.PROVIDER_COUNT)
             .<List<byte[]>>mapToObj(_ -> new ArrayList<>())
             .toList();
@@ -131,14 +134,11 @@ final class BackupReader {
         throw new IOException(
             "node " + node.name() + " stopped answering during the recovery; run it again");
       }
-      byte[] share = reply.shares().get(index);
-      List<byte[]> known = candidates.get(node.provider());
-      if (share != null
-          && share.length == pageBytes
-          && known.stream().noneMatch(other -> Arrays.equals(other, share))) {
-        known.add(share);
+      byte[] piece = reply.shares().get(index);
+      if (piece != null && piece.length == code.getPieceBytes(pageBytes)) {
+        pieces.get(node.provider()).add(piece);
       }
     }
-    return candidates;
+    return pieces;
   }
 }

@@ -2,6 +2,7 @@ package com.vadelma.vault.shard;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
@@ -13,6 +14,7 @@ import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.LogEntryCodec;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.BackupReader.Batch;
 import com.vadelma.vault.shard.BackupReader.Contents;
@@ -54,6 +56,7 @@ public final class BackupRestorer {
 
   private final int shard;
   private final int pageBytes;
+  private final ShareCode code;
   private final Keyring keyring;
   private final StorageTransport transport;
   private final ShardKeys keys;
@@ -68,9 +71,11 @@ public final class BackupRestorer {
   private long lastDataExtent = -1;
   private @Nullable Instant backupTime;
 
-  private BackupRestorer(int shard, int pageBytes, Keyring keyring, StorageTransport transport) {
+  private BackupRestorer(
+      int shard, ShardSettings settings, Keyring keyring, StorageTransport transport) {
     this.shard = shard;
-    this.pageBytes = pageBytes;
+    pageBytes = settings.pageBytes();
+    code = ShareCode.of(settings.dataPieces());
     this.keyring = keyring;
     this.transport = transport;
     keys = new ShardKeys(shard, () -> keyring);
@@ -79,9 +84,13 @@ public final class BackupRestorer {
 
   /** Returns the latest state of {@code shard} that the providers' backups give. */
   public static RestoredShard restoreShard(
-      int shard, int pageBytes, Keyring keyring, Membership membership, StorageTransport transport)
+      int shard,
+      ShardSettings settings,
+      Keyring keyring,
+      Membership membership,
+      StorageTransport transport)
       throws IOException {
-    var restorer = new BackupRestorer(shard, pageBytes, keyring, transport);
+    var restorer = new BackupRestorer(shard, settings, keyring, transport);
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       restorer.listProvider(provider, membership);
     }
@@ -111,10 +120,8 @@ public final class BackupRestorer {
               + " answers; start "
               + names
               + " and run the recovery again");
-    } else if (silentNodes.stream()
-        .anyMatch(
-            node ->
-                silentNodes.size() >= StorageNodes.computeQuorum(node.kind().getReplicaCount()))) {
+    } else if (silentNodes.size() > 1
+        || silentNodes.stream().anyMatch(node -> node.kind() != Membership.StorageKind.NATIVE)) {
       damage.add(
           "nodes " + names + " do not answer, and may hold the only copies of the latest backup");
     }
@@ -225,7 +232,7 @@ public final class BackupRestorer {
       var format = new BackupFormat(keyring, keys, name, generation, pageBytes);
       Contents contents =
           new BackupReader(
-                  format, holders.getOrDefault(name, List.of()), pageBytes, this::sendRequest)
+                  format, holders.getOrDefault(name, List.of()), pageBytes, code, this::sendRequest)
               .readExtent();
       if (contents.isDamaged() || !contents.batches().isEmpty()) {
         return contents;

@@ -169,7 +169,7 @@ final class ExtentAllocator {
       StorageNode node = nodes.findNode(id);
       writableCount += node != null && node.acceptsWrites() ? 1 : 0;
     }
-    return writableCount >= StorageNodes.computeQuorum(replicaIds.length);
+    return writableCount >= nodes.computeQuorum(replicaIds.length);
   }
 
   private boolean isBadlyPlaced(Extent extent) {

@@ -10,14 +10,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rescues a page that failed authentication: reads every copy of its four shares, tries the at most
- * 81 combinations as copies arrive, and reports each node whose copy differs from the one that
- * works.
+ * Rescues a page that failed authentication: reads every piece of its four shares, tries each
+ * combination of the shares that they decode to as they arrive, and reports each node whose piece
+ * does not belong to the combination that works.
  */
 final class ForgedShareSearch {
   private static final Logger LOG = LoggerFactory.getLogger(ForgedShareSearch.class);
@@ -27,6 +28,8 @@ final class ForgedShareSearch {
   private final Function<List<byte[]>, @Nullable List<PageEntry>> opener;
   private final Consumer<@Nullable List<PageEntry>> onComplete;
   private final List<Copy> copies = new ArrayList<>();
+  private final List<List<byte[]>> candidatesByProvider =
+      Stream.<List<byte[]>>generate(ArrayList::new).limit(Slots.SHARE_COUNT).toList();
   private final List<byte[]> combination = new ArrayList<>();
   private int outstandingRequests;
   private boolean opened;
@@ -61,7 +64,7 @@ final class ForgedShareSearch {
       byte[] share = reply.shares().getFirst();
       if (share != null && context.hasShareLength(share)) {
         copies.add(new Copy(node, share));
-        opened = opened || tryCombinations();
+        opened = opened || tryNewCandidates(node.getProvider());
       }
     }
     if (--outstandingRequests > 0) {
@@ -74,8 +77,27 @@ final class ForgedShareSearch {
     }
   }
 
-  /** Extends {@link #combination} by the next provider's copies, and keeps the one that opens. */
-  private boolean tryCombinations() {
+  private boolean tryNewCandidates(int provider) {
+    List<byte[]> pieces =
+        copies.stream()
+            .filter(copy -> copy.node().getProvider() == provider)
+            .map(Copy::share)
+            .toList();
+    List<byte[]> known = candidatesByProvider.get(provider);
+    List<byte[]> added =
+        context.code.listCandidates(pieces).stream()
+            .filter(share -> known.stream().noneMatch(other -> Arrays.equals(other, share)))
+            .toList();
+    known.addAll(0, added);
+    var candidates = new ArrayList<>(candidatesByProvider);
+    candidates.set(provider, added);
+    return tryCombinations(candidates);
+  }
+
+  /**
+   * Extends {@link #combination} by the next provider's candidates, and keeps the one that opens.
+   */
+  private boolean tryCombinations(List<List<byte[]>> candidates) {
     if (combination.size() == Slots.SHARE_COUNT) {
       List<PageEntry> entries = opener.apply(combination);
       if (entries != null) {
@@ -83,21 +105,19 @@ final class ForgedShareSearch {
       }
       return entries != null;
     }
-    for (Copy copy : copies) {
-      if (copy.node().getProvider() == combination.size()) {
-        combination.add(copy.share());
-        if (tryCombinations()) {
-          return true;
-        }
-        combination.removeLast();
+    for (byte[] share : candidates.get(combination.size())) {
+      combination.add(share);
+      if (tryCombinations(candidates)) {
+        return true;
       }
+      combination.removeLast();
     }
     return false;
   }
 
   private void reportIfForged(Copy copy) {
     StorageNode node = copy.node();
-    if (Arrays.equals(copy.share(), combination.get(node.getProvider()))) {
+    if (context.code.isPieceOf(copy.share(), combination.get(node.getProvider()))) {
       return;
     }
     context.environment.metrics().recordBadShare(node.member.name());

@@ -11,9 +11,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one round's shares from one provider: each from one replica, then from all the others if
- * that one fails, lacks it or is slow. It does not know which reads are cover, so it cannot show
- * it.
+ * Reads one round's shares from one provider: each from as few replicas as the code needs, then
+ * from all the others if one of those fails, lacks it or is slow. It does not know which reads are
+ * cover, so it cannot show it.
  */
 final class HedgedRead {
   private final LeaderContext context;
@@ -26,15 +26,23 @@ final class HedgedRead {
   abstract static class ShareRead {
     final Label label;
     final List<StorageNode> replicas;
-    private @Nullable StorageNode firstNode;
+    private final List<byte[]> pieces = new ArrayList<>(1);
+
+    /** Bit {@code i} is set once replica {@code i} has been asked. */
+    private int askedReplicas;
+
     private @Nullable StorageNode nodeLackingShare;
-    private boolean hedged;
+
     private boolean answered;
     private int outstandingRequests;
 
     ShareRead(Label label, List<StorageNode> replicas) {
       this.label = label;
       this.replicas = replicas;
+    }
+
+    private boolean wasAsked(int replicaIndex) {
+      return (askedReplicas & (1 << replicaIndex)) != 0;
     }
 
     /**
@@ -66,15 +74,12 @@ final class HedgedRead {
             .thenComparingInt(node -> (node.getId() + salt) * (salt | 1));
     var batches = new LinkedHashMap<StorageNode, List<ShareRead>>();
     for (ShareRead share : shares) {
-      for (StorageNode node : share.replicas) {
-        if (share.firstNode == null || preference.compare(node, share.firstNode) < 0) {
-          share.firstNode = node;
-        }
-      }
-      if (share.firstNode == null) {
+      if (share.replicas.size() < context.code.getDataPieceCount()) {
         answerShare(share, null);
-      } else {
-        addToBatch(batches, share.firstNode, share);
+        continue;
+      }
+      for (int count = 0; count < context.code.getDataPieceCount(); count++) {
+        addToBatch(batches, findBestUnaskedReplica(share, preference), share);
       }
     }
     batches.forEach(this::sendBatch);
@@ -83,14 +88,25 @@ final class HedgedRead {
     }
   }
 
+  private static int findBestUnaskedReplica(ShareRead share, Comparator<StorageNode> preference) {
+    int best = -1;
+    for (int index = 0; index < share.replicas.size(); index++) {
+      if (!share.wasAsked(index)
+          && (best < 0
+              || preference.compare(share.replicas.get(index), share.replicas.get(best)) < 0)) {
+        best = index;
+      }
+    }
+    return best;
+  }
+
   private void askOtherReplicas(List<ShareRead> candidates) {
     var batches = new LinkedHashMap<StorageNode, List<ShareRead>>();
     for (ShareRead share : candidates) {
-      if (!share.answered && !share.hedged) {
-        share.hedged = true;
-        share.replicas.stream()
-            .filter(node -> !node.equals(share.firstNode))
-            .forEach(node -> addToBatch(batches, node, share));
+      for (int index = 0; index < share.replicas.size() && !share.answered; index++) {
+        if (!share.wasAsked(index)) {
+          addToBatch(batches, index, share);
+        }
       }
     }
     if (!batches.isEmpty()) {
@@ -100,9 +116,10 @@ final class HedgedRead {
   }
 
   private static void addToBatch(
-      Map<StorageNode, List<ShareRead>> batches, StorageNode node, ShareRead share) {
+      Map<StorageNode, List<ShareRead>> batches, int replicaIndex, ShareRead share) {
+    share.askedReplicas |= 1 << replicaIndex;
     share.outstandingRequests++;
-    batches.computeIfAbsent(node, _ -> new ArrayList<>()).add(share);
+    batches.computeIfAbsent(share.replicas.get(replicaIndex), _ -> new ArrayList<>()).add(share);
   }
 
   private void sendBatch(StorageNode node, List<ShareRead> batch) {
@@ -111,23 +128,44 @@ final class HedgedRead {
   }
 
   private void handleResponse(StorageNode node, List<ShareRead> batch, Response response) {
+    var failedReads = new ArrayList<ShareRead>();
     for (int index = 0; index < batch.size(); index++) {
       ShareRead share = batch.get(index);
       share.outstandingRequests--;
+      boolean delivered = false;
       if (response instanceof Response.Shares reply && reply.shares().size() == batch.size()) {
         byte[] bytes = reply.shares().get(index);
         if (bytes != null && context.hasShareLength(bytes)) {
-          answerShare(share, bytes);
+          delivered = true;
+          addPiece(share, bytes);
         } else {
           share.nodeLackingShare = node;
         }
       }
+      if (!share.answered && (!delivered || share.outstandingRequests == 0)) {
+        failedReads.add(share);
+      }
     }
-    askOtherReplicas(batch);
+    askOtherReplicas(failedReads);
     for (ShareRead share : batch) {
       if (share.outstandingRequests == 0) {
         answerShare(share, null);
       }
+    }
+  }
+
+  private void addPiece(ShareRead share, byte[] piece) {
+    share.pieces.add(piece);
+    int surplusCount = share.pieces.size() - context.code.getDataPieceCount();
+    if (share.answered || surplusCount < 0) {
+      return;
+    }
+    byte[] bytes =
+        surplusCount == 0
+            ? context.code.decodeShare(share.pieces)
+            : context.code.listCandidates(share.pieces).stream().findFirst().orElse(null);
+    if (bytes != null) {
+      answerShare(share, bytes);
     }
   }
 

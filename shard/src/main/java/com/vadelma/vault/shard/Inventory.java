@@ -120,7 +120,7 @@ final class Inventory {
         nodes.findNodes(replicas).stream()
             .filter(replica -> !isIncomplete(number, replica.getId()))
             .count();
-    if (completeCount < StorageNodes.computeQuorum(replicas.length)
+    if (completeCount < nodes.computeQuorum(replicas.length)
         && extent.getWrappedSeed() != null
         && degradedParts.add(new ExtentPart(number, provider))) {
       proposer.enqueue(new Command.DropPads(number, provider));

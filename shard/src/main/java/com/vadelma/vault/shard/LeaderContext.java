@@ -7,12 +7,14 @@ import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.RecordTable;
+import com.vadelma.vault.protocol.ShareCode;
 import java.util.random.RandomGenerator;
 
 /** What all parts of one leader share. Everything that uses it runs on the shard thread. */
 final class LeaderContext {
   final ShardEnvironment environment;
   final ShardSettings settings;
+  final ShareCode code;
   final Directory directory;
   final BackupTail backupTail;
   final PageTable pages;
@@ -30,6 +32,7 @@ final class LeaderContext {
     this.environment = environment;
     this.directory = directory;
     settings = environment.settings();
+    code = ShareCode.of(settings.dataPieces());
     pages = directory.getPages();
     records = directory.getRecords();
     random = new KeystreamRandom(environment.random());
@@ -59,10 +62,14 @@ final class LeaderContext {
     return environment.isEnabled(mechanism);
   }
 
-  /** Returns whether a node's answer has the length of a share or, if enabled, of a pad's seed. */
+  /**
+   * Returns whether a node's answer has the length of a piece of a share or, if enabled, of a pad's
+   * seed.
+   */
   boolean hasShareLength(byte[] stored) {
-    return stored.length == settings.pageBytes()
-        || (stored.length > 0 && stored.length == settings.padSeedBytes());
+    return stored.length == code.getPieceBytes(settings.pageBytes())
+        || (settings.padSeedBytes() > 0
+            && stored.length == code.getPieceBytes(settings.padSeedBytes()));
   }
 
   void addCount(ShardMetrics.Counter counter, long amount) {

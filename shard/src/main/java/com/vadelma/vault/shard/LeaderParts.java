@@ -50,7 +50,7 @@ final class LeaderParts {
               context.addCount(ShardMetrics.Counter.EXTENTS_DELETED, 1);
               awaitBackup(() -> deleteExtent(extent));
             });
-    repairer = new Repairer(context, nodes, keys, inventory, proposer);
+    repairer = new Repairer(context, nodes, keys, inventory, proposer, sweeper::markForged);
     inventory.addListener(repairer::onNodeListed);
     inventory.addListener(new OrphanCollector(context, this)::deleteOrphans);
     nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));

@@ -35,13 +35,13 @@ final class QuorumWrite {
       BooleanConsumer onComplete,
       Consumer<StorageNode> onNodeFailed) {
     List<StorageNode> replicas = nodes.findNodes(replicaIds);
-    int quorum = StorageNodes.computeQuorum(replicaIds.length);
+    int quorum = nodes.computeQuorum(replicaIds.length);
     if (replicas.size() < quorum) {
       onComplete.accept(false);
       return;
     }
     var write = new QuorumWrite(quorum, replicas.size(), onComplete, onNodeFailed);
-    nodes.sendPut(replicas, put, quorum, write::handleResponse);
+    nodes.sendPut(replicaIds, put, write::handleResponse);
   }
 
   private void handleResponse(StorageNode node, Response response) {

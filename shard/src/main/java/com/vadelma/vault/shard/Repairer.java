@@ -14,8 +14,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica that holds fewer shares than were committed, or lacks one of a peer, is refilled.
  * One that drains, has left or stays away is replaced by a spare node of the same operator, which
- * receives its copy before the directory names it.
+ * receives its copy before the directory names it. If the sources of a share disagree, only a
+ * gateway can tell which is authentic, so the sweep rewrites the extent.
  */
 final class Repairer {
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -41,6 +44,7 @@ final class Repairer {
   private final ShardKeys keys;
   private final Inventory inventory;
   private final Proposer proposer;
+  private final Consumer<Extent> onForgeryFound;
 
   /** By node id, the contents of its closed extents in its latest listing. */
   private final Int2ObjectMap<Long2ObjectMap<Content>> listedContents =
@@ -51,6 +55,9 @@ final class Repairer {
   /** Tasks that are not repeated before their node has been listed again. */
   private final Set<Task> attempted = new HashSet<>();
 
+  /** Under erasure coding, the contents in which a refilled node held every committed share. */
+  private final Map<Task, Content> completeContents = new HashMap<>();
+
   private record Task(long extentNumber, StorageNode target) {}
 
   Repairer(
@@ -58,12 +65,14 @@ final class Repairer {
       StorageNodes nodes,
       ShardKeys keys,
       Inventory inventory,
-      Proposer proposer) {
+      Proposer proposer,
+      Consumer<Extent> onForgeryFound) {
     this.context = context;
     this.nodes = nodes;
     this.keys = keys;
     this.inventory = inventory;
     this.proposer = proposer;
+    this.onForgeryFound = onForgeryFound;
   }
 
   void onNodeListed(StorageNode node, Inventory.Listing listing) {
@@ -76,6 +85,9 @@ final class Repairer {
     }
     listedContents.put(node.getId(), contents);
     attempted.removeIf(task -> task.target().equals(node));
+    completeContents
+        .keySet()
+        .removeIf(task -> task.target().equals(node) && !contents.containsKey(task.extentNumber()));
   }
 
   /** Returns the number of extents that lack a copy at some provider. */
@@ -132,10 +144,23 @@ final class Repairer {
       if ((node == null || shouldReplace(node)) && startReplacement(extent, provider, index)) {
         return;
       }
-      if (node != null && needsRefill(extent, node) && startCopy(extent, node, Runnable::run)) {
+      if (node != null && needsRefill(extent, node) && startRefill(extent, node)) {
         return;
       }
     }
+  }
+
+  private boolean startRefill(Extent extent, StorageNode node) {
+    if (!isErasureCoded()) {
+      return startCopy(extent, node, Runnable::run);
+    }
+    Consumer<Content> recordContent =
+        content -> completeContents.put(new Task(extent.getNumber(), node), content);
+    return startCopy(extent, node, endTask -> checkCopy(extent, node, recordContent, endTask));
+  }
+
+  private boolean isErasureCoded() {
+    return context.code.getDataPieceCount() > 1;
   }
 
   private boolean shouldReplace(StorageNode node) {
@@ -157,32 +182,36 @@ final class Repairer {
             .filter(node -> node.getWritePenalty() == 0 && !replicas.contains(node))
             .filter(node -> node.member.operator().equals(replicas.getFirst().member.operator()))
             .toList();
-    Optional<StorageNode> spare = ReplicaPlacement.chooseNextReplica(spares, kept, context.random);
+    Optional<StorageNode> spare =
+        ReplicaPlacement.chooseNextReplica(spares, kept, context.code, context.random);
     if (spare.isEmpty()) {
       return false;
     }
     int[] newIds = oldIds.clone();
     newIds[replacedIndex] = spare.get().getId();
     var replace = new Command.SetReplicas(extent.getNumber(), provider, newIds);
+    // The sources that answered may all lack a share that only the replaced node and one absent
+    // node hold. A second such replacement would lose it, so the spare must be complete.
     return startCopy(
-        extent, spare.get(), endTask -> replaceIfComplete(extent, spare.get(), replace, endTask));
+        extent,
+        spare.get(),
+        endTask -> checkCopy(extent, spare.get(), _ -> proposer.enqueue(replace), endTask));
   }
 
-  /**
-   * The sources that answered may all lack a share that only the replaced node and one absent node
-   * hold. A second such replacement would lose it, so the spare must list every committed share.
-   */
-  private void replaceIfComplete(
-      Extent extent, StorageNode spare, Command.SetReplicas replace, Runnable endTask) {
-    int provider = spare.getProvider();
+  /** Calls {@code onComplete} if {@code node} lists every committed share, then {@code endTask}. */
+  private void checkCopy(
+      Extent extent, StorageNode node, Consumer<Content> onComplete, Runnable endTask) {
+    int provider = node.getProvider();
     nodes.send(
-        spare,
+        node,
         new Request.ListLabels(keys.computeExtentLabel(provider, extent)),
         response -> {
           if (response instanceof Response.Labels listing
               && extent.getState() != Extent.State.RELEASED
               && hasAllShares(extent, provider, new HashSet<>(listing.labels()))) {
-            proposer.enqueue(replace);
+            long digest =
+                listing.labels().stream().mapToLong(Label::low).reduce(0, (a, b) -> a ^ b);
+            onComplete.accept(new Content(listing.labels().size(), digest));
           }
           endTask.run();
         });
@@ -206,9 +235,7 @@ final class Repairer {
                     node.reachable
                         && !node.equals(target)
                         && node.member.kind() == Membership.StorageKind.NATIVE)
-            .map(
-                node ->
-                    new Request.Source(node.member.name(), node.member.host(), node.member.port()))
+            .map(node -> Request.Source.of(node.member))
             .toList();
     boolean targetBusy =
         running.stream().filter(other -> other.target().equals(target)).count()
@@ -219,12 +246,20 @@ final class Repairer {
     running.add(task);
     var repair =
         new Request.Repair(
-            keys.getOwner(provider), keys.computeExtentLabel(provider, extent), sources);
+            keys.getOwner(provider),
+            keys.computeExtentLabel(provider, extent),
+            sources,
+            context.code.getDataPieceCount(),
+            context.code.getRepairRow(target.getId()));
     nodes.send(
         target,
         repair,
         REPAIR_TIMEOUT_NANOS,
         response -> {
+          if (response instanceof Response.Rejected rejected
+              && rejected.reason().equals(Request.Repair.SOURCES_DISAGREE)) {
+            onForgeryFound.accept(extent);
+          }
           if (response instanceof Response.Done) {
             context.addCount(ShardMetrics.Counter.EXTENTS_REPAIRED, 1);
             onCopied.accept(() -> endTask(task));
@@ -255,15 +290,25 @@ final class Repairer {
 
   /**
    * Shares of failed rounds can hide a gap from the committed count, but not from a peer's listing.
+   * Under erasure coding such shares may have too few pieces to be rebuilt, so listings need not
+   * converge: a node that differs from a peer is refilled and then checked label by label.
    */
   private boolean needsRefill(Extent extent, StorageNode node) {
     Content content = findContent(extent, node.getId());
     if (inventory.isIncomplete(extent.getNumber(), node.getId())) {
       return true;
     }
+    if (content == null
+        || (isErasureCoded()
+            && content.equals(completeContents.get(new Task(extent.getNumber(), node))))) {
+      return false;
+    }
     for (int peerId : extent.getReplicas(node.getProvider())) {
       Content peerContent = findContent(extent, peerId);
-      if (content != null && peerContent != null && content.lacksShareOf(peerContent)) {
+      if (peerContent != null
+          && (isErasureCoded()
+              ? !content.equals(peerContent) && !inventory.isIncomplete(extent.getNumber(), peerId)
+              : content.lacksShareOf(peerContent))) {
         return true;
       }
     }

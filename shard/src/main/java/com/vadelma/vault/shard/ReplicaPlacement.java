@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard;
 
+import com.vadelma.vault.protocol.ShareCode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,13 +24,15 @@ final class ReplicaPlacement {
    *
    * @param ringPosition where on the ring the set starts, from 0 to 1
    */
-  static List<StorageNode> chooseReplicas(List<StorageNode> providerNodes, double ringPosition) {
+  static List<StorageNode> chooseReplicas(
+      List<StorageNode> providerNodes, double ringPosition, ShareCode code) {
     List<StorageNode> ring = createRing(providerNodes);
     Collections.rotate(ring, -(int) (ringPosition * ring.size()));
     var replicas = new ArrayList<StorageNode>();
     while (replicas.isEmpty()
-        || replicas.size() < replicas.getFirst().member.kind().getReplicaCount()) {
-      Optional<StorageNode> next = findBestCandidate(ring, replicas);
+        || replicas.size()
+            < replicas.getFirst().member.kind().getReplicaCount(code.getDataPieceCount())) {
+      Optional<StorageNode> next = findBestCandidate(ring, replicas, code);
       if (next.isEmpty()) {
         break;
       }
@@ -53,17 +56,24 @@ final class ReplicaPlacement {
 
   /** Returns one of the best of {@code candidates} to join {@code replicas}, at random. */
   static Optional<StorageNode> chooseNextReplica(
-      List<StorageNode> candidates, List<StorageNode> replicas, RandomGenerator random) {
+      List<StorageNode> candidates,
+      List<StorageNode> replicas,
+      ShareCode code,
+      RandomGenerator random) {
     var shuffled = new ArrayList<>(candidates);
     Collections.shuffle(shuffled, random);
-    return findBestCandidate(shuffled, replicas);
+    return findBestCandidate(shuffled, replicas, code);
   }
 
   /** Among equally good candidates, returns the first. */
   private static Optional<StorageNode> findBestCandidate(
-      List<StorageNode> candidates, List<StorageNode> replicas) {
+      List<StorageNode> candidates, List<StorageNode> replicas, ShareCode code) {
     return candidates.stream()
-        .filter(node -> !node.member.draining() && !replicas.contains(node))
+        .filter(node -> !node.member.draining())
+        .filter(
+            node ->
+                replicas.stream()
+                    .allMatch(replica -> code.canShareExtent(replica.getId(), node.getId())))
         .filter(
             node ->
                 replicas.isEmpty()

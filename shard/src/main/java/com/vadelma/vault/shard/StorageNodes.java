@@ -45,9 +45,10 @@ final class StorageNodes {
     refreshMembership();
   }
 
-  /** Returns how many of {@code replicaCount} copies make a share durable. */
-  static int computeQuorum(int replicaCount) {
-    return replicaCount / 2 + 1;
+  /** Returns how many of {@code replicaCount} nodes make a share durable. */
+  int computeQuorum(int replicaCount) {
+    int dataPieceCount = context.code.getDataPieceCount();
+    return dataPieceCount > 1 ? dataPieceCount + 1 : replicaCount / 2 + 1;
   }
 
   /** Sets who is told when a node replies with an incarnation that is new to this leader. */
@@ -85,7 +86,7 @@ final class StorageNodes {
     double ringPosition =
         (context.environment.shard() + context.random.nextDouble())
             / context.environment.shardCount();
-    return ReplicaPlacement.chooseReplicas(getNodes(provider), ringPosition);
+    return ReplicaPlacement.chooseReplicas(getNodes(provider), ringPosition, context.code);
   }
 
   List<Integer> getUnreachableProviders() {
@@ -102,16 +103,21 @@ final class StorageNodes {
     return spaceLow;
   }
 
-  /** Calls {@code callback} once with the answer of each of {@code replicas}. */
-  void sendPut(
-      List<StorageNode> replicas,
-      Request.Put put,
-      int quorum,
-      BiConsumer<StorageNode, Response> callback) {
-    if (context.settings.forwardWrites() == 1 && replicas.size() > 1) {
-      forwarder.sendPut(replicas, put, quorum, callback);
-    } else {
-      replicas.forEach(node -> send(node, put, response -> callback.accept(node, response)));
+  /** Calls {@code callback} once with the answer of each member among {@code replicaIds}. */
+  void sendPut(int[] replicaIds, Request.Put put, BiConsumer<StorageNode, Response> callback) {
+    if (context.settings.forwardWrites() == 1 && replicaIds.length > 1) {
+      forwarder.sendPut(findNodes(replicaIds), put, computeQuorum(replicaIds.length), callback);
+      return;
+    }
+    for (int row = 0; row < replicaIds.length; row++) {
+      StorageNode node = findNode(replicaIds[row]);
+      if (node != null) {
+        byte[] pieces = context.code.encodePieces(put.shares(), put.labels().size(), row);
+        send(
+            node,
+            new Request.Put(put.owner(), put.extent(), put.labels(), pieces),
+            response -> callback.accept(node, response));
+      }
     }
   }
 
@@ -235,7 +241,13 @@ final class StorageNodes {
       List<StorageNode> eligible =
           providerNodes.stream().filter(node -> !node.member.draining()).filter(condition).toList();
       if (eligible.isEmpty()
-          || eligible.size() < computeQuorum(eligible.getFirst().member.kind().getReplicaCount())) {
+          || eligible.size()
+              < computeQuorum(
+                  eligible
+                      .getFirst()
+                      .member
+                      .kind()
+                      .getReplicaCount(context.settings.dataPieces()))) {
         return false;
       }
     }

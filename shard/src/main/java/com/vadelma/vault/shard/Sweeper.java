@@ -6,6 +6,8 @@ import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Extent.State;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Slots;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -15,8 +17,8 @@ import java.util.function.Consumer;
  *
  * <p>The cursor enters an extent only after its fence has committed, so no page can appear behind
  * the cursor. It advances while stored pages exceed the space factor, and through every
- * <em>urgent</em> extent: one that is half the erasure deadline old, sealed under an old key, or
- * stored with an operator that is being replaced.
+ * <em>urgent</em> extent: one that is half the erasure deadline old, sealed under an old key,
+ * forged, or stored with an operator that is being replaced.
  */
 final class Sweeper {
   /** A store smaller than this many pad pools would fence its pads before they are used. */
@@ -38,6 +40,7 @@ final class Sweeper {
   private final PadPool padPool;
   private final PageRetirement retirement;
   private final Consumer<Extent> onReleased;
+  private final LongSet forgedExtents = new LongOpenHashSet();
   private long cursorExtent;
   private int cursorOffset;
   private long pagesBehindCursor;
@@ -203,6 +206,12 @@ final class Sweeper {
     }
   }
 
+  /** Makes {@code extent} urgent, because repair found a forged share in it. */
+  void markForged(Extent extent) {
+    forgedExtents.removeIf(number -> context.pages.findExtent(number) == null);
+    forgedExtents.add(extent.getNumber());
+  }
+
   /** Finds how far the cursor must go before every urgent extent can be released. */
   void findUrgentExtents() {
     long openedBefore =
@@ -217,6 +226,7 @@ final class Sweeper {
       lastReferencing = Math.max(lastReferencing, extent.getLastReferencingExtent());
       if (extent.getOpenedAtMillis() < openedBefore
           || extent.getKeyGeneration() < keyGeneration
+          || forgedExtents.contains(extent.getNumber())
           || (hasDrainingNode && isWithLeavingOperator(extent))) {
         lastUrgentExtent = lastReferencing;
       }

@@ -122,7 +122,7 @@ final class BackupFixture implements Scheduler {
   RestoredShard restoreShard() throws IOException {
     return BackupRestorer.restoreShard(
         0,
-        SETTINGS.pageBytes(),
+        SETTINGS,
         keyring,
         getMembership(),
         (node, request, _, callback) -> callback.accept(handleRequest(node, request)));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.ShareCode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
@@ -23,7 +24,10 @@ class ReplicaPlacementTest {
     int sampleCount = SAMPLES_PER_NODE * nodes.size();
     List<List<StorageNode>> replicaSets =
         IntStream.range(0, sampleCount)
-            .mapToObj(index -> ReplicaPlacement.chooseReplicas(nodes, (index + 0.5) / sampleCount))
+            .mapToObj(
+                index ->
+                    ReplicaPlacement.chooseReplicas(
+                        nodes, (index + 0.5) / sampleCount, ShareCode.of(1)))
             .toList();
     for (List<StorageNode> replicas : replicaSets) {
       assertThat(replicas.stream().map(node -> node.member.machine()).distinct()).hasSize(3);
@@ -41,7 +45,7 @@ class ReplicaPlacementTest {
     List<StorageNode> nodes = createNodes(24, 1);
     var usedNodes = new HashSet<StorageNode>();
     for (double position = 0.251; position < 0.375; position += 0.001) {
-      usedNodes.addAll(ReplicaPlacement.chooseReplicas(nodes, position));
+      usedNodes.addAll(ReplicaPlacement.chooseReplicas(nodes, position, ShareCode.of(1)));
     }
     assertThat(usedNodes).containsExactlyInAnyOrderElementsOf(nodes.subList(6, 11));
   }
@@ -51,8 +55,18 @@ class ReplicaPlacementTest {
     List<StorageNode> nodes = createNodes(6, 1);
     nodes.get(0).reachable = false;
     nodes.get(2).lowSpace = true;
-    assertThat(ReplicaPlacement.chooseReplicas(nodes, 0))
+    assertThat(ReplicaPlacement.chooseReplicas(nodes, 0, ShareCode.of(1)))
         .containsExactly(nodes.get(1), nodes.get(3), nodes.get(4));
+  }
+
+  @Test
+  void erasureCodedSetHasDistinctRepairRows() {
+    ShareCode code = ShareCode.of(4);
+    List<StorageNode> nodes = createNodes(252, 1);
+    assertThat(ReplicaPlacement.chooseReplicas(nodes, 250.5 / 252, code))
+        .extracting(node -> code.getRepairRow(node.getId()))
+        .hasSize(6)
+        .doesNotHaveDuplicates();
   }
 
   private static List<StorageNode> createNodes(int machineCount, int nodesPerMachine) {

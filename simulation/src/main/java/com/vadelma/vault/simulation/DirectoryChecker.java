@@ -67,7 +67,8 @@ final class DirectoryChecker {
           traffic.countCopies(
               names.computeShareLabel(provider, extent, slot), extent.getReplicas(provider));
       Invariant.SHARES_DURABLE_BEFORE_PROPOSAL.check(
-          count >= 2, () -> "a share of slot " + slot + " is durable at " + count + " nodes");
+          count >= traffic.getQuorum(),
+          () -> "a share of slot " + slot + " is durable at " + count + " nodes");
     }
   }
 
@@ -98,7 +99,7 @@ final class DirectoryChecker {
         Label label = names.computeShareLabel(set.provider(), extent, slot);
         int copyCount = traffic.countCopies(label, set.replicas());
         Invariant.REPLACEMENT_KEEPS_COPIES.check(
-            copyCount >= 2,
+            copyCount >= traffic.getQuorum(),
             () -> "slot " + slot + " reached " + copyCount + " of its new replicas");
       }
     }

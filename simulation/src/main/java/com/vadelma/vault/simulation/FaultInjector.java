@@ -106,7 +106,7 @@ final class FaultInjector {
       case FILL_DISKS -> fillDisks();
       case ROTATE_KEY -> cluster.rotateKey();
       case DRAIN_NODE -> {
-        if (cluster.scenario.nodesPerProvider() > 3) {
+        if (cluster.scenario.nodesPerProvider() > cluster.scenario.settings().dataPieces() + 2) {
           cluster.drainNode(cluster.drawElement(cluster.storageNodes));
         }
       }

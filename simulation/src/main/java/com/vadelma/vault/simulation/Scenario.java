@@ -42,6 +42,7 @@ record Scenario(
           default -> Kind.SURVIVABLE_FAULTS;
         };
     int latencyMicros = random.nextInt(4000, 20_000);
+    int dataPieces = random.nextInt(3) > 0 ? 1 : 2 * random.nextInt(1, 3);
     var settings =
         new ShardSettings(
             512,
@@ -52,12 +53,13 @@ record Scenario(
             64,
             random.nextInt(1, 24),
             0,
-            random.nextInt(3) == 0 ? 1 : 0);
+            dataPieces == 1 && random.nextInt(3) == 0 ? 1 : 0,
+            dataPieces);
     return new Scenario(
         kind,
         settings,
         random.nextInt(5) == 0 ? 5 : 3,
-        random.nextInt(3, 6),
+        dataPieces + random.nextInt(2, 5),
         random.nextInt(8, 120),
         random.nextInt(1, 13),
         random.nextInt(0, 8),

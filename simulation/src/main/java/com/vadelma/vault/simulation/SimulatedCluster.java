@@ -17,6 +17,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Creates and connects the nodes, the network, the log and the checkers of one seed. */
@@ -51,10 +52,10 @@ final class SimulatedCluster {
     }
   }
 
-  SimulatedCluster(long seed) {
+  SimulatedCluster(long seed, Function<RandomGenerator, Scenario> drawScenario) {
     random = new SplittableRandom(seed);
     secureRandom = new SeededSecureRandom(random.split());
-    scenario = Scenario.drawScenario(random);
+    scenario = drawScenario.apply(random);
     keyring = Keyring.generate(secureRandom);
     committed = new Directory(PageCipher.getCapacity(scenario.settings().pageBytes()));
     traffic = new TrafficChecker(this::getCommittedDirectory, names, scenario);
@@ -107,7 +108,7 @@ final class SimulatedCluster {
     BackupRestorer.RestoredShard restored =
         BackupRestorer.restoreShard(
             SimulatedGateway.SHARD,
-            scenario.settings().pageBytes(),
+            scenario.settings(),
             keyring,
             membership,
             (node, request, timeoutNanos, callback) -> {

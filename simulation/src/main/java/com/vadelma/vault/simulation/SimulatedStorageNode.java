@@ -40,6 +40,7 @@ final class SimulatedStorageNode implements SimulatedNode {
   private @Nullable StorageService service;
   private boolean failsNextSync;
   private boolean forgesShares;
+  private boolean forgesRepairReads;
 
   SimulatedStorageNode(StorageMember member, SimulatedCluster cluster) {
     this.member = member;
@@ -142,6 +143,11 @@ final class SimulatedStorageNode implements SimulatedNode {
     forgesShares = enabled;
   }
 
+  /** Makes the node send altered shares to the peers that repair from it. */
+  void startForgingRepairReads() {
+    forgesRepairReads = true;
+  }
+
   boolean holdsShare(Label label) {
     List<Response.Reply> replies = new ArrayList<>();
     Objects.requireNonNull(service).handleRequest(new Request.Get(List.of(label)), replies::add);
@@ -159,7 +165,8 @@ final class SimulatedStorageNode implements SimulatedNode {
             current.handleRequest(
                 request,
                 reply -> {
-                  if (forgesShares && isFromGateway && reply instanceof Response.Shares shares) {
+                  if ((isFromGateway ? forgesShares : forgesRepairReads)
+                      && reply instanceof Response.Shares shares) {
                     shares.shares().stream().filter(Objects::nonNull).forEach(this::alterShare);
                   }
                   callback.accept(reply);

@@ -48,7 +48,7 @@ final class Simulation {
       long releaseCount) {}
 
   private Simulation(long seed) {
-    cluster = new SimulatedCluster(seed);
+    cluster = new SimulatedCluster(seed, Scenario::drawScenario);
     recorder = new HistoryRecorder(seed, cluster.events::getNowNanos);
     clients = new SimulatedClients(cluster, recorder, "r");
   }

@@ -8,6 +8,7 @@ import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.ShareCode;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -27,6 +28,8 @@ final class TrafficChecker {
   private final Supplier<Directory> committed;
   private final ItemNames names;
   private final Scenario scenario;
+  private final int itemBytes;
+  private long sentShareBytes;
   private final Map<Label, Share> shares = new HashMap<>();
   private final Long2IntMap providersByIdentifier = new Long2IntOpenHashMap();
   private final LongSet sharePrefixes = new LongOpenHashSet();
@@ -49,11 +52,28 @@ final class TrafficChecker {
     this.committed = committed;
     this.names = names;
     this.scenario = scenario;
+    itemBytes =
+        ShareCode.of(scenario.settings().dataPieces())
+            .getPieceBytes(scenario.settings().pageBytes());
+  }
+
+  /** Returns at how many nodes a share must be durable to survive the loss of one. */
+  int getQuorum() {
+    return scenario.settings().dataPieces() + 1;
+  }
+
+  /** Returns the bytes that gateways sent for each byte of a distinct share. */
+  double getEgressRatio() {
+    return (double) sentShareBytes / shares.size() / scenario.settings().pageBytes();
   }
 
   void onRequestSent(StorageMember node, Request request) {
     switch (request) {
-      case Request.Put put -> checkPut(node, put);
+      case Request.Put put -> {
+        sentShareBytes += put.shares().length;
+        checkPut(node, put);
+      }
+      case Request.PutBody body -> sentShareBytes += body.shares().length;
       case Request.Get get when !scenario.hasFaults() ->
           get.labels().forEach(label -> checkRead(node, label));
       case Request.Delete delete -> delete.extents().forEach(label -> checkDelete(node, label));
@@ -102,11 +122,11 @@ final class TrafficChecker {
     return Objects.requireNonNull(shares.get(label), "label that was never written");
   }
 
-  /** One round sends one array to all replicas. */
+  @SuppressWarnings("ReferenceEquality") // One round sends one list of labels to all replicas.
   private void checkPut(StorageMember node, Request.Put put) {
-    int pageBytes = scenario.settings().pageBytes();
+
     Invariant.ONE_ITEM_SIZE.check(
-        put.shares().length == put.labels().size() * pageBytes,
+        put.shares().length == put.labels().size() * itemBytes,
         () -> put.shares().length + " bytes for " + put.labels().size() + " labels");
     checkIdentifier(node, put.owner());
     checkIdentifier(node, put.extent().high());
@@ -115,10 +135,11 @@ final class TrafficChecker {
       checkIdentifier(node, label.high());
       Share earlier = shares.putIfAbsent(label, new Share(put));
       Invariant.LABEL_WRITTEN_ONCE.check(
-          earlier == null || earlier.put.shares() == put.shares(), label::toString);
+          earlier == null || earlier.put.labels() == put.labels(), label::toString);
       Invariant.SHARES_ARE_DISTINCT.check(
           earlier != null
-              || sharePrefixes.add(ByteBuffer.wrap(put.shares()).getLong(index * pageBytes)),
+              || sharePrefixes.add(
+                  ByteBuffer.wrap(put.shares()).getLong((index + 1) * itemBytes - Long.BYTES)),
           label::toString);
     }
   }

@@ -61,7 +61,7 @@ public record MembershipChange(Membership current, Membership next) {
   }
 
   /** Returns why this step is malformed or unsafe in the state {@code report}. */
-  List<String> listObstacles(ClusterReport report, int replicaCount) {
+  List<String> listObstacles(ClusterReport report, int replicaCount, int dataPieces) {
     var obstacles = new ArrayList<String>();
     checkForm(obstacles);
     if (obstacles.isEmpty()) {
@@ -69,7 +69,7 @@ public record MembershipChange(Membership current, Membership next) {
       checkGateways(report, replicaCount, obstacles);
       checkNodes(report, obstacles);
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-        checkProvider(report, provider, obstacles);
+        checkProvider(report, provider, dataPieces, obstacles);
       }
     }
     return obstacles;
@@ -148,8 +148,14 @@ public record MembershipChange(Membership current, Membership next) {
   }
 
   /** A drain takes nodes out of use for writes at once, so the others must be able to take over. */
-  private void checkProvider(ClusterReport report, int provider, List<String> obstacles) {
+  private void checkProvider(
+      ClusterReport report, int provider, int dataPieces, List<String> obstacles) {
     List<StorageMember> active = listActiveNodes(next, provider);
+    if (!active.stream().allMatch(node -> node.kind().supportsDataPieces(dataPieces))) {
+      obstacles.add(
+          "provider %d cannot use a PostgreSQL server, because data_pieces is %d"
+              .formatted(provider, dataPieces));
+    }
     boolean startsDrain =
         !subtractByName(listActiveNodes(current, provider), active, StorageMember::name).isEmpty();
     long servingCount =
@@ -157,7 +163,8 @@ public record MembershipChange(Membership current, Membership next) {
             .filter(node -> report.findNode(node.name()).filter(NodeReport::inService).isPresent())
             .count();
     if (startsDrain
-        && (active.isEmpty() || servingCount < active.getLast().kind().getReplicaCount())) {
+        && (active.isEmpty()
+            || servingCount < active.getLast().kind().getReplicaCount(dataPieces))) {
       obstacles.add(
           "provider %d would keep only %d nodes in service; add or start nodes first"
               .formatted(provider, servingCount));

@@ -17,6 +17,7 @@ import java.util.List;
 public final class MembershipRoutes {
   private final ReplicatedDocument<Membership> membership;
   private final int replicaCount;
+  private final int dataPieces;
   private final NodeProbe probe;
   private final ClusterInspector inspector;
 
@@ -27,6 +28,7 @@ public final class MembershipRoutes {
       NodeTls tls) {
     this.membership = membership;
     replicaCount = config.replicaCount();
+    dataPieces = config.shardSettings().dataPieces();
     probe = new NodeProbe(tls);
     inspector = new ClusterInspector(config, membership, caller, probe);
   }
@@ -66,7 +68,7 @@ public final class MembershipRoutes {
   }
 
   private List<String> listObstacles(MembershipChange change, ClusterReport report) {
-    var obstacles = new ArrayList<>(change.listObstacles(report, replicaCount));
+    var obstacles = new ArrayList<>(change.listObstacles(report, replicaCount, dataPieces));
     if (obstacles.isEmpty()) {
       change.listAddedGateways().stream()
           .filter(gateway -> probe.probeGateway(gateway).isEmpty())

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 class MembershipChangeTest {
   private final TestCluster cluster = new TestCluster();
 
+  private int dataPieces = 1;
+
   @Test
   void nodeIsRemovedOnlyWhenEveryCurrentLeaderFindsItEmpty() {
     cluster.nodes.add(createNode(0, 3, true));
@@ -57,6 +59,17 @@ class MembershipChangeTest {
 
     cluster.stoppedNames.add("p0-n3");
     assertRefused(drain, "only 2 nodes in service");
+  }
+
+  @Test
+  void erasureCodingNeedsNativeNodesForEveryPiece() {
+    dataPieces = 2;
+    cluster.nodes.add(createNode(0, 3, false));
+    assertRefused(next -> next.nodes().set(0, createNode(0, 0, true)), "only 3 nodes in service");
+    var server =
+        new Membership.StorageMember(
+            99, "pg", 0, "other", Membership.StorageKind.POSTGRESQL, "pg", "pg", 5432, false);
+    assertRefused(next -> next.nodes().add(server), "data_pieces is 2");
   }
 
   @Test
@@ -112,6 +125,6 @@ class MembershipChangeTest {
     var next = new Membership(2, new ArrayList<>(cluster.gateways), new ArrayList<>(cluster.nodes));
     edit.accept(next);
     return new MembershipChange(cluster.getMembership(), next)
-        .listObstacles(cluster.createReport(), 3);
+        .listObstacles(cluster.createReport(), 3, dataPieces);
   }
 }

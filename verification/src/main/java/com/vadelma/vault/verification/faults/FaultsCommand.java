@@ -65,8 +65,11 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "A key of the topology's [settings] table, such as forward_writes=1.")
   private Map<String, BigDecimal> settingValues = new TreeMap<>();
 
-  @Option(names = "--nodes-per-provider", paramLabel = "N", description = "Nodes in each provider.")
-  private int nodesPerProvider = 3;
+  @Option(
+      names = "--nodes-per-provider",
+      paramLabel = "N",
+      description = "Nodes in each provider; the fewest possible by default.")
+  private @Nullable Integer nodesPerProvider;
 
   @Option(names = "--records", paramLabel = "N", description = "The number of records.")
   private int recordCount = 1000;

@@ -1,0 +1,108 @@
+package com.vadelma.vault.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a share into the pieces that the nodes of one provider store, and back. Each piece has a
+ * row of the code, and any {@link #getDataPieceCount} pieces of different rows give the share.
+ * Under replication, every piece is the share itself. Thread-safe.
+ *
+ * <p>The gateway writes row {@code i} to the node at index {@code i} of the replica set.
+ */
+public sealed interface ShareCode permits ShareCode.Replication, ReedSolomonCode {
+  /** Returns the code for the setting {@code data_pieces}. */
+  static ShareCode of(int dataPieceCount) {
+    return dataPieceCount == 1 ? new Replication() : new ReedSolomonCode(dataPieceCount);
+  }
+
+  int getDataPieceCount();
+
+  int getPieceBytes(int shareBytes);
+
+  /** Returns the concatenated pieces in {@code row} of the concatenated {@code shares}. */
+  byte[] encodePieces(byte[] shares, int shareCount, int row);
+
+  /** Decodes exactly {@link #getDataPieceCount} pieces; returns null if they are malformed. */
+  byte @Nullable [] decodeShare(List<byte[]> pieces);
+
+  boolean isPieceOf(byte[] piece, byte[] share);
+
+  /** Returns the row in which repair rebuilds pieces at the node {@code nodeId}. */
+  int getRepairRow(int nodeId);
+
+  /** Returns whether the two nodes may be in one replica set. */
+  boolean canShareExtent(int firstNodeId, int secondNodeId);
+
+  /**
+   * Returns the distinct shares that subsets of {@code pieces} decode to, the most frequent first.
+   * There is more than one only if a piece is forged.
+   */
+  default List<byte[]> listCandidates(List<byte[]> pieces) {
+    var subsetCounts = new LinkedHashMap<ByteBuffer, Integer>();
+    countCandidates(pieces, new ArrayList<>(), subsetCounts);
+    return subsetCounts.entrySet().stream()
+        .sorted(Map.Entry.<ByteBuffer, Integer>comparingByValue().reversed())
+        .map(entry -> entry.getKey().array())
+        .toList();
+  }
+
+  private void countCandidates(
+      List<byte[]> remaining, List<byte[]> subset, Map<ByteBuffer, Integer> subsetCounts) {
+    if (subset.size() == getDataPieceCount()) {
+      byte[] share = decodeShare(subset);
+      if (share != null) {
+        subsetCounts.merge(ByteBuffer.wrap(share), 1, Integer::sum);
+      }
+      return;
+    }
+    for (int index = 0; index < remaining.size(); index++) {
+      subset.add(remaining.get(index));
+      countCandidates(remaining.subList(index + 1, remaining.size()), subset, subsetCounts);
+      subset.removeLast();
+    }
+  }
+
+  /** Stores the whole share at each node. */
+  record Replication() implements ShareCode {
+    @Override
+    public int getDataPieceCount() {
+      return 1;
+    }
+
+    @Override
+    public int getPieceBytes(int shareBytes) {
+      return shareBytes;
+    }
+
+    @Override
+    public byte[] encodePieces(byte[] shares, int shareCount, int row) {
+      return shares;
+    }
+
+    @Override
+    public byte[] decodeShare(List<byte[]> pieces) {
+      return pieces.getFirst();
+    }
+
+    @Override
+    public boolean isPieceOf(byte[] piece, byte[] share) {
+      return Arrays.equals(piece, share);
+    }
+
+    @Override
+    public int getRepairRow(int nodeId) {
+      return 0;
+    }
+
+    @Override
+    public boolean canShareExtent(int firstNodeId, int secondNodeId) {
+      return firstNodeId != secondNodeId;
+    }
+  }
+}
