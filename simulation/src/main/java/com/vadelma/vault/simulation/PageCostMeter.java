@@ -33,6 +33,11 @@ final class PageCostMeter implements ShardMetrics, ShardObserver {
     LIVE_BYTES
   }
 
+  private record EntryKey(long version, int fragmentIndex) {}
+
+  private record Relocation(Quantity cause, int byteCount) {}
+
+  private final Map<EntryKey, Relocation> pooledEntries = new HashMap<>();
   private final Map<Enum<?>, Long> totals = new HashMap<>();
   private final Map<Long, List<EntryTruth>> unreadPages = new HashMap<>();
   private final Supplier<RecordTable> records;
@@ -70,6 +75,12 @@ final class PageCostMeter implements ShardMetrics, ShardObserver {
   public void onPageWritten(
       int shard, long slot, int closingProvider, List<Label> labels, List<EntryTruth> entries) {
     unreadPages.put(slot, entries);
+    for (EntryTruth entry : entries) {
+      Relocation relocation = entry.relocated() ? pooledEntries.remove(toKey(entry)) : null;
+      if (relocation != null) {
+        addQuantity(relocation.cause(), relocation.byteCount());
+      }
+    }
   }
 
   @Override
@@ -78,22 +89,20 @@ final class PageCostMeter implements ShardMetrics, ShardObserver {
         swept
             ? Quantity.SWEPT_BYTES
             : requestedTags.isEmpty() ? Quantity.COVER_BYTES : Quantity.COLOCATED_BYTES;
-    for (EntryTruth entry : Objects.requireNonNull(unreadPages.remove(slot))) {
-      addQuantity(
-          requestedTags.contains(entry.tag()) ? Quantity.REQUESTED_BYTES : unrequestedCause,
-          computeLiveBytes(entry, slot));
+    for (EntryTruth entry :
+        Objects.requireNonNullElse(unreadPages.remove(slot), List.<EntryTruth>of())) {
+      RecordLocation location = records.get().findRecord(entry.tag());
+      if (location != null && location.version() == entry.version()) {
+        Quantity cause =
+            requestedTags.contains(entry.tag()) ? Quantity.REQUESTED_BYTES : unrequestedCause;
+        int dataBytes =
+            Math.min(fragmentCapacity, location.size() - entry.fragmentIndex() * fragmentCapacity);
+        pooledEntries.put(toKey(entry), new Relocation(cause, entryOverheadBytes + dataBytes));
+      }
     }
   }
 
-  private int computeLiveBytes(EntryTruth entry, long slot) {
-    RecordLocation location = records.get().findRecord(entry.tag());
-    int index = entry.fragmentCount() == 1 ? RecordLocation.WHOLE_RECORD : entry.fragmentIndex();
-    if (location == null
-        || location.version() != entry.version()
-        || records.get().findEntrySlot(entry.tag(), entry.version(), index) != slot) {
-      return 0;
-    }
-    return entryOverheadBytes
-        + Math.min(fragmentCapacity, location.size() - entry.fragmentIndex() * fragmentCapacity);
+  private static EntryKey toKey(EntryTruth entry) {
+    return new EntryKey(entry.version(), entry.fragmentIndex());
   }
 }
