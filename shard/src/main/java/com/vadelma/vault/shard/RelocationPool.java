@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RelocationPool {
   /** Ready entries are kept up to this many pages' worth, which gives best fit a choice. */
-  private static final int PACKING_SLACK_PAGES = 16;
+  private static final int PACKING_SLACK_PAGES = 32;
 
   /** The pages' worth of entries that may be in the pool or on their way, beyond the floor. */
   private static final int HEADROOM_PAGES = 1024;
@@ -117,10 +117,14 @@ final class RelocationPool {
             .anyMatch(pooled -> Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber);
   }
 
-  /** Fills {@code page} with ready entries: the oldest if the page is empty, then by best fit. */
+  /** Fills {@code page} with ready entries: the oldest that fits, then by best fit. */
   void fillPage(PageDraft page) {
+    int storeCount = page.entries.size();
     while (!ready.isEmpty()) {
-      int index = page.entries.isEmpty() ? 0 : findBestFit(page.getFreeBytes());
+      int index =
+          page.entries.size() == storeCount
+              ? findFirstFit(page.getFreeBytes())
+              : findBestFit(page.getFreeBytes());
       if (index < 0) {
         return;
       }
@@ -133,6 +137,15 @@ final class RelocationPool {
       }
     }
     flushing = false;
+  }
+
+  private int findFirstFit(int freeBytes) {
+    for (int index = 0; index < ready.size() && freeBytes > PageEntry.HEADER_BYTES; index++) {
+      if (ready.get(index).size <= freeBytes) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private int findBestFit(int freeBytes) {

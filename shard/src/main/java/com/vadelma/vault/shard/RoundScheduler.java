@@ -273,7 +273,9 @@ final class RoundScheduler {
     int fragmentQuota =
         computeFragmentQuota(Math.max(floor, parts.stores.estimatePages() + relocationPages));
     var pages = new ArrayList<PageDraft>();
-    int recordCount = parts.stores.fillPages(pages, maxPages - relocationPages, fragmentQuota);
+    var packer =
+        new StorePacker(pages, context.pageCapacity, maxPages - relocationPages, relocationPages);
+    int recordCount = parts.stores.fillPages(packer, fragmentQuota);
     pages.forEach(parts.pool::fillPage);
     while (pages.size() < maxPages
         && (pages.size() < floor

@@ -161,14 +161,14 @@ final class StoreQueue {
   }
 
   /**
-   * Packs waiting stores into at most {@code maxPages} pages, first fit.
+   * Gives {@code packer} the entries of waiting stores until it is full.
    *
    * @param fragmentQuota the most entries that one record may supply
    * @return the number of records that supplied entries
    */
-  int fillPages(List<PageDraft> pages, int maxPages, int fragmentQuota) {
+  int fillPages(StorePacker packer, int fragmentQuota) {
     var served = new ArrayList<PendingStore>();
-    while (size() > 0 && queue.element().store.addEntries(pages, maxPages, fragmentQuota)) {
+    while (size() > 0 && queue.element().store.addEntries(packer, fragmentQuota)) {
       served.add(removeFirst());
     }
     served.stream().filter(PendingStore::hasUnsentEntries).forEach(this::enqueueStore);
@@ -228,24 +228,15 @@ final class StoreQueue {
     }
 
     /** Returns whether any entry fitted. */
-    boolean addEntries(List<PageDraft> pages, int maxPages, int quota) {
+    boolean addEntries(StorePacker packer, int quota) {
       int addedCount = 0;
       while (addedCount < quota && hasUnsentEntries()) {
         StoreEntry entry =
             failedEntries.isEmpty() ? createEntry(nextIndex++) : failedEntries.remove();
-        int pageIndex = 0;
-        while (pageIndex < pages.size()
-            && pages.get(pageIndex).getFreeBytes() < entry.entry.getEncodedSize()) {
-          pageIndex++;
-        }
-        if (pageIndex == maxPages) {
+        if (!packer.tryAddEntry(entry)) {
           failedEntries.addFirst(entry);
           break;
         }
-        if (pageIndex == pages.size()) {
-          pages.add(new PageDraft(context.pageCapacity));
-        }
-        pages.get(pageIndex).addEntry(entry);
         addedCount++;
       }
       return addedCount > 0;
