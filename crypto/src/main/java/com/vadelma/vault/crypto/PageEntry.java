@@ -4,10 +4,9 @@ package com.vadelma.vault.crypto;
  * One record version, or one fragment of it, inside a page.
  *
  * @param version the write id, which is also the record's ETag
- * @param fragmentIndex the position among the record's fragments, or {@link #WHOLE_RECORD}
+ * @param fragmentIndex the position among the record's fragments, or negative for a whole record
  */
 public record PageEntry(byte[] id, long version, int fragmentIndex, byte[] data) {
-  public static final int WHOLE_RECORD = -1;
   public static final int HEADER_BYTES = 16;
 
   /** Returns the bytes that this entry takes in a page. */

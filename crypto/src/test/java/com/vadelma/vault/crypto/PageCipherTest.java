@@ -28,7 +28,7 @@ class PageCipherTest {
   @Test
   void entryOfExactlyTheFragmentCapacityFits() {
     byte[] data = new byte[PageCipher.getFragmentCapacity(PAGE_BYTES, 256)];
-    var entry = new PageEntry(new byte[256], 1, PageEntry.WHOLE_RECORD, data);
+    var entry = new PageEntry(new byte[256], 1, -1, data);
     assertThat(entry.getEncodedSize()).isEqualTo(PageCipher.getCapacity(PAGE_BYTES));
     assertThat(cipher.openPage(0, cipher.sealPage(0, List.of(entry), PAGE_BYTES))).hasSize(1);
   }

@@ -3,6 +3,7 @@ package com.vadelma.vault.directory;
 import com.vadelma.vault.directory.Command.AbortStore;
 import com.vadelma.vault.directory.Command.AddSlot;
 import com.vadelma.vault.directory.Command.AdvanceExtent;
+import com.vadelma.vault.directory.Command.ConfirmBackup;
 import com.vadelma.vault.directory.Command.Delete;
 import com.vadelma.vault.directory.Command.DropPads;
 import com.vadelma.vault.directory.Command.OpenExtent;
@@ -12,23 +13,28 @@ import com.vadelma.vault.directory.Command.RetirePage;
 import com.vadelma.vault.directory.Command.SetReplicas;
 import com.vadelma.vault.directory.Command.StageFragment;
 import com.vadelma.vault.directory.Command.Store;
+import com.vadelma.vault.directory.Command.UnwrittenStore;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serializes log entries, big-endian. A command's fields follow its type in declaration order. An
- * array has a one-byte length, 255 for null. Share slots are 4-byte distances from the page's slot.
+ * Serializes log entries. The backup writes each byte 12 times, so numbers are varints, and slots
+ * and versions are differences from the previous slot or version in the entry; see {@link
+ * DeltaCoder}. Tags, keys and the epoch are big-endian. A command's fields follow its type in
+ * declaration order. An array starts with its length. Share slots are distances from the page's
+ * slot.
  *
  * <pre>
- * format version (1) | term (8) | epoch (8) | sequence (8) | elapsed ms (4) | [type (1) | fields]...
+ * entry:      format version (1) | term | epoch (8) | sequence | elapsed ms | [type (1) | fields]...
+ * conditions: presence flags (1) | If-Match versions | If-None-Match versions | idempotency key (20)
  * </pre>
  */
 public final class LogEntryCodec {
-  private static final byte FORMAT_VERSION = 1;
-  private static final int NULL_LENGTH = 255;
+  private static final byte FORMAT_VERSION = 2;
   private static final int MAX_COMMAND_BYTES = 8192;
   private static final Extent.State[] STATES = Extent.State.values();
 
@@ -48,196 +54,249 @@ public final class LogEntryCodec {
   private static final byte CONFIRM_BACKUP = 14;
   private static final byte UNWRITTEN_STORE = 15;
 
-  private LogEntryCodec() {}
+  private static final int HAS_IF_MATCH = 1;
+  private static final int HAS_IF_NONE_MATCH = 2;
+  private static final int HAS_KEY = 4;
+
+  private final ByteBuffer buffer;
+  private final DeltaCoder slots = new DeltaCoder();
+  private final DeltaCoder newVersions = new DeltaCoder();
+  private final DeltaCoder oldVersions = new DeltaCoder();
+
+  private LogEntryCodec(ByteBuffer buffer) {
+    this.buffer = buffer;
+  }
 
   public static byte[] encodeEntry(LogEntry entry) {
-    var output = new FastByteArrayOutputStream(64 + 48 * entry.commands().size());
-    var buffer = ByteBuffer.allocate(MAX_COMMAND_BYTES);
-    buffer.put(FORMAT_VERSION).putLong(entry.term()).putLong(entry.epoch());
-    buffer.putLong(entry.sequence()).putInt(entry.elapsedMillis());
-    output.write(buffer.array(), 0, buffer.position());
+    return new LogEntryCodec(ByteBuffer.allocate(MAX_COMMAND_BYTES)).writeEntry(entry);
+  }
+
+  public static LogEntry decodeEntry(byte[] bytes) {
+    return new LogEntryCodec(ByteBuffer.wrap(bytes)).readEntry();
+  }
+
+  private byte[] writeEntry(LogEntry entry) {
+    var output = new FastByteArrayOutputStream(64 + 24 * entry.commands().size());
+    writeByte(FORMAT_VERSION).writeNumber(entry.term());
+    buffer.putLong(entry.epoch());
+    writeNumber(entry.sequence()).writeNumber(entry.elapsedMillis());
+    output.write(buffer.array(), buffer.arrayOffset(), buffer.position());
     for (Command command : entry.commands()) {
-      writeCommand(buffer.clear(), command);
-      output.write(buffer.array(), 0, buffer.position());
+      buffer.clear();
+      writeCommand(command);
+      output.write(buffer.array(), buffer.arrayOffset(), buffer.position());
     }
     return Arrays.copyOf(output.array, output.length);
   }
 
-  public static LogEntry decodeEntry(byte[] bytes) {
-    var input = ByteBuffer.wrap(bytes);
-    byte formatVersion = input.get();
+  private LogEntry readEntry() {
+    byte formatVersion = buffer.get();
     if (formatVersion != FORMAT_VERSION) {
       throw new IllegalArgumentException(
           "log entry format version " + formatVersion + " is unsupported; upgrade this gateway");
     }
     var commands = new ArrayList<Command>();
-    var entry =
-        new LogEntry(input.getLong(), input.getLong(), input.getLong(), input.getInt(), commands);
-    while (input.hasRemaining()) {
-      commands.add(readCommand(input));
+    var entry = new LogEntry(readNumber(), buffer.getLong(), readNumber(), readInt(), commands);
+    while (buffer.hasRemaining()) {
+      commands.add(readCommand());
     }
     return entry;
   }
 
-  private static void writeCommand(ByteBuffer output, Command command) {
+  private void writeCommand(Command command) {
     switch (command) {
-      case OpenExtent open -> {
-        output.put(OPEN_EXTENT).putLong(open.number()).putInt(open.keyGeneration());
-        output
-            .putInt(open.capacity())
-            .put((byte) open.wrappedSeed().length)
-            .put(open.wrappedSeed());
-        for (int[] replicas : open.replicas()) {
-          writeInts(output, replicas);
-        }
-      }
+      case OpenExtent open -> writeOpenExtent(open);
       case AdvanceExtent(long number, Extent.State state) ->
-          output.put(ADVANCE_EXTENT).putLong(number).put((byte) state.ordinal());
+          writeByte(ADVANCE_EXTENT).writeNumber(number).writeNumber(state.ordinal());
       case SetReplicas(long number, int provider, int[] replicas) ->
-          writeInts(output.put(SET_REPLICAS).putLong(number).put((byte) provider), replicas);
+          writeByte(SET_REPLICAS).writeNumber(number).writeNumber(provider).writeInts(replicas);
       case DropPads(long number, int provider) ->
-          output.put(DROP_PADS).putLong(number).put((byte) provider);
-      case AddSlot add -> writeAddSlot(output, add);
-      case RetirePage(long slot) -> output.put(RETIRE_PAGE).putLong(slot);
-      case QuarantinePage(long slot) -> output.put(QUARANTINE_PAGE).putLong(slot);
+          writeByte(DROP_PADS).writeNumber(number).writeNumber(provider);
+      case AddSlot add -> writeAddSlot(add);
+      case RetirePage(long slot) -> writeByte(RETIRE_PAGE).writeDelta(slots, slot);
+      case QuarantinePage(long slot) -> writeByte(QUARANTINE_PAGE).writeDelta(slots, slot);
       case StageFragment(RecordTag tag, long version, int index, long slot) ->
-          writeTag(output.put(STAGE_FRAGMENT), tag).putLong(version).putInt(index).putLong(slot);
-      case AbortStore(long version) -> output.put(ABORT_STORE).putLong(version);
+          writeByte(STAGE_FRAGMENT)
+              .writeTag(tag)
+              .writeDelta(newVersions, version)
+              .writeNumber(index)
+              .writeDelta(slots, slot);
+      case AbortStore(long version) -> writeByte(ABORT_STORE).writeDelta(newVersions, version);
       case Relocate(RecordTag tag, long version, int index, long slot) ->
-          writeTag(output.put(RELOCATE), tag).putLong(version).putInt(index).putLong(slot);
-      case Command.ConfirmBackup(long position, int keyGeneration) ->
-          output.put(CONFIRM_BACKUP).putLong(position).putInt(keyGeneration);
-      case Store store -> {
-        RecordLocation location = store.location();
-        writeTag(output.put(STORE), store.tag())
-            .putLong(location.version())
-            .putInt(location.size());
-        output.put((byte) location.idWords()).putLong(location.address());
-        writeConditions(output, store.precondition(), store.key());
+          writeByte(RELOCATE)
+              .writeTag(tag)
+              .writeDelta(oldVersions, version)
+              .writeNumber(index)
+              .writeDelta(slots, slot);
+      case ConfirmBackup(long position, int keyGeneration) ->
+          writeByte(CONFIRM_BACKUP).writeNumber(position).writeNumber(keyGeneration);
+      case Store(RecordTag tag, RecordLocation location, var precondition, var key) -> {
+        writeByte(STORE).writeTag(tag).writeDelta(newVersions, location.version());
+        writeNumber(location.size()).writeNumber(location.overheadWords());
+        writeDelta(slots, location.address()).writeConditions(precondition, key);
       }
-      case Command.UnwrittenStore store ->
-          writeConditions(
-              writeTag(output.put(UNWRITTEN_STORE), store.tag()).putLong(store.version()),
-              store.precondition(),
-              store.key());
-      case Delete delete ->
-          writeConditions(
-              writeTag(output.put(DELETE), delete.tag()), delete.precondition(), delete.key());
+      case UnwrittenStore(RecordTag tag, long version, var precondition, var key) ->
+          writeByte(UNWRITTEN_STORE)
+              .writeTag(tag)
+              .writeDelta(newVersions, version)
+              .writeConditions(precondition, key);
+      case Delete(RecordTag tag, var precondition, var key) ->
+          writeByte(DELETE).writeTag(tag).writeConditions(precondition, key);
     }
   }
 
-  private static Command readCommand(ByteBuffer input) {
-    byte type = input.get();
+  private Command readCommand() {
+    byte type = buffer.get();
     return switch (type) {
-      case OPEN_EXTENT -> readOpenExtent(input);
-      case ADVANCE_EXTENT -> new AdvanceExtent(input.getLong(), STATES[input.get()]);
-      case SET_REPLICAS -> new SetReplicas(input.getLong(), input.get(), readInts(input));
-      case DROP_PADS -> new DropPads(input.getLong(), input.get());
-      case ADD_PADS -> new AddSlot(input.getLong(), null);
-      case ADD_PAGE -> readAddPage(input);
-      case RETIRE_PAGE -> new RetirePage(input.getLong());
-      case QUARANTINE_PAGE -> new QuarantinePage(input.getLong());
+      case OPEN_EXTENT -> readOpenExtent();
+      case ADVANCE_EXTENT -> new AdvanceExtent(readNumber(), STATES[readInt()]);
+      case SET_REPLICAS -> new SetReplicas(readNumber(), readInt(), readInts());
+      case DROP_PADS -> new DropPads(readNumber(), readInt());
+      case ADD_PADS -> new AddSlot(readDelta(slots), null);
+      case ADD_PAGE -> readAddPage();
+      case RETIRE_PAGE -> new RetirePage(readDelta(slots));
+      case QUARANTINE_PAGE -> new QuarantinePage(readDelta(slots));
       case STAGE_FRAGMENT ->
-          new StageFragment(readTag(input), input.getLong(), input.getInt(), input.getLong());
-      case ABORT_STORE -> new AbortStore(input.getLong());
-      case RELOCATE ->
-          new Relocate(readTag(input), input.getLong(), input.getInt(), input.getLong());
-      case STORE ->
-          new Store(
-              readTag(input),
-              new RecordLocation(input.getLong(), input.getInt(), input.get(), input.getLong()),
-              readPrecondition(input),
-              readKey(input));
-      case UNWRITTEN_STORE ->
-          new Command.UnwrittenStore(
-              readTag(input), input.getLong(), readPrecondition(input), readKey(input));
-      case CONFIRM_BACKUP -> new Command.ConfirmBackup(input.getLong(), input.getInt());
-      case DELETE -> new Delete(readTag(input), readPrecondition(input), readKey(input));
+          new StageFragment(readTag(), readDelta(newVersions), readInt(), readDelta(slots));
+      case ABORT_STORE -> new AbortStore(readDelta(newVersions));
+      case RELOCATE -> new Relocate(readTag(), readDelta(oldVersions), readInt(), readDelta(slots));
+      case CONFIRM_BACKUP -> new ConfirmBackup(readNumber(), readInt());
+      case STORE -> {
+        RecordTag tag = readTag();
+        var location =
+            new RecordLocation(readDelta(newVersions), readInt(), readInt(), readDelta(slots));
+        yield readConditions((precondition, key) -> new Store(tag, location, precondition, key));
+      }
+      case UNWRITTEN_STORE -> {
+        RecordTag tag = readTag();
+        long version = readDelta(newVersions);
+        yield readConditions(
+            (precondition, key) -> new UnwrittenStore(tag, version, precondition, key));
+      }
+      case DELETE -> {
+        RecordTag tag = readTag();
+        yield readConditions((precondition, key) -> new Delete(tag, precondition, key));
+      }
       default -> throw new IllegalArgumentException("command type " + type + " is unknown");
     };
   }
 
-  private static OpenExtent readOpenExtent(ByteBuffer input) {
-    long number = input.getLong();
-    int keyGeneration = input.getInt();
-    int capacity = input.getInt();
-    byte[] wrappedSeed = new byte[input.get()];
-    input.get(wrappedSeed);
+  private void writeOpenExtent(OpenExtent open) {
+    writeByte(OPEN_EXTENT).writeNumber(open.number()).writeNumber(open.keyGeneration());
+    writeNumber(open.capacity()).writeNumber(open.wrappedSeed().length);
+    buffer.put(open.wrappedSeed());
+    Arrays.stream(open.replicas()).forEach(this::writeInts);
+  }
+
+  private OpenExtent readOpenExtent() {
+    long number = readNumber();
+    int keyGeneration = readInt();
+    int capacity = readInt();
+    byte[] wrappedSeed = new byte[readInt()];
+    buffer.get(wrappedSeed);
     int[][] replicas = new int[Slots.SHARE_COUNT][];
-    Arrays.setAll(replicas, _ -> readInts(input));
+    Arrays.setAll(replicas, _ -> readInts());
     return new OpenExtent(number, keyGeneration, capacity, wrappedSeed, replicas);
   }
 
-  private static void writeAddSlot(ByteBuffer output, AddSlot add) {
+  private void writeAddSlot(AddSlot add) {
     long[] shareSlots = add.shareSlots();
-    output.put(shareSlots == null ? ADD_PADS : ADD_PAGE).putLong(add.slot());
+    writeByte(shareSlots == null ? ADD_PADS : ADD_PAGE).writeDelta(slots, add.slot());
     if (shareSlots != null) {
       for (long shareSlot : shareSlots) {
-        output.putInt(Math.toIntExact(add.slot() - shareSlot));
+        writeNumber(add.slot() - shareSlot);
       }
     }
   }
 
-  private static AddSlot readAddPage(ByteBuffer input) {
-    long slot = input.getLong();
+  private AddSlot readAddPage() {
+    long slot = readDelta(slots);
     long[] shareSlots = new long[Slots.SHARE_COUNT];
-    Arrays.setAll(shareSlots, _ -> slot - input.getInt());
+    Arrays.setAll(shareSlots, _ -> slot - readNumber());
     return new AddSlot(slot, shareSlots);
   }
 
-  private static ByteBuffer writeTag(ByteBuffer output, RecordTag tag) {
-    return output.putLong(tag.high()).putInt(tag.low());
-  }
-
-  private static RecordTag readTag(ByteBuffer input) {
-    return new RecordTag(input.getLong(), input.getInt());
-  }
-
-  private static void writeConditions(
-      ByteBuffer output, Precondition precondition, @Nullable IdempotencyKey key) {
-    writeVersions(output, precondition.ifMatch());
-    writeVersions(output, precondition.ifNoneMatch());
-    output.put((byte) (key == null ? 0 : 1));
+  private void writeConditions(Precondition precondition, @Nullable IdempotencyKey key) {
+    writeByte(
+        (precondition.ifMatch() == null ? 0 : HAS_IF_MATCH)
+            | (precondition.ifNoneMatch() == null ? 0 : HAS_IF_NONE_MATCH)
+            | (key == null ? 0 : HAS_KEY));
+    writeVersions(precondition.ifMatch());
+    writeVersions(precondition.ifNoneMatch());
     if (key != null) {
-      output.putLong(key.high()).putInt(key.low()).putLong(key.fingerprint());
+      buffer.putLong(key.high()).putInt(key.low()).putLong(key.fingerprint());
     }
   }
 
-  private static Precondition readPrecondition(ByteBuffer input) {
-    return new Precondition(readVersions(input), readVersions(input));
+  private Command readConditions(
+      BiFunction<Precondition, @Nullable IdempotencyKey, Command> createCommand) {
+    byte flags = buffer.get();
+    return createCommand.apply(
+        new Precondition(
+            (flags & HAS_IF_MATCH) == 0 ? null : readVersions(),
+            (flags & HAS_IF_NONE_MATCH) == 0 ? null : readVersions()),
+        (flags & HAS_KEY) == 0
+            ? null
+            : new IdempotencyKey(buffer.getLong(), buffer.getInt(), buffer.getLong()));
   }
 
-  private static @Nullable IdempotencyKey readKey(ByteBuffer input) {
-    return input.get() == 0
-        ? null
-        : new IdempotencyKey(input.getLong(), input.getInt(), input.getLong());
-  }
-
-  private static void writeVersions(ByteBuffer output, long @Nullable [] versions) {
-    output.put((byte) (versions == null ? NULL_LENGTH : versions.length));
+  private void writeVersions(long @Nullable [] versions) {
     if (versions != null) {
-      Arrays.stream(versions).forEach(output::putLong);
+      writeNumber(versions.length);
+      Arrays.stream(versions).forEach(version -> writeDelta(oldVersions, version));
     }
   }
 
-  private static long @Nullable [] readVersions(ByteBuffer input) {
-    int length = Byte.toUnsignedInt(input.get());
-    if (length == NULL_LENGTH) {
-      return null;
-    }
-    long[] versions = new long[length];
-    Arrays.setAll(versions, _ -> input.getLong());
+  private long[] readVersions() {
+    long[] versions = new long[readInt()];
+    Arrays.setAll(versions, _ -> readDelta(oldVersions));
     return versions;
   }
 
-  private static void writeInts(ByteBuffer output, int[] values) {
-    output.put((byte) values.length);
-    Arrays.stream(values).forEach(output::putInt);
+  private void writeInts(int[] values) {
+    writeNumber(values.length);
+    Arrays.stream(values).forEach(this::writeNumber);
   }
 
-  private static int[] readInts(ByteBuffer input) {
-    int[] values = new int[input.get()];
-    Arrays.setAll(values, _ -> input.getInt());
+  private int[] readInts() {
+    int[] values = new int[readInt()];
+    Arrays.setAll(values, _ -> readInt());
     return values;
+  }
+
+  private LogEntryCodec writeTag(RecordTag tag) {
+    buffer.putLong(tag.high()).putInt(tag.low());
+    return this;
+  }
+
+  private RecordTag readTag() {
+    return new RecordTag(buffer.getLong(), buffer.getInt());
+  }
+
+  private LogEntryCodec writeDelta(DeltaCoder coder, long value) {
+    coder.writeValue(buffer, value);
+    return this;
+  }
+
+  private long readDelta(DeltaCoder coder) {
+    return coder.readValue(buffer);
+  }
+
+  private LogEntryCodec writeByte(int value) {
+    buffer.put((byte) value);
+    return this;
+  }
+
+  private LogEntryCodec writeNumber(long value) {
+    DeltaCoder.writeVarint(buffer, value);
+    return this;
+  }
+
+  private long readNumber() {
+    return DeltaCoder.readVarint(buffer);
+  }
+
+  private int readInt() {
+    return Math.toIntExact(readNumber());
   }
 }

@@ -3,15 +3,16 @@ package com.vadelma.vault.directory;
 /**
  * The current version of a record and where it is.
  *
- * @param idWords the length of the id in units of 4 bytes, rounded up, for space accounting
+ * @param overheadWords the header and id of each entry in units of 4 bytes, rounded up, for space
+ *     accounting
  * @param address the slot of its page, or minus the number of its fragments
  */
-public record RecordLocation(long version, int size, int idWords, long address) {
+public record RecordLocation(long version, int size, int overheadWords, long address) {
   /** The fragment index that stands for an unfragmented record. */
   public static final int WHOLE_RECORD = -1;
 
-  public static int countIdWords(int idLength) {
-    return Math.ceilDiv(idLength, Integer.BYTES);
+  public static int countWords(int byteCount) {
+    return Math.ceilDiv(byteCount, Integer.BYTES);
   }
 
   public boolean isFragmented() {

@@ -13,15 +13,12 @@ import org.jspecify.annotations.Nullable;
  * Maps record tags to versions and pages, and keeps the page table's live entry counts in step.
  *
  * <pre>
- * record row:   tag | id words (7 bits), size (25 bits) | version | address
+ * record row:   tag | overhead words (7 bits), size (25 bits) | version | address
  * fragment row: tag XOR (version, index) | 0 | version | slot
  * </pre>
  */
 public final class RecordTable {
   private static final int SIZE_BITS = 25;
-
-  /** The header of a page entry. Only the estimate of live pages depends on it. */
-  private static final int ENTRY_HEADER_BYTES = 16;
 
   private final PageTable pages;
   private final int pageCapacity;
@@ -151,7 +148,7 @@ public final class RecordTable {
 
   void putRecord(RecordTag tag, RecordLocation location) {
     removeRecord(tag);
-    int packedSizes = location.idWords() << SIZE_BITS | location.size();
+    int packedSizes = location.overheadWords() << SIZE_BITS | location.size();
     records.put(
         new Row(tag.high(), tag.low(), packedSizes, location.version(), location.address()));
     stagedStores.remove(location.version());
@@ -189,7 +186,7 @@ public final class RecordTable {
   }
 
   private void addSpace(RecordLocation location, int sign) {
-    long overhead = ENTRY_HEADER_BYTES + (long) location.idWords() * Integer.BYTES;
+    long overhead = (long) location.overheadWords() * Integer.BYTES;
     long entryBytes = location.size() + overhead * location.getEntryCount();
     long fullPages = location.getEntryCount() - 1L;
     boolean hasLargeTail = entryBytes - fullPages * pageCapacity > pageCapacity / 2;

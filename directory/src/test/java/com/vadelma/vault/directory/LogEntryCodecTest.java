@@ -3,6 +3,7 @@ package com.vadelma.vault.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -34,6 +35,15 @@ class LogEntryCodecTest {
         .withMessageContaining("version 99");
   }
 
+  @Test
+  void overlongVarintIsRejected() {
+    byte[] bytes = LogEntryCodec.encodeEntry(new LogEntry(1, 2, 3, 4, List.of()));
+    Arrays.fill(bytes, 1, bytes.length, (byte) 0xff);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> LogEntryCodec.decodeEntry(bytes))
+        .withMessageContaining("longer than 10 bytes");
+  }
+
   private Command generateCommand() {
     var tag = new RecordTag(random.nextLong(), random.nextInt());
     long slot = random.nextLong(1L << 31, 1L << 48);
@@ -44,7 +54,11 @@ class LogEntryCodecTest {
             ? null
             : new IdempotencyKey(random.nextLong(), random.nextInt(), random.nextLong());
     var location =
-        new RecordLocation(random.nextLong(), random.nextInt(1 << 24), random.nextInt(65), slot);
+        new RecordLocation(
+            random.nextLong(),
+            random.nextInt(1 << 24),
+            random.nextInt(69),
+            random.nextBoolean() ? slot : -random.nextInt(2, 4096));
     List<Command> candidates =
         List.of(
             new Command.OpenExtent(
@@ -66,6 +80,7 @@ class LogEntryCodecTest {
             new Command.Relocate(tag, random.nextLong(), random.nextInt(), slot),
             new Command.Store(tag, location, precondition, key),
             new Command.UnwrittenStore(tag, random.nextLong(), precondition, key),
+            new Command.ConfirmBackup(random.nextLong(), random.nextInt()),
             new Command.Delete(tag, precondition, key));
     return candidates.get(random.nextInt(candidates.size()));
   }

@@ -220,7 +220,7 @@ final class FetchTable {
     }
 
     private int toFragmentIndex(int index) {
-      return location.isFragmented() ? index : PageEntry.WHOLE_RECORD;
+      return location.isFragmented() ? index : RecordLocation.WHOLE_RECORD;
     }
 
     /** Advances to the next entry that needs a page, taking entries from the pool on the way. */

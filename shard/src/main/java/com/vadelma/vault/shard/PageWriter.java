@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -262,7 +263,7 @@ final class PageWriter {
   private int chooseClosingProvider(PageDraft page) {
     for (OutgoingEntry outgoing : page.entries) {
       PageEntry entry = outgoing.getEntry();
-      if (entry.fragmentIndex() != PageEntry.WHOLE_RECORD
+      if (entry.fragmentIndex() != RecordLocation.WHOLE_RECORD
           && context.isEnabled(Mechanism.FRAGMENT_SPREADING)) {
         return Math.floorMod(entry.version() + entry.fragmentIndex(), PROVIDERS);
       }

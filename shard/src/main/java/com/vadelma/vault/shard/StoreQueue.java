@@ -246,7 +246,7 @@ final class StoreQueue {
       byte[] body = request.body();
       if (fragmentCount == 1) {
         return new StoreEntry(
-            this, new PageEntry(request.id(), version, PageEntry.WHOLE_RECORD, body));
+            this, new PageEntry(request.id(), version, RecordLocation.WHOLE_RECORD, body));
       }
       int start = index * fragmentCapacity;
       byte[] data =
@@ -275,7 +275,7 @@ final class StoreQueue {
           new RecordLocation(
               version,
               request.body().length,
-              RecordLocation.countIdWords(request.id().length),
+              RecordLocation.countWords(PageEntry.HEADER_BYTES + request.id().length),
               address);
       detachStores(storesBefore, PendingStore::proposeUnwrittenStore);
       proposeCommand(
