@@ -32,7 +32,7 @@ final class FetchTable {
   private final RelocationPool pool;
   private final Map<RecordTag, RecordRead> reads = new LinkedHashMap<>();
   private final ArrayDeque<RecordRead> queue = new ArrayDeque<>();
-  private final LargeRecordBudget largeRecords = new LargeRecordBudget();
+  private final LargeTransfers largeTransfers = new LargeTransfers();
 
   /** Receives the pages that fetches need. */
   interface PageRequester {
@@ -57,12 +57,7 @@ final class FetchTable {
 
   /** Returns the most fragments that any waiting read has left to request. */
   int getMaxRemainingFragments() {
-    return largeRecords.isUnused()
-        ? 0
-        : queue.stream()
-            .mapToInt(read -> read.location.getEntryCount() - read.nextIndex)
-            .max()
-            .orElse(0);
+    return largeTransfers.getMaxRemainingFragments();
   }
 
   void addFetch(PendingOperation pending, Operation.Fetch fetch) {
@@ -108,11 +103,11 @@ final class FetchTable {
       read.addWaiter(pending);
       return;
     }
-    if (queue.size() >= MAX_QUEUED_READS || !largeRecords.tryReserveBytes(location.size())) {
+    read = new RecordRead(tag, location);
+    if (queue.size() >= MAX_QUEUED_READS || !largeTransfers.tryAddTransfer(read)) {
       tracker.abandon(pending, RefusalCause.OVERLOADED);
       return;
     }
-    read = new RecordRead(tag, location);
     reads.put(tag, read);
     read.addWaiter(pending);
     read.skipAvailableEntries();
@@ -186,7 +181,7 @@ final class FetchTable {
   }
 
   /** The assembly of the current version of one record. */
-  private final class RecordRead {
+  private final class RecordRead implements LargeTransfers.Transfer {
     private final RecordTag tag;
     private final RecordLocation location;
     private final List<PendingOperation> waiters = new ArrayList<>(1);
@@ -199,6 +194,16 @@ final class FetchTable {
     RecordRead(RecordTag tag, RecordLocation location) {
       this.tag = tag;
       this.location = location;
+    }
+
+    @Override
+    public int getRecordSize() {
+      return location.size();
+    }
+
+    @Override
+    public int countRemainingFragments() {
+      return location.getEntryCount() - nextIndex;
     }
 
     void addWaiter(PendingOperation pending) {
@@ -272,7 +277,7 @@ final class FetchTable {
       if (!finished) {
         finished = true;
         reads.remove(tag);
-        largeRecords.releaseBytes(location.size());
+        largeTransfers.removeTransfer(this);
       }
     }
   }

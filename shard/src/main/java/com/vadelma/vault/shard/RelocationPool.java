@@ -7,10 +7,8 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Slots;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +25,11 @@ final class RelocationPool {
   /** Ready entries are kept up to this many pages' worth, which gives best fit a choice. */
   private static final int PACKING_SLACK_PAGES = 32;
 
+  /**
+   * After this many written pages, an entry that fitted in none gets its own: it pins an extent.
+   */
+  private static final int MAX_READY_PAGES = 512;
+
   /** The pages' worth of entries that may be in the pool or on their way, beyond the floor. */
   private static final int HEADROOM_PAGES = 1024;
 
@@ -40,11 +43,10 @@ final class RelocationPool {
   private final PriorityQueue<PooledEntry> waiting =
       new PriorityQueue<>(Comparator.comparingLong(entry -> entry.dueArrival));
   private final ArrayDeque<PooledEntry> arrivalOrder = new ArrayDeque<>();
-  private final List<PooledEntry> ready = new ArrayList<>();
+  private final ReadyEntries<PooledEntry> ready = new ReadyEntries<>();
   private long arrivalCount;
   private long writtenPageCount;
   private long totalBytes;
-  private long readyBytes;
   private boolean flushing;
 
   private record EntryKey(RecordTag tag, long version, int fragmentIndex) {}
@@ -66,8 +68,13 @@ final class RelocationPool {
 
   /** Returns the pages' worth of ready entries that should be written now. */
   int getExcessPages() {
-    int readyPages = (int) Math.ceilDiv(readyBytes, context.pageCapacity);
-    return flushing || floor == 0 ? readyPages : Math.max(0, readyPages - PACKING_SLACK_PAGES);
+    int readyPages = (int) Math.ceilDiv(ready.getTotalBytes(), context.pageCapacity);
+    PooledEntry oldest = ready.findOldest();
+    int overduePages =
+        oldest != null && writtenPageCount - oldest.readyPage > MAX_READY_PAGES ? 1 : 0;
+    return flushing || floor == 0
+        ? readyPages
+        : Math.max(overduePages, readyPages - PACKING_SLACK_PAGES);
   }
 
   /** Returns whether entries that block the release of an extent need a round. */
@@ -113,23 +120,21 @@ final class RelocationPool {
       }
     }
     flushing =
-        ready.stream()
+        ready.getEntries().stream()
             .anyMatch(pooled -> Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber);
   }
 
   /** Fills {@code page} with ready entries: the oldest that fits, then by best fit. */
   void fillPage(PageDraft page) {
     int storeCount = page.entries.size();
-    while (!ready.isEmpty()) {
-      int index =
+    while (ready.getTotalBytes() > 0) {
+      PooledEntry pooled =
           page.entries.size() == storeCount
-              ? findFirstFit(page.getFreeBytes())
-              : findBestFit(page.getFreeBytes());
-      if (index < 0) {
+              ? ready.pollFirstFit(page.getFreeBytes())
+              : ready.pollBestFit(page.getFreeBytes());
+      if (pooled == null) {
         return;
       }
-      PooledEntry pooled = ready.remove(index);
-      readyBytes -= pooled.size;
       if (pooled.isLive()) {
         page.addEntry(pooled);
       } else {
@@ -137,30 +142,6 @@ final class RelocationPool {
       }
     }
     flushing = false;
-  }
-
-  private int findFirstFit(int freeBytes) {
-    for (int index = 0; index < ready.size() && freeBytes > PageEntry.HEADER_BYTES; index++) {
-      if (ready.get(index).size <= freeBytes) {
-        return index;
-      }
-    }
-    return -1;
-  }
-
-  private int findBestFit(int freeBytes) {
-    int bestIndex = -1;
-    int bestSize = 0;
-    for (int index = 0;
-        index < ready.size() && freeBytes > PageEntry.HEADER_BYTES && bestSize < freeBytes;
-        index++) {
-      int size = ready.get(index).size;
-      if (size <= freeBytes && size > bestSize) {
-        bestIndex = index;
-        bestSize = size;
-      }
-    }
-    return bestIndex;
   }
 
   private void endWait(PooledEntry pooled) {
@@ -172,8 +153,8 @@ final class RelocationPool {
 
   private void makeReady(PooledEntry pooled) {
     pooled.isWaiting = false;
-    ready.add(pooled);
-    readyBytes += pooled.size;
+    pooled.readyPage = writtenPageCount;
+    ready.addEntry(pooled, pooled.size);
   }
 
   private void removeEntry(PooledEntry pooled) {
@@ -188,6 +169,7 @@ final class RelocationPool {
     private final long sourceSlot;
     private final long dueArrival = arrivalCount++ + context.random.nextInt(2 * floor + 1);
     private final long deadlinePage = writtenPageCount + (long) DEADLINE_PAGES_PER_ENTRY * floor;
+    private long readyPage;
     private boolean isWaiting = true;
 
     PooledEntry(EntryKey key, PageEntry entry, long sourceSlot) {

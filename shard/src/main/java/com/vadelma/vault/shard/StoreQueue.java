@@ -44,7 +44,7 @@ final class StoreQueue {
   /** For each record, the last store in progress that is expected to take effect soon. */
   private final Map<RecordTag, PendingStore> latestStores = new HashMap<>();
 
-  private final LargeRecordBudget largeRecords = new LargeRecordBudget();
+  private final LargeTransfers largeTransfers = new LargeTransfers();
   private long nextVersion;
   private long queuedHeadBytes;
   private int attachedCount;
@@ -88,22 +88,17 @@ final class StoreQueue {
 
   /** Returns the most fragments that any waiting store has left to send. */
   int getMaxRemainingFragments() {
-    return largeRecords.isUnused()
-        ? 0
-        : queue.stream()
-            .mapToInt(node -> node.store.fragmentCount - node.store.nextIndex)
-            .max()
-            .orElse(0);
+    return largeTransfers.getMaxRemainingFragments();
   }
 
   void addStore(PendingOperation pending, Operation.Store request) {
+    nextVersion += nextVersion == Precondition.ABSENT ? 1 : 0;
+    var store = new PendingStore(pending, request, nextVersion++);
     if (queue.size() + attachedCount >= MAX_QUEUED_STORES
-        || !largeRecords.tryReserveBytes(request.body().length)) {
+        || !largeTransfers.tryAddTransfer(store)) {
       tracker.abandon(pending, Outcome.RefusalCause.OVERLOADED);
       return;
     }
-    nextVersion += nextVersion == Precondition.ABSENT ? 1 : 0;
-    var store = new PendingStore(pending, request, nextVersion++);
     pending.onAbandoned = store::discard;
     PendingStore previous = latestStores.get(request.tag());
     boolean unconditional = request.precondition().isUnconditional();
@@ -190,7 +185,7 @@ final class StoreQueue {
     return store;
   }
 
-  private final class PendingStore {
+  private final class PendingStore implements LargeTransfers.Transfer {
     private final PendingOperation pending;
     private final Operation.Store request;
     private final long version;
@@ -198,7 +193,6 @@ final class StoreQueue {
     private final int fragmentCount;
     private final int headBytes;
     private final ArrayDeque<StoreEntry> failedEntries = new ArrayDeque<>(0);
-    private boolean holdsBudget = true;
     private int nextIndex;
     private int stagedCount;
     private @Nullable QueueNode node;
@@ -217,6 +211,16 @@ final class StoreQueue {
           PageCipher.getFragmentCapacity(context.settings.pageBytes(), request.id().length);
       fragmentCount = Math.max(1, Math.ceilDiv(size, fragmentCapacity));
       headBytes = context.pageCapacity - Math.max(0, fragmentCapacity - size);
+    }
+
+    @Override
+    public int getRecordSize() {
+      return request.body().length;
+    }
+
+    @Override
+    public int countRemainingFragments() {
+      return fragmentCount - nextIndex;
     }
 
     boolean isUnsent() {
@@ -326,10 +330,7 @@ final class StoreQueue {
 
     private void releaseResources() {
       latestStores.remove(request.tag(), this);
-      if (holdsBudget) {
-        holdsBudget = false;
-        largeRecords.releaseBytes(request.body().length);
-      }
+      largeTransfers.removeTransfer(this);
     }
   }
 
