@@ -7,6 +7,7 @@ import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.shard.Mechanism;
+import com.vadelma.vault.shard.Operation;
 import com.vadelma.vault.shard.ShardMetrics.Counter;
 import com.vadelma.vault.simulation.PageCostMeter.Quantity;
 import java.io.IOException;
@@ -69,6 +70,12 @@ public final class PageCostCommand implements Callable<Integer> {
       arity = "1..*",
       description = "Draw record sizes from the line lengths of these gzip files.")
   List<Path> sizeFiles = new ArrayList<>();
+
+  @Option(
+      names = "--max-record-bytes",
+      description =
+          "Cut larger records to this size. Rare large ones vary the result by about 2%%.")
+  int maxRecordBytes = Operation.MAX_BODY_BYTES;
 
   @Option(names = "--idempotency-keys", description = "Give each store and delete a key.")
   boolean usesIdempotencyKeys;
@@ -161,9 +168,11 @@ public final class PageCostCommand implements Callable<Integer> {
   }
 
   int drawRecordSize(RandomGenerator random) {
-    return recordSizes.isEmpty()
-        ? Bodies.drawDefaultLength(random)
-        : recordSizes.get(random.nextInt(recordSizes.size()));
+    return Math.min(
+        maxRecordBytes,
+        recordSizes.isEmpty()
+            ? Bodies.drawDefaultLength(random)
+            : recordSizes.get(random.nextInt(recordSizes.size())));
   }
 
   /** Returns one shard's memory budget minus the mean size of its relocation pool. */
