@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -25,10 +26,24 @@ public final class EventLoops {
 
   /** Creates {@code threadCount} daemon event loop threads whose names start with {@code name}. */
   public static EventLoopGroup createGroup(String name, int threadCount) {
+    return createGroup(name, threadCount, createHandlerFactory());
+  }
+
+  private static EventLoopGroup createGroup(
+      String name, int threadCount, IoHandlerFactory factory) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount,
-        new DefaultThreadFactory(name, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        threadCount, new DefaultThreadFactory(name, true), factory);
+  }
+
+  /** Like {@link #createGroup}, for many small messages; see {@link PacedIoHandler}. */
+  public static EventLoopGroup createPacedGroup(String name, int threadCount) {
+    IoHandlerFactory factory = createHandlerFactory();
+    return createGroup(
+        name, threadCount, executor -> new PacedIoHandler(factory.newHandler(executor)));
+  }
+
+  private static IoHandlerFactory createHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {

@@ -75,7 +75,7 @@ final class FrontEnd {
                 documents.getKeyring().get(),
                 config.name(),
                 AuditLog.ROTATION_BYTES));
-    eventLoops = resources.addEventLoops("http");
+    eventLoops = resources.addHttpLoops();
     resources.add(documents);
     var routing =
         new RoutingEnvironment(

@@ -29,7 +29,7 @@ public final class GatewayNode implements AutoCloseable {
     resources.add(DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
     frontEnd =
         new FrontEnd(config, MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()), resources);
-    var storageLoops = resources.addEventLoops("storage");
+    var storageLoops = resources.addStorageLoops();
     var host = resources.add(new ShardHost(config, instrumentation, frontEnd, storageLoops));
     var consensusConfig =
         instrumentation

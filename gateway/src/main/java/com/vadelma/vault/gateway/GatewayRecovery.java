@@ -71,8 +71,7 @@ public final class GatewayRecovery {
               .combineWith(
                   resources.add(
                       new NettyStorageTransport(
-                          resources.addEventLoops("storage"),
-                          NodeTls.load(config.tlsDirectory()))));
+                          resources.addStorageLoops(), NodeTls.load(config.tlsDirectory()))));
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
         if (Placement.selectMembers(membership, shard, config.replicaCount())

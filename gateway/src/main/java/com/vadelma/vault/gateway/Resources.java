@@ -13,17 +13,20 @@ import org.slf4j.LoggerFactory;
 /** Closes threads, sockets and files in the reverse order of their creation. Thread-safe. */
 final class Resources implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Resources.class);
-  private static final int MAX_DEFAULT_THREADS = 4;
+  private static final int MAX_DEFAULT_HTTP_THREADS = 4;
+  private static final int MAX_DEFAULT_STORAGE_THREADS = 2;
   private static final int SHUTDOWN_TIMEOUT_MILLIS = 2000;
+
+  /** With no quiet period, Netty can end a loop without closing its sockets. */
   private static final int QUIET_PERIOD_MILLIS = 50;
 
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
 
-  /** Returns the system property {@code vadelma.POOL.threads}, or half the cores up to four. */
-  private static int getThreadCount(String pool) {
+  /** Returns the system property {@code vadelma.POOL.threads}, or half the cores up to a limit. */
+  private static int getThreadCount(String pool, int maxDefaultCount) {
     int cores = Runtime.getRuntime().availableProcessors();
     return Integer.getInteger(
-        "vadelma." + pool + ".threads", Math.clamp(cores / 2, 1, MAX_DEFAULT_THREADS));
+        "vadelma." + pool + ".threads", Math.clamp(cores / 2, 1, maxDefaultCount));
   }
 
   <T extends AutoCloseable> T add(T resource) {
@@ -31,9 +34,14 @@ final class Resources implements AutoCloseable {
     return resource;
   }
 
-  /** With no quiet period, Netty can end a loop without closing its sockets. */
-  EventLoopGroup addEventLoops(String pool) {
-    return addGroup(EventLoops.createGroup(pool, getThreadCount(pool)), QUIET_PERIOD_MILLIS);
+  EventLoopGroup addHttpLoops() {
+    int threadCount = getThreadCount("http", MAX_DEFAULT_HTTP_THREADS);
+    return addGroup(EventLoops.createPacedGroup("http", threadCount), QUIET_PERIOD_MILLIS);
+  }
+
+  EventLoopGroup addStorageLoops() {
+    int threadCount = getThreadCount("storage", MAX_DEFAULT_STORAGE_THREADS);
+    return addGroup(EventLoops.createGroup("storage", threadCount), QUIET_PERIOD_MILLIS);
   }
 
   Scheduler addThread(String name) {

@@ -8,12 +8,12 @@ import java.util.concurrent.Executor;
 /** Hands tasks from one thread to another in batches. Confined to the source thread. */
 final class BatchingExecutor implements Executor {
   private final Executor target;
-  private final PacedTask handOff;
+  private final CoalescedTask handOff;
   private List<Runnable> batch = new ArrayList<>();
 
   BatchingExecutor(Scheduler source, Executor target) {
     this.target = target;
-    handOff = new PacedTask(source, this::handOffBatch);
+    handOff = new CoalescedTask(source, this::handOffBatch);
   }
 
   @Override

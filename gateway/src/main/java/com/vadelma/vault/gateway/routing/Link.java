@@ -78,7 +78,7 @@ abstract class Link extends ByteToMessageDecoder {
   private final Channel channel;
   private final Scheduler loop;
   private final MemoryBudget budget;
-  private final PacedTask flushTask;
+  private final CoalescedTask flushTask;
   private final Queue<LargeMessage> largeMessages = new ArrayDeque<>();
   private int sentBytes;
   private @Nullable ByteBuf batch;
@@ -90,7 +90,7 @@ abstract class Link extends ByteToMessageDecoder {
     this.channel = channel;
     this.loop = loop;
     this.budget = budget;
-    flushTask = new PacedTask(loop, this::flushFrames);
+    flushTask = new CoalescedTask(loop, this::flushFrames);
   }
 
   abstract void writeHeartbeat(ByteBuf output);
