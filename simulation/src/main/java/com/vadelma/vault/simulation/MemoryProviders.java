@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Fault-free providers with fixed latencies. The nodes of a provider share one copy in memory. */
 final class MemoryProviders implements StorageTransport {
@@ -43,7 +44,9 @@ final class MemoryProviders implements StorageTransport {
     Response handleRequest(Request request) {
       switch (request) {
         case Request.Get get -> {
-          return new Response.Shares(NODE_STATE, get.labels().stream().map(shares::get).toList());
+          var found = new ArrayList<byte @Nullable []>();
+          get.labels().forEach(label -> found.add(shares.get(label)));
+          return new Response.Shares(NODE_STATE, found);
         }
         case Request.ListExtents _ -> {
           var summaries = new ArrayList<Response.ExtentSummary>();
