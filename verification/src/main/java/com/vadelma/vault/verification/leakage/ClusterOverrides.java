@@ -20,7 +20,10 @@ final class ClusterOverrides {
       description = "A key of the topology's [settings] table, such as round_delay_micros=3000.")
   private Map<String, BigDecimal> settings = new TreeMap<>();
 
-  @Option(names = "--nodes-per-provider", paramLabel = "N", description = "Default: 3.")
+  @Option(
+      names = "--nodes-per-provider",
+      paramLabel = "N",
+      description = "Default: data_pieces + 2.")
   private @Nullable Integer nodesPerProvider;
 
   @Option(
@@ -40,6 +43,10 @@ final class ClusterOverrides {
     } catch (IllegalArgumentException e) {
       throw new ConfigException("--set: " + e.getMessage(), e);
     }
+  }
+
+  int getDataPieces() {
+    return getSettings().toSettings().dataPieces();
   }
 
   /** Returns the options of the one cluster that the calling thread runs at a time. */

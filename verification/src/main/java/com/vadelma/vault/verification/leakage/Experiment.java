@@ -113,7 +113,7 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
     var checks = new ArrayList<>(LogChecks.checkLogs(logs));
     checks.addAll(RoundChecks.checkWithTruth(logs, truth));
     if (workload == Workload.FAULTY) {
-      checks.addAll(FaultChecks.checkFaultTraffic(view));
+      checks.addAll(FaultChecks.checkFaultTraffic(view, overrides.getDataPieces()));
     }
     return new RunResult(scores, checks, computeCost(truth, view, startRound, latencies));
   }

@@ -11,8 +11,11 @@ import java.util.stream.Collectors;
 final class FaultChecks {
   private FaultChecks() {}
 
-  /** Each check also fails if the run caused no such traffic. */
-  static List<CheckResult> checkFaultTraffic(ProviderView view) {
+  /**
+   * Each check also fails if the run caused no such traffic. A read without a hedge asks {@code
+   * dataPieces} nodes.
+   */
+  static List<CheckResult> checkFaultTraffic(ProviderView view, int dataPieces) {
     var hedgesByRequest =
         view.items.stream()
             // A node that lacks a share causes a retry of that share alone.
@@ -21,7 +24,8 @@ final class FaultChecks {
             .collect(
                 Collectors.groupingBy(
                     read -> List.of(read.round, read.batchRank),
-                    Collectors.mapping((Read read) -> read.copyCount > 0, Collectors.toSet())));
+                    Collectors.mapping(
+                        (Read read) -> read.copyCount >= dataPieces, Collectors.toSet())));
     var repairsByRequest =
         view.items.stream()
             .collect(

@@ -165,7 +165,7 @@ class RepeatedRequestChecksTest {
 
   private List<String> findFaultTrafficFailures() throws IOException {
     var view = new ProviderView(batches, GroundTruth.readDirectory(directory));
-    return FaultChecks.checkFaultTraffic(view).stream()
+    return FaultChecks.checkFaultTraffic(view, 1).stream()
         .filter(check -> !check.passed())
         .map(CheckResult::name)
         .toList();
