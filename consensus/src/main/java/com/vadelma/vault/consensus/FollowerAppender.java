@@ -135,12 +135,16 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
+  /**
+   * Does not wait for the thread, which sends nothing more. A leader that steps down waits for this
+   * future for 5 s while it holds the division's monitor, on which the thread may be blocked.
+   */
   @Override
   public CompletableFuture<LifeCycle.State> stopAsync() {
     isStopped = true;
-    CompletableFuture<LifeCycle.State> stopped = super.stopAsync();
+    var _ = super.stopAsync();
     closeConnection();
-    return stopped;
+    return CompletableFuture.completedFuture(LifeCycle.State.CLOSING);
   }
 
   @Override

@@ -126,6 +126,31 @@ class ConsensusServerTest {
   }
 
   @Test
+  void deposedLeaderStopsAnAppenderThatIsBlockedOnTheDivision() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      waitUntilLeadersArePreferred(cluster, 1);
+      assertThat(cluster.findLostValues()).isEmpty();
+      List<FollowerAppender> appenders =
+          cluster.nodes.getFirst().server.getGroup(0).getRunningMember().getAppenders();
+      // Ratis holds this monitor while it steps down.
+      synchronized (appenders.getFirst().getServer()) {
+        cluster.nodes.get(1).server.getGroup(0).getRunningMember().replaceLeader("g0");
+        waitUntil(
+            "an appender is blocked",
+            () ->
+                Thread.getAllStackTraces().keySet().stream()
+                    .anyMatch(
+                        thread ->
+                            thread.getName().endsWith("LogAppenderDaemon")
+                                && thread.getState() == Thread.State.BLOCKED));
+        appenders.forEach(appender -> assertThat(appender.stopAsync()).isCompleted());
+      }
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
   void onlyGatewayCertificatesAreAccepted() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       Node node = cluster.nodes.getFirst();

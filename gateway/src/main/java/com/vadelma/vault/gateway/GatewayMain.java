@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.crypto.CipherWarmUp;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ public final class GatewayMain {
   public static void runGateway(GatewayConfig config, Instrumentation instrumentation)
       throws IOException, InterruptedException {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    Thread.ofPlatform().daemon().name("warm-up").start(CipherWarmUp::warmUpCiphers);
     GatewayNode node = GatewayNode.start(config, instrumentation);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGateway(node), "shutdown"));
     Thread.currentThread().join();

@@ -2,12 +2,15 @@ package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.monitoring.PrometheusShardMetrics;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.RecordCache;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardMetrics;
@@ -17,9 +20,12 @@ import io.netty.channel.EventLoopGroup;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** Runs each shard replica on a thread of its own, with its own connections to the providers. */
 final class ShardHost implements ReplicaHost, AutoCloseable {
+  private static final long CONNECT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final GatewayConfig config;
   private final Instrumentation instrumentation;
   private final FrontEnd frontEnd;
@@ -69,8 +75,18 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
                 instrumentation.observer(),
                 instrumentation.disabledMechanisms(),
                 task -> Thread.ofPlatform().daemon().name("backup" + shard).start(task)));
+    scheduler.execute(() -> maintainConnections(transport, scheduler));
     // A leader with an outdated keyring could meet pages that it cannot open.
     return frontEnd.getShards().addShard(shard, replica, scheduler, documents::isCurrent);
+  }
+
+  /** Keeps a follower connected to the nodes, so that it needs no handshakes once elected. */
+  private void maintainConnections(NettyStorageTransport transport, Scheduler scheduler) {
+    frontEnd.getDocuments().getMembership().get().nodes().stream()
+        .filter(node -> node.kind() == Membership.StorageKind.NATIVE)
+        .forEach(
+            node -> transport.send(node, new Request.Probe(), CONNECT_INTERVAL_NANOS, _ -> {}));
+    scheduler.schedule(CONNECT_INTERVAL_NANOS, () -> maintainConnections(transport, scheduler));
   }
 
   @Override

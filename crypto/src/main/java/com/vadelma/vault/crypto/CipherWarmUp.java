@@ -1,0 +1,28 @@
+package com.vadelma.vault.crypto;
+
+import java.security.SecureRandom;
+import java.util.List;
+
+/**
+ * Makes the JVM compile the page and pad ciphers. Only optimized code uses the processor's AES
+ * instructions, so the first thousand pages of a process are otherwise about ten times slower.
+ */
+public final class CipherWarmUp {
+  private static final int PAGE_COUNT = 20_000;
+  private static final int PAGE_BYTES = 1024;
+
+  private CipherWarmUp() {}
+
+  /** Takes about 250 ms of CPU time, with keys that are used for nothing else. */
+  public static void warmUpCiphers() {
+    var random = new SecureRandom();
+    Keyring keyring = Keyring.generate(random);
+    var cipher = new PageCipher(keyring, keyring.getCurrentGeneration(), ItemId.KIND_DATA, 0, 0);
+    PadGenerator pads = PadGenerator.generate(random);
+    for (long pageId = 0; pageId < PAGE_COUNT; pageId++) {
+      byte[] page = cipher.sealPage(pageId, List.of(), PAGE_BYTES);
+      cipher.openPage(pageId, page);
+      pads.applyPad(0, pageId, page, page, 0);
+    }
+  }
+}
