@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes replies in the frames of {@link WireFormat}.
  *
  * <pre>
- * every body:  incarnation (8) | low space (1) | fields
+ * every body:  incarnation (8) | low space (1) | used bytes (8) | spare bytes (8) | fields
  * 1 Done:      empty
  * 2 Shares:    list of [length (4), 0 if missing | share]
  * 3 Extents:   list of [extent (16) | share count (4) | label digest (8)]
@@ -29,7 +29,7 @@ public final class ReplyCodec {
   private static final int LABELS = 4;
   private static final int REJECTED = 5;
 
-  private static final int MIN_BUFFER_BYTES = 32;
+  private static final int MIN_BUFFER_BYTES = 48;
   private static final int SUMMARY_BYTES = Label.BYTES + Integer.BYTES + Long.BYTES;
 
   private ReplyCodec() {}
@@ -63,7 +63,8 @@ public final class ReplyCodec {
       throw new CorruptedFrameException(
           "reply type " + type + " does not answer " + request.getClass().getSimpleName());
     }
-    var state = new NodeState(frame.readLong(), frame.readBoolean());
+    var state =
+        new NodeState(frame.readLong(), frame.readBoolean(), frame.readLong(), frame.readLong());
     Reply reply =
         switch (type) {
           case DONE -> new Response.Done(state);
@@ -95,7 +96,12 @@ public final class ReplyCodec {
 
   private static ByteBuf writeState(ByteBuf frame, int type, Reply reply) {
     NodeState state = reply.state();
-    return frame.writeByte(type).writeLong(state.incarnation()).writeBoolean(state.lowSpace());
+    return frame
+        .writeByte(type)
+        .writeLong(state.incarnation())
+        .writeBoolean(state.lowSpace())
+        .writeLong(state.usedBytes())
+        .writeLong(state.spareBytes());
   }
 
   private static int countShareBytes(Reply reply) {

@@ -15,8 +15,15 @@ public sealed interface Response {
    *
    * @param incarnation random, drawn again at each start, after which the node may hold less data
    * @param lowSpace whether only the space reserved for relocation is left
+   * @param usedBytes the space that the shares of all shards take; 0 if the member cannot tell
+   * @param spareBytes how much more they may take before space is low
    */
-  record NodeState(long incarnation, boolean lowSpace) {}
+  record NodeState(long incarnation, boolean lowSpace, long usedBytes, long spareBytes) {
+    /** Creates the state of a member that reports no sizes. */
+    public NodeState(long incarnation, boolean lowSpace) {
+      this(incarnation, lowSpace, 0, 0);
+    }
+  }
 
   /** The request succeeded. */
   record Done(NodeState state) implements Reply {}

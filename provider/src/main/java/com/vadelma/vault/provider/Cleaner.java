@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  *   <li>At half of the erasure timeout, a segment that is mostly dead is compacted, and one that is
  *       mostly live has its dead ranges zeroed in place, whichever writes less.
  *   <li>At three quarters, a free file is zeroed and unlinked, and the active one is sealed.
- *   <li>The emptiest segment is compacted while space is low or dead bytes exceed live bytes.
+ *   <li>The emptiest segment is compacted while space is nearly low or dead bytes exceed live
+ *       bytes.
  *   <li>Free files that the load has not needed for a while are zeroed and unlinked. Recycling
  *       takes them in turn, so their age alone would never shrink the pool after a peak.
  *   <li>A damaged segment is compacted at once.
@@ -129,7 +130,7 @@ final class Cleaner {
     long liveBytes = sealed.stream().mapToLong(segment -> segment.liveBytes).sum();
     long deadBytes = sealed.stream().mapToLong(segment -> segment.fileBytes).sum() - liveBytes;
     boolean needsSpace =
-        pool.isLowOnSpace()
+        pool.needsCompaction()
             || deadBytes > liveBytes + (long) TOLERATED_DEAD_SEGMENTS * segmentBytes;
     return sealed.stream()
         .filter(
@@ -161,7 +162,7 @@ final class Cleaner {
                   segment.file.close();
                   writer.execute(() -> pool.removeSegment(segment));
                 }
-                writer.schedule(STEP_DELAY_NANOS, () -> finishJob(segment));
+                writer.schedule(getStepDelayNanos(), () -> finishJob(segment));
               } catch (IOException e) {
                 LOG.warn("Cannot erase segment {}; check the disk", segment.fileNumber, e);
                 writer.schedule(
@@ -173,6 +174,11 @@ final class Cleaner {
                     });
               }
             });
+  }
+
+  /** When space is short, cleaning must keep up with the writes. */
+  private long getStepDelayNanos() {
+    return pool.needsCompaction() ? 0 : STEP_DELAY_NANOS;
   }
 
   private void finishJob(Segment segment) {
@@ -207,7 +213,7 @@ final class Cleaner {
                     log.executeAfterAppends(
                         () ->
                             writer.schedule(
-                                STEP_DELAY_NANOS, () -> moveChunks(segment, remaining)));
+                                getStepDelayNanos(), () -> moveChunks(segment, remaining)));
                   });
             });
   }

@@ -21,10 +21,18 @@ final class SegmentPool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
 
   /**
-   * A page's pads are older than the page, so a shard's sweep rewrites a fixed fraction of the
-   * store before it can delete the oldest extents. The reserve must therefore grow with the store.
+   * The reserve takes what the shards write beyond their budgets, since a sweep rewrites pages
+   * before it can delete their extents.
    */
-  private static final int LIVE_BYTES_PER_RESERVE_BYTE = 2;
+  private static final int LIVE_BYTES_PER_RESERVE_BYTE = 16;
+
+  /** Rounds in flight do not shrink with the store, so a small node reserves a larger fraction. */
+  private static final int SMALL_NODE_LIVE_BYTES_PER_RESERVE_BYTE = 4;
+
+  private static final int SMALL_NODE_RESERVE_SEGMENTS = 16;
+
+  /** Compaction starts at this multiple of the reserve, so that dead bytes never make space low. */
+  private static final double COMPACTION_RESERVE_FACTOR = 1.25;
 
   private final Disk disk;
   private final StorageSettings settings;
@@ -32,7 +40,10 @@ final class SegmentPool implements Closeable {
   private long nextSequence = 1;
   private long availableBytes;
   private int minFreeCount;
+  private boolean needsCompaction;
   private volatile boolean isLowOnSpace;
+  private volatile long usedBytes;
+  private volatile long spareBytes;
 
   private @Nullable Segment active;
 
@@ -53,6 +64,23 @@ final class SegmentPool implements Closeable {
   /** Thread-safe. */
   boolean isLowOnSpace() {
     return isLowOnSpace;
+  }
+
+  /** Returns the bytes of live chunks. Thread-safe. */
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /**
+   * Returns the space beyond the reserve. Dead bytes do not count until they are freed.
+   * Thread-safe.
+   */
+  long getSpareBytes() {
+    return spareBytes;
+  }
+
+  boolean needsCompaction() {
+    return needsCompaction;
   }
 
   Stream<Segment> streamSegments(Segment.State state) {
@@ -152,15 +180,27 @@ final class SegmentPool implements Closeable {
     minFreeCount = Math.min(minFreeCount, freeCount);
     long recyclableBytes = (long) freeCount * settings.segmentBytes();
     availableBytes = Math.min(computeGrowthBytes(), Long.MAX_VALUE / 2) + recyclableBytes;
-    long reserveBytes = Math.max(settings.reserveBytes(), liveBytes / LIVE_BYTES_PER_RESERVE_BYTE);
+    long reserveBytes = computeReserveBytes(liveBytes);
+    usedBytes = liveBytes;
+    spareBytes = Math.max(0, availableBytes - reserveBytes);
     // One segment of hysteresis keeps the state from changing with every file.
-    boolean isLow =
-        availableBytes < reserveBytes + (isLowOnSpace ? 3L : 2L) * settings.segmentBytes();
+    boolean isLow = availableBytes < reserveBytes + (isLowOnSpace ? settings.segmentBytes() : 0);
+    needsCompaction = isLow || availableBytes < COMPACTION_RESERVE_FACTOR * reserveBytes;
     if (isLow != isLowOnSpace) {
       isLowOnSpace = isLow;
       LOG.warn(
           "Space is {}: {} MiB left", isLow ? "low" : "sufficient again", availableBytes >> 20);
     }
+  }
+
+  /** Includes the two segments below which writes are rejected. */
+  private long computeReserveBytes(long liveBytes) {
+    long smallNodeBytes =
+        Math.min(
+            liveBytes / SMALL_NODE_LIVE_BYTES_PER_RESERVE_BYTE,
+            (long) SMALL_NODE_RESERVE_SEGMENTS * settings.segmentBytes());
+    long proportionalBytes = Math.max(smallNodeBytes, liveBytes / LIVE_BYTES_PER_RESERVE_BYTE);
+    return Math.max(settings.reserveBytes(), proportionalBytes) + 2L * settings.segmentBytes();
   }
 
   /** Returns the lowest number of recyclable free files since the previous call. */
@@ -185,11 +225,11 @@ final class SegmentPool implements Closeable {
 
   /** Returns the space left for new files, once the active segment has grown to its full size. */
   private long computeGrowthBytes() {
-    long usedBytes = segments.stream().mapToLong(segment -> segment.fileBytes).sum();
+    long fileBytes = segments.stream().mapToLong(segment -> segment.fileBytes).sum();
     long reservedBytes =
         active == null ? 0 : Math.max(0, settings.segmentBytes() - active.fileBytes);
     try {
-      long freeBytes = Math.min(settings.capacityBytes() - usedBytes, disk.getUsableBytes());
+      long freeBytes = Math.min(settings.capacityBytes() - fileBytes, disk.getUsableBytes());
       return Math.max(0, freeBytes - reservedBytes);
     } catch (IOException e) {
       LOG.warn("Cannot measure the free disk space; check the disk", e);

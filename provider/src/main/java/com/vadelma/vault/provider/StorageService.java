@@ -165,6 +165,7 @@ public final class StorageService implements Closeable {
   }
 
   private Response.NodeState getState() {
-    return new Response.NodeState(environment.incarnation(), pool.isLowOnSpace());
+    return new Response.NodeState(
+        environment.incarnation(), pool.isLowOnSpace(), pool.getUsedBytes(), pool.getSpareBytes());
   }
 }

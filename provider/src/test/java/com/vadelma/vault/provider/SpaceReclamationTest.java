@@ -127,6 +127,20 @@ class SpaceReclamationTest {
   }
 
   @Test
+  void largeNodeReportsItsSpareBytesAndIsLowOnlyAboveNinetyPercent() {
+    long capacityBytes = 400L * SEGMENT_BYTES;
+    var node = new TestNode(TestNode.createSettings(SEGMENT_BYTES, capacityBytes));
+    Response.NodeState state = node.call(new Request.Probe()).state();
+    while (!state.lowSpace()) {
+      assertThat(state.usedBytes() + state.spareBytes())
+          .isBetween(capacityBytes * 3 / 4, capacityBytes);
+      state = node.call(createPut(random, createLabel(random), 11)).state();
+    }
+    assertThat(state.spareBytes()).isZero();
+    assertThat((double) node.disk.getUsedBytes() / capacityBytes).isBetween(0.92, 0.95);
+  }
+
+  @Test
   void writeThatFindsFileSystemFullIsRejectedAndLaterOnesSucceed() {
     var node = new TestNode(TestNode.SETTINGS);
     Request.Put first = createPut(random, createLabel(random), 8);
@@ -138,7 +152,9 @@ class SpaceReclamationTest {
     assertThat(node.call(new Request.Probe()).state().lowSpace()).isTrue();
     node.disk.setCapacityBytes(Long.MAX_VALUE);
     node.advanceTime(Duration.ofSeconds(2));
-    assertThat(node.call(second)).isEqualTo(new Response.Done(new Response.NodeState(0, false)));
+    assertThat(node.call(second))
+        .isInstanceOf(Response.Done.class)
+        .matches(reply -> !reply.state().lowSpace());
     assertThat(node.countServedShares(first) + node.countServedShares(second)).isEqualTo(16);
   }
 }

@@ -178,7 +178,7 @@ final class Leader {
     if (phase == Phase.SERVING && outage == null) {
       parts.inventory.listUnverifiedNodes();
       parts.retirement.refuseBlockedFetches();
-      parts.sweeper.updateLowSpaceLimit();
+      parts.sweeper.updateBudget();
       parts.sweeper.releaseExtents();
     }
   }
@@ -192,9 +192,7 @@ final class Leader {
     parts.repairer.startRepairs();
     parts.sweeper.findUrgentExtents();
     parts.allocator.abandonExtents(parts.sweeper.getLastUrgentExtent());
-    if (!parts.sweeper.isUrgent()) {
-      parts.pool.flushEntriesThrough(parts.sweeper.getLastUrgentExtent());
-    }
+    parts.pool.flushEntriesThrough(parts.sweeper.findLastOverdueExtent());
   }
 
   /** Returns why every operation is refused now, if it is. */
@@ -215,7 +213,7 @@ final class Leader {
     if (outage != null) {
       return outage;
     }
-    if (operation instanceof Operation.Store && parts.nodes.isSpaceLow()) {
+    if (operation instanceof Operation.Store && parts.sweeper.isSpaceLow()) {
       return RefusalCause.DISK_FULL;
     }
     if (!(operation instanceof Operation.Fetch) && !parts.nodes.isWritable()) {

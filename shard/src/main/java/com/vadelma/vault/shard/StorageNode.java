@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard;
 
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class StorageNode {
   boolean suspect;
 
   @Nullable Long incarnation;
+
+  /** What the node reported with its latest reply. */
+  Response.NodeState state = new Response.NodeState(0, false);
 
   /** Whether {@link Inventory} has compared this incarnation's extents with the directory. */
   boolean verified;

@@ -153,6 +153,7 @@ final class StorageNodes {
 
   private void recordReply(StorageNode node, Request request, Response.Reply reply) {
     node.lastReplyNanos = context.nanoTime();
+    node.state = reply.state();
     boolean rejected =
         reply instanceof Response.Rejected
             && request instanceof Request.Put

@@ -16,20 +16,11 @@ import java.util.function.Consumer;
  * deleted does not show when its record changed.
  *
  * <p>The cursor enters an extent only after its fence has committed, so no page can appear behind
- * the cursor. It advances while stored pages exceed the space factor, and through every
+ * the cursor. It advances while stored slots exceed the {@link SpaceBudget}, and through every
  * <em>urgent</em> extent: one that is half the erasure deadline old, sealed under an old key,
  * forged, or stored with an operator that is being replaced.
  */
 final class Sweeper {
-  /** A store smaller than this many pad pools would fence its pads before they are used. */
-  private static final int MIN_PAD_POOLS_PER_STORE = 4;
-
-  /** The space factor while a provider is low on space. */
-  private static final double EMERGENCY_SPACE_FACTOR = 1.75;
-
-  /** How far the pages may grow beyond their number when space became low. */
-  private static final double LOW_SPACE_GROWTH = 1.2;
-
   private static final int MAX_FENCES_PER_ENTRY = 8;
 
   private static final long NO_EXTENT = -1;
@@ -41,11 +32,15 @@ final class Sweeper {
   private final PageRetirement retirement;
   private final Consumer<Extent> onReleased;
   private final LongSet forgedExtents = new LongOpenHashSet();
+  private final SpaceBudget budget;
   private long cursorExtent;
   private int cursorOffset;
   private long pagesBehindCursor;
+
+  /** The slots that hold four pads and no page. They take as much space as a page does. */
+  private long padSlotsAhead;
+
   private long lastUrgentExtent = NO_EXTENT;
-  private long lowSpacePageLimit = Long.MAX_VALUE;
   private long pagesAheadCeiling = Long.MAX_VALUE;
   private int uncommittedFences;
   private int uncommittedReleases;
@@ -63,34 +58,41 @@ final class Sweeper {
     this.padPool = padPool;
     this.retirement = retirement;
     this.onReleased = onReleased;
+    budget = new SpaceBudget(context, nodes);
   }
 
   /** Returns the number of pages that may lie ahead of the cursor. */
   long getAllowedPages() {
-    double spaceFactor = context.settings.spaceFactor();
-    double factor =
-        nodes.isSpaceLow() ? Math.min(spaceFactor, EMERGENCY_SPACE_FACTOR) : spaceFactor;
-    return Math.max(
-        Math.min(lowSpacePageLimit, (long) (factor * context.records.estimateLivePages())),
-        (long) MIN_PAD_POOLS_PER_STORE * context.settings.minPadPoolSize());
+    return budget.getAllowedSlots();
   }
 
-  /**
-   * Caps the pages while space is low. Fetches alone would otherwise grow a freshly loaded store up
-   * to the space factor, and use up the reserve that the sweep needs.
-   */
-  void updateLowSpaceLimit() {
-    if (!nodes.isSpaceLow()) {
-      lowSpacePageLimit = Long.MAX_VALUE;
-    } else if (lowSpacePageLimit == Long.MAX_VALUE) {
-      lowSpacePageLimit =
-          (long) (LOW_SPACE_GROWTH * (context.pages.getPageCount() - pagesBehindCursor));
+  boolean isSpaceLow() {
+    return budget.isSpaceLow();
+  }
+
+  void updateBudget() {
+    long storedSlots = 0;
+    padSlotsAhead = 0;
+    for (Extent extent : context.pages.getExtents()) {
+      storedSlots += extent.getWrittenSlotCount();
+      padSlotsAhead += extent.getNumber() >= cursorExtent ? countPadSlots(extent) : 0;
     }
+    long targetPadCount = padPool.getTargetSize();
+    budget.updateLimits(
+        storedSlots, getSlotsAhead(), targetPadCount + Math.max(targetPadCount, padPool.size()));
+  }
+
+  private static int countPadSlots(Extent extent) {
+    return extent.getWrittenSlotCount() - extent.getPageCount();
+  }
+
+  private long getSlotsAhead() {
+    return context.pages.getPageCount() - pagesBehindCursor + padSlotsAhead;
   }
 
   /** Returns the pages ahead of the cursor beyond those allowed; negative if there are fewer. */
   long getBacklog() {
-    return context.pages.getPageCount() - pagesBehindCursor - getAllowedPages();
+    return getSlotsAhead() - getAllowedPages();
   }
 
   /**
@@ -100,9 +102,8 @@ final class Sweeper {
    */
   long updateBacklogCeiling(long slackPages) {
     long allowedPages = getAllowedPages();
-    long pagesAhead = context.pages.getPageCount() - pagesBehindCursor;
     pagesAheadCeiling =
-        Math.max(allowedPages + slackPages, Math.min(pagesAheadCeiling, pagesAhead));
+        Math.max(allowedPages + slackPages, Math.min(pagesAheadCeiling, getSlotsAhead()));
     return pagesAheadCeiling - allowedPages;
   }
 
@@ -110,7 +111,26 @@ final class Sweeper {
     return lastUrgentExtent;
   }
 
-  boolean isUrgent() {
+  /**
+   * Returns the last extent whose entries must leave the relocation pool at once. Besides urgent
+   * extents, these are the ones far behind the cursor, as after an outage in which pages were read
+   * but not written. The pool's own deadline counts written pages, so it never ends on an idle
+   * shard.
+   */
+  long findLastOverdueExtent() {
+    long lastExtent = isUrgent() ? NO_EXTENT : lastUrgentExtent;
+    long surplusPages = pagesBehindCursor - getAllowedPages();
+    for (Extent extent : context.pages.getExtents()) {
+      surplusPages -= extent.getPageCount();
+      if (surplusPages < 0) {
+        break;
+      }
+      lastExtent = Math.max(lastExtent, extent.getLastReferencingExtent());
+    }
+    return lastExtent;
+  }
+
+  private boolean isUrgent() {
     return cursorExtent <= lastUrgentExtent;
   }
 
@@ -131,6 +151,7 @@ final class Sweeper {
         fenceExtents(extent);
         break;
       } else if (cursorOffset == extent.getCapacity()) {
+        padSlotsAhead -= countPadSlots(extent);
         cursorExtent++;
         cursorOffset = 0;
       } else if (needsRead(Slots.of(cursorExtent, cursorOffset))) {
@@ -171,7 +192,7 @@ final class Sweeper {
               padPool.invalidatePads();
             }
           });
-      remainingPages -= extent.getPageCount();
+      remainingPages -= extent.getWrittenSlotCount();
       extent =
           remainingPages > 0 && uncommittedFences < MAX_FENCES_PER_ENTRY
               ? context.pages.findExtent(extent.getNumber() + 1)
