@@ -8,6 +8,7 @@
   <name>Vadelma Vault</name>
 
   <modules>
+    <module>network</module>
     <module>common</module>
     <module>crypto</module>
     <module>protocol</module>
@@ -55,6 +56,11 @@
         <version>6.1.1</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.vadelma.vault</groupId>
+        <artifactId>vadelma-network</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>com.vadelma.vault</groupId>

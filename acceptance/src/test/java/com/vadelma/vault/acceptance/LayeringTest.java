@@ -22,16 +22,17 @@ class LayeringTest {
 
   @ParameterizedTest(name = "{0} may use [{1}]")
   @CsvSource({
+    "network, ''",
     "common, ''",
     "crypto, ''",
     "directory, ''",
-    "client, ''",
-    "protocol, common",
-    "provider, common protocol",
+    "client, network",
+    "protocol, network common",
+    "provider, network common protocol",
     "postgresql, common protocol",
     "consensus, common",
     "shard, common crypto protocol consensus directory",
-    "gateway, common crypto protocol consensus directory shard postgresql",
+    "gateway, network common crypto protocol consensus directory shard postgresql",
     "deployment, common crypto client",
     "bench, client"
   })

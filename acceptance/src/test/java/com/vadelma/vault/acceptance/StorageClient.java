@@ -1,11 +1,11 @@
 package com.vadelma.vault.acceptance;
 
-import com.vadelma.vault.common.EventLoops;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.deployment.LocalCluster;
+import com.vadelma.vault.network.EventLoops;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.NettyStorageTransport;

@@ -1,5 +1,6 @@
 package com.vadelma.vault.client;
 
+import com.vadelma.vault.network.EventLoops;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -29,6 +30,8 @@ final class ConnectionPool {
   /** Bounds the TLS handshakes that a burst of requests starts. */
   private static final int MAX_ON_DEMAND_HANDSHAKES = 16;
 
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
   final Gateway gateway;
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
@@ -49,7 +52,6 @@ final class ConnectionPool {
 
   ConnectionPool(
       Gateway gateway,
-      Bootstrap template,
       EventLoop eventLoop,
       SslContext sslContext,
       ClientConfig config,
@@ -57,7 +59,8 @@ final class ConnectionPool {
     this.gateway = gateway;
     this.eventLoop = eventLoop;
     this.sslContext = sslContext;
-    bootstrap = template.clone(eventLoop).handler(new TlsInitializer());
+    bootstrap =
+        EventLoops.createBootstrap(eventLoop, CONNECT_TIMEOUT_MILLIS).handler(new TlsInitializer());
     this.maxConnections = maxConnections;
     maxQueuedRequests = Math.ceilDiv(config.maxQueuedRequests, config.threadCount);
     maxOnDemandHandshakes = config.http2 ? 1 : MAX_ON_DEMAND_HANDSHAKES;

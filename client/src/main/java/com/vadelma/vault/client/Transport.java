@@ -1,20 +1,12 @@
 package com.vadelma.vault.client;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.ChannelOption;
+import com.vadelma.vault.network.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +20,6 @@ import javax.net.ssl.TrustManagerFactory;
 
 /** The I/O threads, each with its own connections to every gateway. Thread-safe. */
 final class Transport implements AutoCloseable {
-  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
-
   final List<Gateway> gateways;
   final List<EventLoop> eventLoops = new ArrayList<>();
   private final EventLoopGroup group;
@@ -41,23 +31,14 @@ final class Transport implements AutoCloseable {
   Transport(ClientConfig config, TrustManagerFactory trust) throws IOException {
     SslContext sslContext = createSslContext(trust, config.http2);
     gateways = config.getGatewayUrls().stream().map(url -> new Gateway(url, config.token)).toList();
-    group =
-        new MultiThreadIoEventLoopGroup(
-            config.threadCount,
-            new DefaultThreadFactory("vault-client", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group = EventLoops.createGroup("vault-client", config.threadCount);
     group.forEach(executor -> eventLoops.add((EventLoop) executor));
-    Bootstrap template =
-        new Bootstrap()
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
     BiFunction<EventLoop, Integer, ConnectionPool[]> createPools =
         (eventLoop, maxConnections) ->
             gateways.stream()
                 .map(
                     gateway ->
-                        new ConnectionPool(
-                            gateway, template, eventLoop, sslContext, config, maxConnections))
+                        new ConnectionPool(gateway, eventLoop, sslContext, config, maxConnections))
                 .toArray(ConnectionPool[]::new);
     int connectionsPerPool = Math.ceilDiv(config.connectionsPerGateway, config.threadCount);
     pools =

@@ -1,7 +1,6 @@
 package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.ConfigException;
-import com.vadelma.vault.common.EventLoops;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.consensus.GroupStatus;
@@ -25,6 +24,7 @@ import com.vadelma.vault.gateway.routing.PeerTls;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.RoutingEnvironment;
 import com.vadelma.vault.gateway.routing.ShardTable;
+import com.vadelma.vault.network.EventLoops;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

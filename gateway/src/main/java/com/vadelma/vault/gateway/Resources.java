@@ -1,8 +1,8 @@
 package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.EventLoopScheduler;
-import com.vadelma.vault.common.EventLoops;
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.network.EventLoops;
 import io.netty.channel.EventLoopGroup;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;

@@ -1,6 +1,6 @@
 package com.vadelma.vault.protocol;
 
-import com.vadelma.vault.common.EventLoops;
+import com.vadelma.vault.network.EventLoops;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

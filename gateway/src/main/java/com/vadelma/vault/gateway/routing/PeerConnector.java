@@ -1,8 +1,8 @@
 package com.vadelma.vault.gateway.routing;
 
-import com.vadelma.vault.common.EventLoops;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.network.EventLoops;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;

@@ -1,4 +1,4 @@
-package com.vadelma.vault.common;
+package com.vadelma.vault.network;
 
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;

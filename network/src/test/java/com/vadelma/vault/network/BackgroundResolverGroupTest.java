@@ -1,4 +1,4 @@
-package com.vadelma.vault.common;
+package com.vadelma.vault.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

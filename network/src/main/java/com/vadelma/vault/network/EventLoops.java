@@ -1,4 +1,4 @@
-package com.vadelma.vault.common;
+package com.vadelma.vault.network;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
