@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One change to the directory. A log entry holds a list of them, applied in order. */
 public sealed interface Command {
-  /** A command that depends on a new page. It shares a log entry with that page's AddSlot. */
+  /** A command that depends on a new page. It shares the log entry that adds the page. */
   sealed interface Placement extends Command {}
 
   /**
@@ -33,6 +33,9 @@ public sealed interface Command {
    *     holds a new pad.
    */
   record AddSlot(long slot, long @Nullable [] shareSlots) implements Command {}
+
+  /** Adds a page whose shares are durable, ahead of the {@link AddSlot} for its slot's new pads. */
+  record AddPage(long slot, long[] shareSlots) implements Command {}
 
   /** Marks a page as read, and lifts its quarantine. */
   record RetirePage(long slot) implements Command {}

@@ -142,6 +142,8 @@ public final class Directory {
           Result.of(pages.setReplicas(number, provider, replicas));
       case DropPads(long number, int provider) -> Result.of(pages.dropPads(number, provider));
       case AddSlot add -> Result.of(pages.addSlot(add));
+      case Command.AddPage(long slot, long[] shareSlots) ->
+          Result.of(pages.addPage(slot, shareSlots));
       case RetirePage(long slot) -> Result.of(pages.retirePage(slot));
       case QuarantinePage(long slot) -> Result.of(pages.quarantinePage(slot));
       case StageFragment(RecordTag tag, long version, int index, long slot) ->

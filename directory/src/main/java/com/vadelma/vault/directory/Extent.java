@@ -126,9 +126,10 @@ public final class Extent {
     return lastReferencingExtent;
   }
 
-  /** Returns whether the slot at {@code offset} is committed. */
-  public boolean isWritten(int offset) {
-    return hasFlag(offset, WRITTEN_FLAG);
+  /** Returns whether {@code provider} has a committed share in the slot at {@code offset}. */
+  public boolean hasShare(int offset, int provider) {
+    return hasFlag(offset, WRITTEN_FLAG)
+        || (isPage(offset) && shareDistances[offset * Slots.SHARE_COUNT + provider] == 0);
   }
 
   public boolean isPage(int offset) {

@@ -43,7 +43,7 @@ public final class LogEntryCodec {
   private static final byte SET_REPLICAS = 3;
   private static final byte DROP_PADS = 4;
   private static final byte ADD_PADS = 5;
-  private static final byte ADD_PAGE = 6;
+  private static final byte ADD_PAGE_SLOT = 6;
   private static final byte RETIRE_PAGE = 7;
   private static final byte QUARANTINE_PAGE = 8;
   private static final byte STAGE_FRAGMENT = 9;
@@ -53,6 +53,7 @@ public final class LogEntryCodec {
   private static final byte DELETE = 13;
   private static final byte CONFIRM_BACKUP = 14;
   private static final byte UNWRITTEN_STORE = 15;
+  private static final byte ADD_PAGE = 16;
 
   private static final int HAS_IF_MATCH = 1;
   private static final int HAS_IF_NONE_MATCH = 2;
@@ -112,7 +113,10 @@ public final class LogEntryCodec {
           writeByte(SET_REPLICAS).writeNumber(number).writeNumber(provider).writeInts(replicas);
       case DropPads(long number, int provider) ->
           writeByte(DROP_PADS).writeNumber(number).writeNumber(provider);
-      case AddSlot add -> writeAddSlot(add);
+      case AddSlot(long slot, var shareSlots) ->
+          writeByte(shareSlots == null ? ADD_PADS : ADD_PAGE_SLOT).writeSlot(slot, shareSlots);
+      case Command.AddPage(long slot, long[] shareSlots) ->
+          writeByte(ADD_PAGE).writeSlot(slot, shareSlots);
       case RetirePage(long slot) -> writeByte(RETIRE_PAGE).writeDelta(slots, slot);
       case QuarantinePage(long slot) -> writeByte(QUARANTINE_PAGE).writeDelta(slots, slot);
       case StageFragment(RecordTag tag, long version, int index, long slot) ->
@@ -153,7 +157,8 @@ public final class LogEntryCodec {
       case SET_REPLICAS -> new SetReplicas(readNumber(), readInt(), readInts());
       case DROP_PADS -> new DropPads(readNumber(), readInt());
       case ADD_PADS -> new AddSlot(readDelta(slots), null);
-      case ADD_PAGE -> readAddPage();
+      case ADD_PAGE_SLOT -> readPage(AddSlot::new);
+      case ADD_PAGE -> readPage(Command.AddPage::new);
       case RETIRE_PAGE -> new RetirePage(readDelta(slots));
       case QUARANTINE_PAGE -> new QuarantinePage(readDelta(slots));
       case STAGE_FRAGMENT ->
@@ -199,21 +204,20 @@ public final class LogEntryCodec {
     return new OpenExtent(number, keyGeneration, capacity, wrappedSeed, replicas);
   }
 
-  private void writeAddSlot(AddSlot add) {
-    long[] shareSlots = add.shareSlots();
-    writeByte(shareSlots == null ? ADD_PADS : ADD_PAGE).writeDelta(slots, add.slot());
+  private void writeSlot(long slot, long @Nullable [] shareSlots) {
+    writeDelta(slots, slot);
     if (shareSlots != null) {
       for (long shareSlot : shareSlots) {
-        writeNumber(add.slot() - shareSlot);
+        writeNumber(slot - shareSlot);
       }
     }
   }
 
-  private AddSlot readAddPage() {
+  private Command readPage(BiFunction<Long, long[], Command> createCommand) {
     long slot = readDelta(slots);
     long[] shareSlots = new long[Slots.SHARE_COUNT];
     Arrays.setAll(shareSlots, _ -> slot - readNumber());
-    return new AddSlot(slot, shareSlots);
+    return createCommand.apply(slot, shareSlots);
   }
 
   private void writeConditions(Precondition precondition, @Nullable IdempotencyKey key) {

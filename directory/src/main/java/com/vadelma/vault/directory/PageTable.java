@@ -181,31 +181,43 @@ public final class PageTable {
 
   boolean addSlot(AddSlot add) {
     long slot = add.slot();
-    int offset = Slots.getOffset(slot);
-    Extent extent = findExtent(Slots.getExtentNumber(slot));
-    if (extent == null
-        || extent.state != State.OPEN
-        || extent.hasFlag(offset, Extent.WRITTEN_FLAG)) {
+    Extent extent = findWritableExtent(slot);
+    if (extent == null) {
       return false;
     }
-    extent.setFlags(offset, Extent.WRITTEN_FLAG);
-    extent.writtenSlotCount++;
+    int offset = Slots.getOffset(slot);
     long[] shareSlots = add.shareSlots();
-    boolean hasAllPads = true;
     for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
       if (shareSlots == null || shareSlots[provider] != slot) {
         extent.setFlags(offset, 1 << provider);
-        hasAllPads &= shareSlots == null || hasUnusedPad(shareSlots[provider], provider);
       }
     }
-    if (shareSlots != null && hasAllPads) {
-      addPage(extent, slot, shareSlots);
-    }
-    return hasAllPads;
+    boolean isAdded = shareSlots == null || extent.isPage(offset) || addPage(slot, shareSlots);
+    extent.setFlags(offset, Extent.WRITTEN_FLAG);
+    extent.writtenSlotCount++;
+    return isAdded;
   }
 
-  private void addPage(Extent extent, long slot, long[] shareSlots) {
+  private @Nullable Extent findWritableExtent(long slot) {
+    Extent extent = findExtent(Slots.getExtentNumber(slot));
+    return extent == null
+            || extent.state != State.OPEN
+            || extent.hasFlag(Slots.getOffset(slot), Extent.WRITTEN_FLAG)
+        ? null
+        : extent;
+  }
+
+  boolean addPage(long slot, long[] shareSlots) {
     int offset = Slots.getOffset(slot);
+    Extent extent = findWritableExtent(slot);
+    if (extent == null || extent.isPage(offset)) {
+      return false;
+    }
+    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+      if (shareSlots[provider] != slot && !hasUnusedPad(shareSlots[provider], provider)) {
+        return false;
+      }
+    }
     for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
       long shareSlot = shareSlots[provider];
       extent.shareDistances[offset * Slots.SHARE_COUNT + provider] = (int) (slot - shareSlot);
@@ -216,6 +228,7 @@ public final class PageTable {
     extent.unreadPageCount++;
     pageCount++;
     addReferences(slot, 1);
+    return true;
   }
 
   boolean retirePage(long slot) {

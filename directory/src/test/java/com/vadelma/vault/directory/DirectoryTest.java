@@ -80,6 +80,25 @@ class DirectoryTest {
   }
 
   @Test
+  void pageAheadOfItsSlotTakesStoresButOffersNoPads() throws IOException {
+    AddSlot slot = createPage(4, 4);
+    var page = new Command.AddPage(slot.slot(), slot.shareSlots());
+    assertThat(applyCommand(page)).isEqualTo(Status.APPLIED);
+    assertThat(applyCommand(page)).isEqualTo(Status.REJECTED);
+    assertThat(storeVersion(1, page.slot())).isEqualTo(Status.CREATED);
+    restoreFromSnapshot();
+    Extent extent = directory.getPages().getExtentOf(page.slot());
+    assertThat(extent.hasShare(4, 0)).isTrue();
+    assertThat(extent.hasShare(4, 1)).isFalse();
+    assertThat(extent.hasUnusedPad(4, 1)).isFalse();
+
+    assertThat(applyCommand(slot)).isEqualTo(Status.APPLIED);
+
+    assertThat(extent.hasUnusedPad(4, 1)).isTrue();
+    assertThat(extent.getPageCount()).isEqualTo(5);
+  }
+
+  @Test
   void padIsUsedOnceAndNotAfterFence() {
     assertThat(applyCommand(createPage(4, 0))).isEqualTo(Status.REJECTED);
     assertThat(storeVersion(1, getPage(4))).isEqualTo(Status.REJECTED);

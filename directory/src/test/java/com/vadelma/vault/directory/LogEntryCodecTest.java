@@ -73,6 +73,8 @@ class LogEntryCodecTest {
             new Command.AddSlot(slot, null),
             new Command.AddSlot(
                 slot, random.longs(4, slot - Integer.MAX_VALUE, slot + 1).toArray()),
+            new Command.AddPage(
+                slot, random.longs(4, slot - Integer.MAX_VALUE, slot + 1).toArray()),
             new Command.RetirePage(slot),
             new Command.QuarantinePage(slot),
             new Command.StageFragment(tag, random.nextLong(), random.nextInt(), slot),

@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -111,6 +112,17 @@ final class Inventory {
         && degradedParts.contains(new ExtentPart(extentNumber, provider));
   }
 
+  /**
+   * Returns whether all copies at {@code provider} are checked and none is known to lack shares.
+   */
+  boolean isIntact(long extentNumber, int provider) {
+    Extent extent = context.pages.findExtent(extentNumber);
+    return extent != null
+        && !isDegraded(extentNumber, provider)
+        && nodes.findNodes(extent.getReplicas(provider)).stream()
+            .allMatch(node -> node.verified && !isIncomplete(extentNumber, node.getId()));
+  }
+
   void markIncomplete(Extent extent, StorageNode node) {
     long number = extent.getNumber();
     int provider = node.getProvider();
@@ -158,7 +170,16 @@ final class Inventory {
     }
     var expectedCounts = new Long2IntOpenHashMap();
     var closedExtents = new LongOpenHashSet();
-    for (Extent extent : findExtentsOf(node)) {
+    List<Extent> extentsToCheck = new ArrayList<>(findExtentsOf(node));
+    if (node.verified) {
+      // The listing may overtake a slow put, whose own answer tells whether the copy is complete.
+      for (Label label : Set.copyOf(node.extentsBeingWritten)) {
+        ItemId id = keys.decodeExtentLabel(node.getProvider(), label);
+        extentsToCheck.removeIf(
+            extent -> id.kind() == ItemId.KIND_DATA && extent.getNumber() == id.sequence());
+      }
+    }
+    for (Extent extent : extentsToCheck) {
       expectedCounts.put(extent.getNumber(), extent.getWrittenSlotCount());
       if (extent.getState() != Extent.State.OPEN) {
         closedExtents.add(extent.getNumber());

@@ -20,6 +20,7 @@ final class LeaderParts {
   final PadPool padPool;
   final ExtentAllocator allocator;
   final PageReader reader;
+  final RoundCommitter committer;
   final PageWriter writer;
   final Sweeper sweeper;
   final Repairer repairer;
@@ -38,7 +39,8 @@ final class LeaderParts {
     padPool = new PadPool(context, inventory);
     allocator = new ExtentAllocator(context, nodes, inventory, proposer);
     reader = new PageReader(context, nodes, keys, inventory);
-    writer = new PageWriter(context, nodes, keys, inventory, padPool, proposer);
+    committer = new RoundCommitter(context, inventory, padPool, proposer);
+    writer = new PageWriter(context, nodes, keys, inventory, padPool, committer);
     sweeper =
         new Sweeper(
             context,

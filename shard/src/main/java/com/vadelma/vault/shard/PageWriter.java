@@ -2,13 +2,14 @@ package com.vadelma.vault.shard;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.PageEntry;
-import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.ExtentAllocator.OpenExtent;
+import com.vadelma.vault.shard.RoundCommitter.PendingRound;
+import com.vadelma.vault.shard.RoundCommitter.SentSlot;
 import com.vadelma.vault.shard.ShardMetrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
  *
  * <p>A page takes a durable pad at three providers and sends its closing share to the fourth. The
  * other three get a new pad in the same slot, so every provider receives one share per slot and
- * cannot tell which kind. Nothing is proposed until all four have made the whole round durable.
+ * cannot tell which kind.
  */
 final class PageWriter {
   private static final int PROVIDERS = Membership.PROVIDER_COUNT;
@@ -34,14 +35,13 @@ final class PageWriter {
   private final ShardKeys keys;
   private final Inventory inventory;
   private final PadPool padPool;
-  private final Proposer proposer;
+  private final RoundCommitter committer;
   private final int pageBytes;
 
   /** As long as what a provider stores of a pad. */
   private final byte[] padZeros;
 
   private final byte[][] scratch;
-  private int slotsInFlight;
 
   PageWriter(
       LeaderContext context,
@@ -49,28 +49,23 @@ final class PageWriter {
       ShardKeys keys,
       Inventory inventory,
       PadPool padPool,
-      Proposer proposer) {
+      RoundCommitter committer) {
     this.context = context;
     this.nodes = nodes;
     this.keys = keys;
     this.inventory = inventory;
     this.padPool = padPool;
-    this.proposer = proposer;
+    this.committer = committer;
     pageBytes = context.settings.pageBytes();
     padZeros =
         new byte[context.settings.padSeedBytes() > 0 ? context.settings.padSeedBytes() : pageBytes];
     scratch = new byte[2][pageBytes];
   }
 
-  /** Returns the slots that have been sent and are neither committed nor failed. */
-  int getSlotsInFlight() {
-    return slotsInFlight;
-  }
-
   /** Writes {@code pages}, followed by {@code padSlotCount} slots that hold only pads. */
   void writeRound(OpenExtent target, List<PageDraft> pages, int padSlotCount) {
     var round = new WriteRound(target, pages, pages.size() + padSlotCount);
-    slotsInFlight += round.slotCount;
+
     context.addCount(Counter.PAGES_WRITTEN, round.slotCount);
     round.sendShares();
   }
@@ -84,8 +79,6 @@ final class PageWriter {
     private final long[][] shareSlots;
     private final int[] closingProviders;
     private final List<Batch> batches = new ArrayList<>();
-    private int durableBatches;
-    private boolean finished;
 
     WriteRound(OpenExtent target, List<PageDraft> pages, int slotCount) {
       this.target = target;
@@ -123,7 +116,20 @@ final class PageWriter {
           }
         }
       }
-      batches.forEach(this::sendBatch);
+      int[] putCounts = new int[PROVIDERS];
+      batches.forEach(batch -> putCounts[batch.provider()]++);
+      PendingRound round =
+          committer.beginRound(
+              target,
+              IntStream.range(0, slotCount).mapToObj(this::describeSlot).toList(),
+              putCounts);
+      batches.forEach(batch -> sendBatch(batch, round));
+    }
+
+    private SentSlot describeSlot(int index) {
+      return index < pages.size()
+          ? new SentSlot(getSlot(index), shareSlots[index], pages.get(index).entries)
+          : new SentSlot(getSlot(index), null, List.of());
     }
 
     /** A request holds items of one size, so seeds travel apart from closing shares. */
@@ -165,9 +171,9 @@ final class PageWriter {
       batches.add(batch);
     }
 
-    private void sendBatch(Batch batch) {
+    private void sendBatch(Batch batch, PendingRound round) {
       int provider = batch.provider();
-      long startNanos = context.nanoTime();
+
       QuorumWrite.send(
           nodes,
           extent.getReplicas(provider),
@@ -176,13 +182,7 @@ final class PageWriter {
               keys.computeExtentLabel(provider, extent),
               batch.labels(),
               batch.shares()),
-          durable -> {
-            context
-                .environment
-                .metrics()
-                .recordProviderLatency(provider, true, context.nanoTime() - startNanos);
-            onProviderAnswered(durable);
-          },
+          durable -> round.onPutAnswered(provider, durable),
           node -> inventory.markIncomplete(extent, node));
     }
 
@@ -216,40 +216,6 @@ final class PageWriter {
       }
       return share;
     }
-
-    private void onProviderAnswered(boolean durable) {
-      if (finished || (durable && ++durableBatches < batches.size())) {
-        return;
-      }
-      finished = true;
-      // The pads of a degraded extent were dropped, and a later slot would bring lost ones back.
-      boolean usable =
-          durable
-              && IntStream.range(0, PROVIDERS)
-                  .noneMatch(provider -> inventory.isDegraded(extent.getNumber(), provider));
-      context.addCount(Counter.FAILED_ROUNDS, usable ? 0 : 1);
-      for (int index = 0; index < slotCount; index++) {
-        List<OutgoingEntry> entries = index < pages.size() ? pages.get(index).entries : List.of();
-        if (usable && (index >= pages.size() || !hasDegradedShare(shareSlots[index]))) {
-          proposeSlot(index, entries);
-        } else {
-          slotsInFlight--;
-          entries.forEach(OutgoingEntry::onPageFailed);
-        }
-      }
-      target.endRound();
-    }
-
-    private void proposeSlot(int index, List<OutgoingEntry> entries) {
-      long slot = getSlot(index);
-      proposer.enqueue(
-          new Command.AddSlot(slot, index < pages.size() ? shareSlots[index] : null),
-          _ -> {
-            slotsInFlight--;
-            padPool.onSlotCommitted(extent, Slots.getOffset(slot));
-          });
-      entries.forEach(entry -> entry.onPageDurable(slot));
-    }
   }
 
   /**
@@ -269,15 +235,6 @@ final class PageWriter {
       }
     }
     return context.random.nextInt(PROVIDERS);
-  }
-
-  private boolean hasDegradedShare(long[] shareSlots) {
-    for (int provider = 0; provider < PROVIDERS; provider++) {
-      if (inventory.isDegraded(Slots.getExtentNumber(shareSlots[provider]), provider)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void reportPage(

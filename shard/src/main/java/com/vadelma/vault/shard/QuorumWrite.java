@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard;
 
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
@@ -41,7 +42,15 @@ final class QuorumWrite {
       return;
     }
     var write = new QuorumWrite(quorum, replicas.size(), onComplete, onNodeFailed);
-    nodes.sendPut(replicaIds, put, write::handleResponse);
+    Label extent = put.extent();
+    replicas.forEach(node -> node.extentsBeingWritten.add(extent));
+    nodes.sendPut(
+        replicaIds,
+        put,
+        (node, response) -> {
+          node.extentsBeingWritten.remove(extent);
+          write.handleResponse(node, response);
+        });
   }
 
   private void handleResponse(StorageNode node, Response response) {

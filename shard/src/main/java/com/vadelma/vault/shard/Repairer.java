@@ -94,7 +94,7 @@ final class Repairer {
   int countBacklog() {
     return (int)
         context.pages.getExtents().stream()
-            .filter(extent -> extent.getWrittenSlotCount() > 0)
+            .filter(extent -> extent.getWrittenSlotCount() > 0 || extent.getPageCount() > 0)
             .filter(
                 extent ->
                     IntStream.range(0, Membership.PROVIDER_COUNT)
@@ -219,7 +219,7 @@ final class Repairer {
 
   private boolean hasAllShares(Extent extent, int provider, Set<Label> labels) {
     return IntStream.range(0, extent.getCapacity())
-        .filter(extent::isWritten)
+        .filter(offset -> extent.hasShare(offset, provider))
         .mapToObj(offset -> Slots.of(extent.getNumber(), offset))
         .allMatch(slot -> labels.contains(keys.computeShareLabel(provider, extent, slot)));
   }

@@ -75,6 +75,7 @@ final class RoundScheduler {
     long allowedPages = parts.sweeper.getAllowedPages();
     parts.padPool.updateTargetSize(allowedPages);
     parts.allocator.openExtents(allowedPages);
+    parts.committer.proposePagesOfLateRounds();
     while (parts.nodes.getUnreachableProviders().isEmpty() && hasDataWork(writable)) {
       boolean full = isFull();
       if (!full && nextDataRoundNanos - now > 0) {
@@ -147,7 +148,7 @@ final class RoundScheduler {
   }
 
   private boolean needsPads() {
-    return parts.padPool.size() + parts.writer.getSlotsInFlight()
+    return parts.padPool.size() + parts.committer.getSlotsInFlight()
         < parts.padPool.getMinSize() * 3 / 4;
   }
 
@@ -155,7 +156,7 @@ final class RoundScheduler {
     return parts.stores.estimatePages() + parts.pool.getExcessPages() >= FULL_ROUND_PAGES
         || (hasReadWork()
             && (parts.fetches.size() >= FULL_ROUND_PAGES || parts.retirement.hasRereads()))
-        || (isQuiet() && isBulkTransfer() && parts.writer.getSlotsInFlight() < MAX_ROUND_PAGES);
+        || (isQuiet() && isBulkTransfer() && parts.committer.getSlotsInFlight() < MAX_ROUND_PAGES);
   }
 
   private boolean isQuiet() {
@@ -175,7 +176,7 @@ final class RoundScheduler {
     if (writable) {
       target = parts.allocator.findExtent(Math.max(1, floor) + GROUP_PAGES);
       if (target == null
-          || parts.writer.getSlotsInFlight() + FULL_ROUND_PAGES > MAX_SLOTS_IN_FLIGHT) {
+          || parts.committer.getSlotsInFlight() + FULL_ROUND_PAGES > MAX_SLOTS_IN_FLIGHT) {
         return false;
       }
       if (parts.padPool.getAvailablePages() < floor + GROUP_PAGES) {
@@ -211,7 +212,7 @@ final class RoundScheduler {
         parts.nodes.isSpaceLow() ? parts.padPool.getMinSize() : parts.padPool.getTargetSize();
     int slotCount =
         Math.clamp(
-            targetSize - (long) parts.padPool.size() - parts.writer.getSlotsInFlight(),
+            targetSize - (long) parts.padPool.size() - parts.committer.getSlotsInFlight(),
             0,
             maxSlots);
     return slotCount - slotCount % GROUP_PAGES;
@@ -262,7 +263,7 @@ final class RoundScheduler {
   }
 
   private int sendWrites(int floor, boolean quiet, OpenExtent target) {
-    int windowSlots = MAX_SLOTS_IN_FLIGHT - parts.writer.getSlotsInFlight();
+    int windowSlots = MAX_SLOTS_IN_FLIGHT - parts.committer.getSlotsInFlight();
     int maxSlots = Math.min(target.getFreeSlots(), Math.min(MAX_ROUND_PAGES, windowSlots));
     // Pads get up to a quarter of a round, so that the pool grows even while rounds are full.
     int reservedPadSlots =

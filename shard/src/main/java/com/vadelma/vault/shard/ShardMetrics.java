@@ -11,6 +11,7 @@ public interface ShardMetrics {
     CACHE_MISSES,
     DATA_ROUNDS,
     FAILED_ROUNDS,
+    EARLY_PAGES,
     LOG_ENTRIES,
     PAGES_WRITTEN,
     PAGES_READ,

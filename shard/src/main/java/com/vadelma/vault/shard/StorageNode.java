@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard;
 
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,9 @@ final class StorageNode {
 
   /** The write acknowledgements that count only once the node is verified. */
   final List<Runnable> deferredAcknowledgements = new ArrayList<>();
+
+  /** The extent of each unanswered put. */
+  final List<Label> extentsBeingWritten = new ArrayList<>();
 
   StorageNode(StorageMember member, long nowNanos) {
     this.member = member;

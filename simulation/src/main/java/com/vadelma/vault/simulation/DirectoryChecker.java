@@ -54,15 +54,19 @@ final class DirectoryChecker {
 
   void onEntryProposed(byte[] bytes) {
     for (Command command : LogEntryCodec.decodeEntry(bytes).commands()) {
-      if (command instanceof Command.AddSlot add) {
-        checkDurability(add.slot());
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        if (command instanceof Command.AddSlot add) {
+          checkDurability(add.slot(), provider);
+        } else if (command instanceof Command.AddPage add) {
+          checkDurability(add.shareSlots()[provider], provider);
+        }
       }
     }
   }
 
-  private void checkDurability(long slot) {
+  private void checkDurability(long slot, int provider) {
     Extent extent = committed.get().getPages().findExtent(Slots.getExtentNumber(slot));
-    for (int provider = 0; extent != null && provider < Membership.PROVIDER_COUNT; provider++) {
+    if (extent != null) {
       int count =
           traffic.countCopies(
               names.computeShareLabel(provider, extent, slot), extent.getReplicas(provider));
@@ -94,7 +98,7 @@ final class DirectoryChecker {
   private void checkReplicas(Command.SetReplicas set) {
     Extent extent = committed.get().getPages().findExtent(set.number());
     for (int offset = 0; extent != null && offset < extent.getCapacity(); offset++) {
-      if (extent.isWritten(offset)) {
+      if (extent.hasShare(offset, set.provider())) {
         long slot = Slots.of(set.number(), offset);
         Label label = names.computeShareLabel(set.provider(), extent, slot);
         int copyCount = traffic.countCopies(label, set.replicas());

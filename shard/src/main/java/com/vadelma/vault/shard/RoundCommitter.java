@@ -1,0 +1,165 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.ExtentAllocator.OpenExtent;
+import com.vadelma.vault.shard.ShardMetrics.Counter;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proposes the slots of rounds as their shares become durable.
+ *
+ * <p>A round normally takes one log entry, once all four providers have made it durable. But a page
+ * needs only its closing share from the round, since its pads are older. So when a provider is
+ * late, the pages that close at the others are proposed ahead of the round.
+ */
+final class RoundCommitter {
+  private static final int PROVIDERS = Membership.PROVIDER_COUNT;
+
+  private final LeaderContext context;
+  private final Inventory inventory;
+  private final PadPool padPool;
+  private final Proposer proposer;
+  private final HedgeDelay lateDelay = new HedgeDelay();
+
+  /** The rounds that have not been late, oldest first. */
+  private final ArrayDeque<PendingRound> timelyRounds = new ArrayDeque<>();
+
+  private int slotsInFlight;
+
+  /**
+   * A slot whose shares are on their way.
+   *
+   * @param shareSlots as in {@link Command.AddSlot}
+   */
+  record SentSlot(long slot, long @Nullable [] shareSlots, List<OutgoingEntry> entries) {}
+
+  RoundCommitter(LeaderContext context, Inventory inventory, PadPool padPool, Proposer proposer) {
+    this.context = context;
+    this.inventory = inventory;
+    this.padPool = padPool;
+    this.proposer = proposer;
+  }
+
+  /** Returns the slots that have been sent and are neither committed nor failed. */
+  int getSlotsInFlight() {
+    return slotsInFlight;
+  }
+
+  /** Begins a round that sends each provider its element of {@code putCounts} puts. */
+  PendingRound beginRound(OpenExtent target, List<SentSlot> slots, int[] putCounts) {
+    var round = new PendingRound(target, slots, putCounts);
+    slotsInFlight += slots.size();
+    timelyRounds.add(round);
+    return round;
+  }
+
+  /** The barrier stands in for the late provider's reply, which a store must wait for. */
+  void proposePagesOfLateRounds() {
+    while (!timelyRounds.isEmpty()
+        && (timelyRounds.element().finished
+            || context.nanoTime() - timelyRounds.element().startNanos > lateDelay.getNanos())) {
+      PendingRound round = timelyRounds.remove();
+      if (!round.finished) {
+        context.barrier.await(round::proposeDurablePages);
+      }
+    }
+  }
+
+  /** A round that awaits the providers' answers. */
+  final class PendingRound {
+    private final OpenExtent target;
+    private final List<SentSlot> slots;
+    private final int[] pendingPutCounts;
+    private final BitSet proposedPages = new BitSet();
+    private final long startNanos = context.nanoTime();
+    private boolean finished;
+
+    private PendingRound(OpenExtent target, List<SentSlot> slots, int[] putCounts) {
+      this.target = target;
+      this.slots = slots;
+      pendingPutCounts = putCounts;
+    }
+
+    void onPutAnswered(int provider, boolean durable) {
+      long latencyNanos = context.nanoTime() - startNanos;
+      context.environment.metrics().recordProviderLatency(provider, true, latencyNanos);
+      // The many rounds of one stall must not hide the next stall.
+      lateDelay.recordLatency(Math.min(latencyNanos, lateDelay.getNanos()));
+      pendingPutCounts[provider]--;
+      if (!finished && (!durable || Arrays.stream(pendingPutCounts).sum() == 0)) {
+        finishRound(durable);
+      }
+    }
+
+    private void proposeDurablePages() {
+      for (int index = 0; !finished && index < slots.size(); index++) {
+        SentSlot sent = slots.get(index);
+        long[] shareSlots = sent.shareSlots();
+        if (shareSlots != null
+            && !sent.entries().isEmpty()
+            && isPageDurable(sent.slot(), shareSlots)) {
+          proposedPages.set(index);
+          context.addCount(Counter.EARLY_PAGES, 1);
+          proposer.enqueue(new Command.AddPage(sent.slot(), shareSlots));
+          sent.entries().forEach(entry -> entry.onPageDurable(sent.slot()));
+        }
+      }
+    }
+
+    /** A provider may be late because its nodes restarted, and then its pads may be lost. */
+    private boolean isPageDurable(long slot, long[] shareSlots) {
+      return IntStream.range(0, PROVIDERS)
+          .allMatch(
+              provider ->
+                  (shareSlots[provider] != slot || pendingPutCounts[provider] == 0)
+                      && inventory.isIntact(Slots.getExtentNumber(shareSlots[provider]), provider));
+    }
+
+    private void finishRound(boolean durable) {
+      finished = true;
+      // The pads of a degraded extent were dropped, and a later slot would bring lost ones back.
+      boolean usable =
+          durable
+              && IntStream.range(0, PROVIDERS)
+                  .noneMatch(provider -> inventory.isDegraded(target.extent.getNumber(), provider));
+      context.addCount(Counter.FAILED_ROUNDS, usable ? 0 : 1);
+      for (int index = 0; index < slots.size(); index++) {
+        SentSlot sent = slots.get(index);
+        List<OutgoingEntry> entries = proposedPages.get(index) ? List.of() : sent.entries();
+        if (usable && !hasDegradedShare(sent.shareSlots())) {
+          proposeSlot(sent);
+          entries.forEach(entry -> entry.onPageDurable(sent.slot()));
+        } else {
+          slotsInFlight--;
+          entries.forEach(OutgoingEntry::onPageFailed);
+        }
+      }
+      target.endRound();
+    }
+
+    private void proposeSlot(SentSlot sent) {
+      proposer.enqueue(
+          new Command.AddSlot(sent.slot(), sent.shareSlots()),
+          _ -> {
+            slotsInFlight--;
+            padPool.onSlotCommitted(target.extent, Slots.getOffset(sent.slot()));
+          });
+    }
+  }
+
+  private boolean hasDegradedShare(long @Nullable [] shareSlots) {
+    for (int provider = 0; shareSlots != null && provider < PROVIDERS; provider++) {
+      if (inventory.isDegraded(Slots.getExtentNumber(shareSlots[provider]), provider)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
