@@ -9,7 +9,7 @@ package com.vadelma.vault.common;
  * @param erasureDeadlineSeconds the time within which dead data leaves the providers
  * @param nodeReplacementSeconds how long a node is away before spare nodes take over its extents
  * @param minPadPoolSize the least number of unused pads per provider
- * @param relocationFloor the number of entries that the relocation pool retains
+ * @param relocationFloor the least number of entries that the relocation pool retains
  * @param padSeedBytes 0 for full-length shares, or 32 to store each pad as its seed, which cuts
  *     provider bytes almost fourfold. Off by default: shares are then not of one size, so a
  *     provider knows which are closing shares. Turn it on only where bytes matter more than
@@ -23,6 +23,8 @@ package com.vadelma.vault.common;
  *     it needs more nodes, requests and gateway CPU, and reads wait for k nodes. Turn it on where
  *     disk or network bytes are the limit; see journal/erasure-coding.md. Fixed when the cluster is
  *     created.
+ * @param padPoolFraction the unused pads per provider, as a fraction of the pages that the sweep
+ *     allows. Each 0.01 costs about 2% of disk space; see journal/unlinkability.md.
  */
 public record ShardSettings(
     int pageBytes,
@@ -34,7 +36,9 @@ public record ShardSettings(
     int relocationFloor,
     int padSeedBytes,
     int forwardWrites,
-    int dataPieces) {
+    int dataPieces,
+    double padPoolFraction) {
+  public static final double DEFAULT_PAD_POOL_FRACTION = 0.125;
   public static final int PAD_SEED_BYTES = 32;
   public static final int MAX_DATA_PIECES = 4;
   public static final int PARITY_PIECES = 2;
@@ -92,6 +96,16 @@ public record ShardSettings(
         relocationFloor,
         0,
         0,
-        1);
+        1,
+        DEFAULT_PAD_POOL_FRACTION);
+  }
+
+  /**
+   * Returns the entries that the relocation pool of a shard with {@code recordCount} records
+   * retains: 1% of them, within once and twice {@code relocationFloor}. A larger store has fewer
+   * reads of any one age, so it needs a longer delay. The upper bound limits a new leader's refill.
+   */
+  public int computeRelocationFloor(long recordCount) {
+    return (int) Math.clamp(recordCount / 100, relocationFloor, 2L * relocationFloor);
   }
 }

@@ -17,7 +17,15 @@ public record SettingsOverrides(@JsonValue Map<String, BigDecimal> values) {
   private static final Map<String, Double> MINIMUMS =
       Map.of("page_bytes", 512.0, "space_factor", 1.5, "erasure_deadline_seconds", 1.0);
   private static final Map<String, Double> MAXIMUMS =
-      Map.of("page_bytes", 32_768.0, "space_factor", 1000.0, "round_delay_micros", 500_000.0);
+      Map.of(
+          "page_bytes",
+          32_768.0,
+          "space_factor",
+          1000.0,
+          "round_delay_micros",
+          500_000.0,
+          "pad_pool_fraction",
+          0.4);
 
   /** Throws IllegalArgumentException for an unknown key or a value out of range. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

@@ -3,14 +3,17 @@ package com.vadelma.vault.shard;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 
 /** A backup extent that this leader writes, one batch at a time, and the health of its copies. */
@@ -20,7 +23,9 @@ final class BackupExtent {
 
   private final LeaderContext context;
   private final StorageNodes nodes;
+  private final ShardKeys keys;
   private final BackupFormat format;
+  private final BackupSplitter splitter;
   private final List<List<StorageNode>> replicas = new ArrayList<>();
   private final Set<StorageNode> incompleteNodes = new HashSet<>();
 
@@ -41,6 +46,7 @@ final class BackupExtent {
       boolean isCheckpoint) {
     this.context = context;
     this.nodes = nodes;
+    this.keys = keys;
     Keyring keyring = context.environment.keyring().get();
     keyGeneration = keyring.getCurrentGeneration();
     name =
@@ -50,6 +56,7 @@ final class BackupExtent {
             position,
             isCheckpoint);
     format = new BackupFormat(keyring, keys, name, keyGeneration, context.settings.pageBytes());
+    splitter = new BackupSplitter(context, format);
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       replicas.add(nodes.chooseReplicas(provider));
     }
@@ -71,17 +78,17 @@ final class BackupExtent {
   /** Appends {@code batch}, and tells {@code onComplete} whether every provider made it durable. */
   void writeBatch(byte[] batch, BooleanConsumer onComplete) {
     // The wall clock only labels the batch for the report of a recovery; it decides nothing.
-    List<Request.Put> puts =
-        format.sealBatch(nextBatchIndex++, batch, System.currentTimeMillis(), context.random);
-    int pageCount = puts.getFirst().labels().size();
+    List<byte[]> pages = format.sealBatch(nextBatchIndex, batch, System.currentTimeMillis());
+    List<SortedMap<Label, byte[]>> shares = splitter.splitBatch(nextBatchIndex++, pages);
+    int pageCount = shares.getFirst().size();
     context.addCount(ShardMetrics.Counter.BACKUP_PAGES, pageCount);
-    pendingProviderCount = puts.size();
-    for (int provider = 0; provider < puts.size(); provider++) {
+    pendingProviderCount = shares.size();
+    for (int provider = 0; provider < shares.size(); provider++) {
       int[] replicaIds = replicas.get(provider).stream().mapToInt(StorageNode::getId).toArray();
       QuorumWrite.send(
           nodes,
           replicaIds,
-          puts.get(provider),
+          createPut(provider, shares.get(provider)),
           isDurable -> {
             hasFailed |= !isDurable;
             if (--pendingProviderCount == 0) {
@@ -91,6 +98,16 @@ final class BackupExtent {
           },
           incompleteNodes::add);
     }
+  }
+
+  private Request.Put createPut(int provider, SortedMap<Label, byte[]> shares) {
+    var bytes = ByteBuffer.allocate(shares.size() * context.settings.pageBytes());
+    shares.values().forEach(bytes::put);
+    return new Request.Put(
+        keys.getOwner(provider),
+        keys.computeExtentLabel(provider, name.toItemId()),
+        List.copyOf(shares.keySet()),
+        bytes.array());
   }
 
   void checkListing(StorageNode node, Inventory.Listing listing) {

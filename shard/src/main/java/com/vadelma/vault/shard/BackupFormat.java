@@ -1,28 +1,28 @@
 package com.vadelma.vault.shard;
 
-import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.crypto.XorShares;
 import com.vadelma.vault.protocol.Label;
-import com.vadelma.vault.protocol.Request;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the batches of one backup extent into shares and back.
+ * Turns the batches of one backup extent into pages and back.
  *
  * <p>An extent is a sequence of batches, each sent only after the one before it is durable. A batch
  * is a byte string, cut into ordinary pages of one entry each. A checkpoint's batches concatenate
  * to the directory's snapshot, and an empty batch ends it. Pages and entries carry the format
  * versions.
+ *
+ * <p>Each page adds one slot, named by the page id, with one share at each provider. The first
+ * batch also has the slots that fill the {@link BackupPadPool}.
  *
  * <pre>
  * page id (nonce, and share sequence): batch index (32 bits) | page index (16 bits)
@@ -32,6 +32,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackupFormat {
   private static final int PAGE_INDEX_BITS = 16;
+  private static final int PAD_SLOT_COUNT = 32;
+
+  /** The slots that hold only pads. They have the last page indexes of batch 0. */
+  static final List<Long> PAD_SLOT_IDS =
+      LongStream.range(toPageId(1, 0) - PAD_SLOT_COUNT, toPageId(1, 0)).boxed().toList();
+
+  /** No page id has this bit, so no provider receives the label of a sequence that has it. */
+  private static final long SELECTOR_BIT = 1L << 47;
+
   private static final byte[] NO_ID = new byte[0];
 
   private final ShardKeys keys;
@@ -83,37 +92,24 @@ final class BackupFormat {
         new ItemId(ItemId.KIND_BACKUP, name.shard(), name.epoch(), pageId));
   }
 
-  /** Returns each provider's request. Seal each {@code batchIndex} at most once. */
-  List<Request.Put> sealBatch(
-      long batchIndex, byte[] batch, long timeMillis, RandomGenerator padSource) {
+  /** Returns the secret pseudorandom value that chooses a page's closing provider and pads. */
+  long computeSelector(long pageId) {
+    return computeLabel(0, SELECTOR_BIT | pageId).high();
+  }
+
+  /** Returns the sealed pages of {@code batch}. Seal each {@code batchIndex} at most once. */
+  List<byte[]> sealBatch(long batchIndex, byte[] batch, long timeMillis) {
     int capacity = getPageCapacity(pageBytes);
     int pageCount = Math.max(1, Math.ceilDiv(batch.length, capacity));
-    byte[][][] shares = new byte[pageCount][][];
+    var pages = new ArrayList<byte[]>(pageCount);
     for (int index = 0; index < pageCount; index++) {
       byte[] data =
           Arrays.copyOfRange(
               batch, index * capacity, Math.min(batch.length, (index + 1) * capacity));
       var entry = new PageEntry(NO_ID, timeMillis, pageCount, data);
-      shares[index] =
-          splitPage(
-              cipher.sealPage(toPageId(batchIndex, index), List.of(entry), pageBytes), padSource);
+      pages.add(cipher.sealPage(toPageId(batchIndex, index), List.of(entry), pageBytes));
     }
-    var puts = new ArrayList<Request.Put>();
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      var sorted = new TreeMap<Label, byte[]>();
-      for (int index = 0; index < pageCount; index++) {
-        sorted.put(computeLabel(provider, toPageId(batchIndex, index)), shares[index][provider]);
-      }
-      var bytes = ByteBuffer.allocate(pageCount * pageBytes);
-      sorted.values().forEach(bytes::put);
-      puts.add(
-          new Request.Put(
-              keys.getOwner(provider),
-              keys.computeExtentLabel(provider, name.toItemId()),
-              List.copyOf(sorted.keySet()),
-              bytes.array()));
-    }
-    return puts;
+    return pages;
   }
 
   /**
@@ -135,14 +131,5 @@ final class BackupFormat {
       }
     }
     return null;
-  }
-
-  private static byte[][] splitPage(byte[] page, RandomGenerator padSource) {
-    byte[][] shares = new byte[Membership.PROVIDER_COUNT][page.length];
-    for (int provider = 1; provider < shares.length; provider++) {
-      padSource.nextBytes(shares[provider]);
-    }
-    shares[0] = XorShares.combineShares(page, shares[1], shares[2], shares[3]);
-    return shares;
   }
 }

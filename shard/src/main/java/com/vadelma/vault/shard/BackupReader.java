@@ -13,10 +13,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one backup extent from every node that holds it, and so masks missing and forged shares.
@@ -39,8 +40,13 @@ final class BackupReader {
   private final int pageBytes;
   private final ShareCode code;
   private final BiFunction<StorageMember, Request, CompletableFuture<Response>> sender;
-  private final Map<Long, Page> pages = new HashMap<>();
+  private final BackupPadPool<List<byte[]>> padPool = new BackupPadPool<>();
+
+  /** By slot id and provider, the pieces that the nodes returned in the current window. */
+  private final Map<Long, List<List<byte[]>>> slots = new HashMap<>();
+
   private long lastPresentPageId = -1;
+  private int maxBatchPageCount = 1;
 
   BackupReader(
       BackupFormat format,
@@ -56,49 +62,75 @@ final class BackupReader {
   }
 
   Contents readExtent() throws IOException {
+    fetchSlots(BackupFormat.PAD_SLOT_IDS);
+    // An extent that was written without Mechanism.PAD_POOL has no such slots.
+    if (lastPresentPageId >= 0) {
+      BackupFormat.PAD_SLOT_IDS.forEach(slotId -> padPool.addSlot(getSlot(slotId)));
+    }
     var batches = new ArrayList<Batch>();
     while (true) {
-      long firstIndex = batches.size();
-      // The window overlaps the next by one batch, to see whether any follows an unreadable one.
-      List<Long> firstPageIds =
-          LongStream.rangeClosed(firstIndex, firstIndex + WINDOW_BATCH_COUNT)
-              .mapToObj(index -> BackupFormat.toPageId(index, 0))
-              .toList();
-      pages.clear();
-      fetchPages(firstPageIds);
-      var otherPageIds = new ArrayList<Long>();
-      pages.forEach(
-          (pageId, page) ->
-              LongStream.range(pageId + 1, pageId + page.batchPageCount())
-                  .forEach(otherPageIds::add));
-      fetchPages(otherPageIds);
-      for (long pageId : firstPageIds.subList(0, WINDOW_BATCH_COUNT)) {
-        if (!addBatch(pageId, batches)) {
-          return new Contents(
-              batches, lastPresentPageId >= BackupFormat.toPageId(batches.size() + 1L, 0));
-        }
+      if (batches.size() % WINDOW_BATCH_COUNT == 0) {
+        prefetchWindow(batches.size());
       }
+      Batch batch = readBatch(batches.size());
+      if (batch == null) {
+        return new Contents(
+            batches, lastPresentPageId >= BackupFormat.toPageId(batches.size() + 1L, 0));
+      }
+      batches.add(batch);
     }
   }
 
-  private boolean addBatch(long firstPageId, List<Batch> batches) {
-    Page first = pages.get(firstPageId);
-    if (first == null) {
-      return false;
+  /** Fetches as many pages of each batch as the largest batch of the previous window had. */
+  private void prefetchWindow(long firstBatchIndex) throws IOException {
+    var pageIds = new ArrayList<Long>();
+    // The window overlaps the next by one batch, to see whether any follows an unreadable one.
+    for (int offset = 0; offset <= WINDOW_BATCH_COUNT; offset++) {
+      pageIds.addAll(listPageIds(firstBatchIndex + offset, maxBatchPageCount));
     }
+    slots.clear();
+    maxBatchPageCount = 1;
+    fetchSlots(pageIds);
+  }
+
+  private static List<Long> listPageIds(long batchIndex, int pageCount) {
+    return IntStream.range(0, pageCount)
+        .mapToObj(index -> BackupFormat.toPageId(batchIndex, index))
+        .toList();
+  }
+
+  private @Nullable Batch readBatch(long batchIndex) throws IOException {
+    Page first = openNextPage(BackupFormat.toPageId(batchIndex, 0));
+    if (first == null) {
+      return null;
+    }
+    maxBatchPageCount = Math.max(maxBatchPageCount, first.batchPageCount());
+    List<Long> pageIds = listPageIds(batchIndex, first.batchPageCount());
+    fetchSlots(pageIds.stream().filter(pageId -> !slots.containsKey(pageId)).toList());
     var data = new ByteArrayOutputStream();
-    for (int index = 0; index < first.batchPageCount(); index++) {
-      Page page = pages.get(firstPageId + index);
+    data.writeBytes(first.data());
+    for (long pageId : pageIds.subList(1, pageIds.size())) {
+      Page page = openNextPage(pageId);
       if (page == null) {
-        return false;
+        return null;
       }
       data.writeBytes(page.data());
     }
-    batches.add(new Batch(first.timeMillis(), data.toByteArray()));
-    return true;
+    return new Batch(first.timeMillis(), data.toByteArray());
   }
 
-  private void fetchPages(List<Long> pageIds) throws IOException {
+  /** Call once for each page, in the order in which they were written. */
+  private @Nullable Page openNextPage(long pageId) {
+    List<List<byte[]>> pieces =
+        padPool.exchangePads(format.computeSelector(pageId), getSlot(pageId));
+    return format.openPage(pageId, pieces.stream().map(code::listCandidates).toList());
+  }
+
+  private List<List<byte[]>> getSlot(long slotId) {
+    return Objects.requireNonNull(slots.get(slotId));
+  }
+
+  private void fetchSlots(List<Long> pageIds) throws IOException {
     if (pageIds.isEmpty()) {
       return;
     }
@@ -114,10 +146,7 @@ final class BackupReader {
       if (!pieces.stream().allMatch(List::isEmpty)) {
         lastPresentPageId = Math.max(lastPresentPageId, pageId);
       }
-      Page page = format.openPage(pageId, pieces.stream().map(code::listCandidates).toList());
-      if (page != null) {
-        pages.put(pageId, page);
-      }
+      slots.put(pageId, pieces);
     }
   }
 

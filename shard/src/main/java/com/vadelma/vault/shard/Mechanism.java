@@ -15,6 +15,8 @@ public enum Mechanism {
   PAD_POOL,
   /** Fills each round to 8 reads and 8 writes with cover traffic. */
   ROUND_FLOOR,
+  /** Makes a quiet round with a store read a random group, as one with a cache miss does. */
+  STORE_COVER,
   /** Sorts each request by label. */
   LABEL_ORDER,
   /** Limits the fragments of one record in a round and closes them at different providers. */
@@ -23,7 +25,7 @@ public enum Mechanism {
   PAGE_GROUPS,
   /** Sweeps pages in write order, live or dead, and not as soon as they die. */
   WRITE_ORDER_SWEEP,
-  /** Makes the sweep read pages that have no live entry. */
+  /** Reads pages that have no live entry, at random times or in the sweep. */
   DEAD_PAGE_READS,
   /** Asks the other replicas when a read is slow. */
   HEDGED_READS

@@ -4,9 +4,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Slots;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /**
  * Orders each provider's durable, unused pads. A pad is used after a uniformly random delay of up
@@ -14,8 +12,6 @@ import java.util.PriorityQueue;
  * pads are unused; the order is drawn anew by each leader.
  */
 final class PadPool {
-  /** The pool holds this fraction of the pages that the sweep allows. */
-  private static final int STORED_PAGES_PER_PAD = 10;
 
   /** The page table stores the distance to a pad in 31 bits, so older pads are left unused. */
   private static final long MAX_PAD_DISTANCE = 1L << 30;
@@ -25,13 +21,11 @@ final class PadPool {
 
   private final LeaderContext context;
   private final Inventory inventory;
-  private final List<PriorityQueue<Pad>> pads = new ArrayList<>();
+  private final List<PadQueue> pads = new ArrayList<>();
   private final boolean enabled;
   private long slotCount;
   private int targetSize;
   private boolean hasUnusablePads = true;
-
-  private record Pad(long due, long slot) {}
 
   PadPool(LeaderContext context, Inventory inventory) {
     this.context = context;
@@ -39,7 +33,7 @@ final class PadPool {
     enabled = context.isEnabled(Mechanism.PAD_POOL);
     inventory.setDegradationListener(this::invalidatePads);
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      pads.add(new PriorityQueue<>(Comparator.comparingLong(Pad::due)));
+      pads.add(new PadQueue());
     }
   }
 
@@ -64,7 +58,10 @@ final class PadPool {
   }
 
   void updateTargetSize(long allowedPages) {
-    targetSize = enabled ? (int) Math.max(getMinSize(), allowedPages / STORED_PAGES_PER_PAD) : 0;
+    targetSize =
+        enabled
+            ? (int) Math.max(getMinSize(), allowedPages * context.settings.padPoolFraction())
+            : 0;
   }
 
   /** Returns the size below which the pool is refilled even without traffic. */
@@ -84,7 +81,7 @@ final class PadPool {
       removeUnusablePads();
     }
     int size = Integer.MAX_VALUE;
-    for (PriorityQueue<Pad> queue : pads) {
+    for (PadQueue queue : pads) {
       size = Math.min(size, queue.size());
     }
     return size;
@@ -102,12 +99,12 @@ final class PadPool {
 
   private void addPads(Extent extent, int offset, long earliestDue) {
     for (int provider = 0; enabled && provider < pads.size(); provider++) {
-      PriorityQueue<Pad> queue = pads.get(provider);
+      PadQueue queue = pads.get(provider);
       if (extent.hasUnusedPad(offset, provider)
           && !inventory.isDegraded(extent.getNumber(), provider)
           && queue.size() < targetSize + targetSize / 2) {
         long due = earliestDue + context.random.nextLong(2L * targetSize + 1);
-        queue.add(new Pad(due, Slots.of(extent.getNumber(), offset)));
+        queue.addPad(due, Slots.of(extent.getNumber(), offset));
       }
     }
   }
@@ -117,7 +114,7 @@ final class PadPool {
    * is {@code pageSlot} itself, a fresh pad, if the pool is switched off.
    */
   long takePad(int provider, long pageSlot) {
-    return enabled ? pads.get(provider).remove().slot() : pageSlot;
+    return enabled ? pads.get(provider).removeFirst() : pageSlot;
   }
 
   /** Notes that a fence or a degraded extent has made some pads unusable. */
@@ -131,11 +128,11 @@ final class PadPool {
     for (int index = 0; index < pads.size(); index++) {
       int provider = index;
       pads.get(provider)
-          .removeIf(
-              pad ->
-                  pad.slot() < oldestSlot
-                      || !context.pages.hasUnusedPad(pad.slot(), provider)
-                      || inventory.isDegraded(Slots.getExtentNumber(pad.slot()), provider));
+          .removeSlotsIf(
+              slot ->
+                  slot < oldestSlot
+                      || !context.pages.hasUnusedPad(slot, provider)
+                      || inventory.isDegraded(Slots.getExtentNumber(slot), provider));
     }
   }
 }

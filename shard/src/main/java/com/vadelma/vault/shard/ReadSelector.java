@@ -49,8 +49,13 @@ final class ReadSelector implements FetchTable.PageRequester {
 
   /** Adds the pages of waiting fetches, about {@code maxPages}, and returns the records served. */
   int addRequestedPages(FetchTable fetches, int maxPages, int fragmentQuota) {
-    requestLimit = batch.size() + maxPages;
-    return fetches.requestPages(fragmentQuota, this);
+    int previousSize = batch.size();
+    requestLimit = previousSize + maxPages;
+    int recordCount = fetches.requestPages(fragmentQuota, this);
+    if (!quiet && context.isEnabled(Mechanism.DEAD_PAGE_READS)) {
+      addDeadPages(batch.size() - previousSize);
+    }
+    return recordCount;
   }
 
   @Override
@@ -62,6 +67,32 @@ final class ReadSelector implements FetchTable.PageRequester {
   public void requestPage(long slot, RecordTag tag, int fragmentCount) {
     requestedTags.computeIfAbsent(slot, _ -> new ArrayList<>(1)).add(tag);
     addPage(slot, false, quiet || fragmentCount >= MIN_GROUPED_FRAGMENTS);
+  }
+
+  /**
+   * Draws {@code drawCount} unread pages and adds those that have no live entry. With one draw for
+   * each requested page, dead pages are read as early as others, so they do not collect ahead of
+   * the sweep. This relocates nothing, and the sweep would read them anyway.
+   */
+  private void addDeadPages(int drawCount) {
+    for (int draw = 0; draw < drawCount; draw++) {
+      long slot = drawUnreadPage();
+      if (slot != Slots.NONE && !context.pages.hasLiveEntry(slot)) {
+        addPage(slot, false, false);
+      }
+    }
+  }
+
+  /**
+   * Adds a random group to a quiet round that has a store and no miss. A provider would recognize
+   * the sweep's group by its age.
+   */
+  void addStoreCover() {
+    if (quiet
+        && context.isEnabled(Mechanism.STORE_COVER)
+        && context.isEnabled(Mechanism.ROUND_FLOOR)) {
+      addCoverPages(1);
+    }
   }
 
   /** Adds the sweep's pages while its backlog exceeds {@code minBacklog}. */
@@ -124,6 +155,12 @@ final class ReadSelector implements FetchTable.PageRequester {
   }
 
   private long findRandomUnreadPage() {
+    long slot = drawUnreadPage();
+    return slot != Slots.NONE ? slot : sampleSparsePages();
+  }
+
+  /** Returns {@link Slots#NONE} if no attempt hits an unread page. */
+  private long drawUnreadPage() {
     Extent oldest = context.pages.findExtentFrom(0);
     if (oldest == null) {
       return Slots.NONE;
@@ -140,7 +177,7 @@ final class ReadSelector implements FetchTable.PageRequester {
         return slot;
       }
     }
-    return sampleSparsePages();
+    return Slots.NONE;
   }
 
   /** Draws from the unread pages when they are too few to hit by chance. */

@@ -38,7 +38,7 @@ final class RelocationPool {
 
   private final LeaderContext context;
   private final Proposer proposer;
-  private final int floor;
+
   private final Map<EntryKey, PooledEntry> entries = new HashMap<>();
   private final PriorityQueue<PooledEntry> waiting =
       new PriorityQueue<>(Comparator.comparingLong(entry -> entry.dueArrival));
@@ -54,7 +54,12 @@ final class RelocationPool {
   RelocationPool(LeaderContext context, Proposer proposer) {
     this.context = context;
     this.proposer = proposer;
-    floor = context.isEnabled(Mechanism.RELOCATION_FLOOR) ? context.settings.relocationFloor() : 0;
+  }
+
+  private int getFloor() {
+    return context.isEnabled(Mechanism.RELOCATION_FLOOR)
+        ? context.settings.computeRelocationFloor(context.records.getRecordCount())
+        : 0;
   }
 
   int size() {
@@ -63,7 +68,7 @@ final class RelocationPool {
 
   /** Returns how many more pages may be read before the pool would exceed its bound. */
   int getFreePages() {
-    return floor + HEADROOM_PAGES - (int) (totalBytes / context.pageCapacity);
+    return getFloor() + HEADROOM_PAGES - (int) (totalBytes / context.pageCapacity);
   }
 
   /** Returns the pages' worth of ready entries that should be written now. */
@@ -72,7 +77,7 @@ final class RelocationPool {
     PooledEntry oldest = ready.findOldest();
     int overduePages =
         oldest != null && writtenPageCount - oldest.readyPage > MAX_READY_PAGES ? 1 : 0;
-    return flushing || floor == 0
+    return flushing || getFloor() == 0
         ? readyPages
         : Math.max(overduePages, readyPages - PACKING_SLACK_PAGES);
   }
@@ -97,7 +102,7 @@ final class RelocationPool {
     totalBytes += entry.getEncodedSize();
     waiting.add(pooled);
     arrivalOrder.add(pooled);
-    while (waiting.size() > floor) {
+    while (waiting.size() > getFloor()) {
       makeReady(waiting.remove());
     }
   }
@@ -167,8 +172,9 @@ final class RelocationPool {
     private final PageEntry entry;
     private final int size;
     private final long sourceSlot;
-    private final long dueArrival = arrivalCount++ + context.random.nextInt(2 * floor + 1);
-    private final long deadlinePage = writtenPageCount + (long) DEADLINE_PAGES_PER_ENTRY * floor;
+    private final long dueArrival = arrivalCount++ + context.random.nextInt(2 * getFloor() + 1);
+    private final long deadlinePage =
+        writtenPageCount + (long) DEADLINE_PAGES_PER_ENTRY * getFloor();
     private long readyPage;
     private boolean isWaiting = true;
 

@@ -239,8 +239,12 @@ final class RoundScheduler {
           selector.addRequestedPages(
               parts.fetches, room, computeFragmentQuota(Math.max(floor, expectedPages)));
       if (target != null) {
-        boolean behind =
-            quiet && room > 0 && (parts.sweeper.getBacklog() > sweepSlackPages || floor == 0);
+        if (parts.stores.size() > 0) {
+          selector.addStoreCover();
+        }
+        // A miss is answered before its round commits, and a store after; the sum hides which.
+        long backlog = parts.sweeper.getBacklog() + parts.writer.getSlotsInFlight();
+        boolean behind = quiet && room > 0 && (backlog > sweepSlackPages || floor == 0);
         selector.addSweepPages(
             behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0, true);
       }

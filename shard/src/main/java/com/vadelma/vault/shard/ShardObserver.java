@@ -26,6 +26,9 @@ public interface ShardObserver {
   default void onPageWritten(
       int shard, long slot, int closingProvider, List<Label> labels, List<EntryTruth> entries) {}
 
+  /** A page of the directory backup is written; {@code labels} has one label per provider. */
+  default void onBackupPageWritten(int shard, List<Label> labels) {}
+
   /** A page is read; {@code requestedTags} names the records that clients wait for, if any. */
   default void onPageRead(int shard, long slot, List<RecordTag> requestedTags, boolean swept) {}
 }

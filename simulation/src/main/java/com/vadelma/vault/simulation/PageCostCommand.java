@@ -188,7 +188,11 @@ public final class PageCostCommand implements Callable<Integer> {
     }
     double liveBytes = totalBytes / SIZE_SAMPLE_COUNT * recordCount / shardCount;
     // The entries that are ready or in flight add about a fifth to the floor.
-    double poolBytes = 1.2 * createSettings().relocationFloor() * totalBytes / entryCount;
+    double poolBytes =
+        1.2
+            * createSettings().computeRelocationFloor(recordCount / shardCount)
+            * totalBytes
+            / entryCount;
     return (long) Math.max(0, memoryFraction * liveBytes - poolBytes);
   }
 }

@@ -54,7 +54,8 @@ record Scenario(
             random.nextInt(1, 24),
             0,
             dataPieces == 1 && random.nextInt(3) == 0 ? 1 : 0,
-            dataPieces);
+            dataPieces,
+            ShardSettings.DEFAULT_PAD_POOL_FRACTION);
     return new Scenario(
         kind,
         settings,

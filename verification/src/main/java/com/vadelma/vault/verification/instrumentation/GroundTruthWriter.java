@@ -80,6 +80,11 @@ final class GroundTruthWriter implements ShardObserver {
   }
 
   @Override
+  public void onBackupPageWritten(int shard, List<Label> labels) {
+    writeEvent(EventType.BACKUP_PAGE_WRITTEN, TruthEvent.truncateLabels(labels));
+  }
+
+  @Override
   public void onPageRead(int shard, long slot, List<RecordTag> requestedTags, boolean swept) {
     var values = LongArrayList.of(slot, swept ? 1 : 0);
     requestedTags.forEach(tag -> values.add(tag.high()));

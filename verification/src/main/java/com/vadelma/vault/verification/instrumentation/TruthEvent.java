@@ -36,7 +36,9 @@ public record TruthEvent(EventType type, long... values) {
     /** Time in microseconds and {@link #computeFingerprint} of a put or get. */
     REQUEST_SENT,
     /** The labels of a get that had no reply in time, whose pages may be read again. */
-    GET_FAILED
+    GET_FAILED,
+    /** The 4 labels of a page of the directory backup. */
+    BACKUP_PAGE_WRITTEN
   }
 
   /** Identifies a request by its operation and its set of labels. */

@@ -13,6 +13,7 @@ import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS
 import static com.vadelma.vault.verification.leakage.LinkingTest.RELOCATION;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RETIRED_LABELS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RETIRED_LABELS_TRAINED;
+import static com.vadelma.vault.verification.leakage.LinkingTest.ROUND_TYPE;
 import static com.vadelma.vault.verification.leakage.LinkingTest.SPREAD_FRAGMENTS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.STORE_DETAILS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.STORE_TIME;
@@ -95,10 +96,14 @@ final class Criteria {
           createRow(TWO_TIMES_SELECTIVE, QUIET, NO_LIMIT),
           createRow(TWO_TIMES_SELECTIVE, BUSY, NO_LIMIT),
           createRow(OVERWRITTEN_PAGES, BUSY, NO_LIMIT),
+          createRow(ROUND_TYPE, QUIET, 0.40),
+          // The sweep of a small store reads too few pages for this control.
+          new Row(
+              ROUND_TYPE, new Experiment(QUIET, Scale.FULL, Set.of(Mechanism.STORE_COVER)), 0.40),
           createRow(OPERATION_TYPE, QUIET, NO_LIMIT),
           createRow(OPERATION_TYPE, LARGE_QUIET, NO_LIMIT),
-          createRow(BACKUP_LABELS, QUIET, NO_LIMIT),
-          createRow(BACKUP_LABELS, BUSY, NO_LIMIT));
+          createRow(BACKUP_LABELS, QUIET, 0.05),
+          createRow(BACKUP_LABELS, BUSY, 0.05));
 
   /**
    * The quiet and large rows have the limits above or stricter ones. The others exist for their
@@ -117,6 +122,7 @@ final class Criteria {
           createSmallRow(WRITE_ORDER, QUIET, 0.001),
           createSmallRow(DISK_ORDER, QUIET, 0.001),
           createSmallRow(LIVE_LABELS, QUIET, 0.002),
+          createSmallRow(BACKUP_LABELS, QUIET, 0.05),
           createSmallRow(RETIRED_LABELS, QUIET, 0.16),
           createSmallRow(FRAGMENTS, LARGE_BUSY, 0.05),
           createSmallRow(SPREAD_FRAGMENTS, LARGE_BUSY, 0.05),
@@ -134,6 +140,7 @@ final class Criteria {
           createControl(Mechanism.PAD_POOL, WRITE_ORDER, QUIET),
           createControl(Mechanism.PAD_POOL, DISK_ORDER, QUIET),
           createControl(Mechanism.PAD_POOL, LIVE_LABELS, QUIET),
+          createControl(Mechanism.PAD_POOL, BACKUP_LABELS, QUIET),
           createControl(Mechanism.ROUND_FLOOR, STORE_TIME, QUIET),
           createControl(Mechanism.ROUND_FLOOR, FETCH_TIME, QUIET),
           createControl(Mechanism.LABEL_ORDER, RETIRED_LABELS_TRAINED, ZIPFIAN),
@@ -151,9 +158,13 @@ final class Criteria {
         .toList();
   }
 
-  /** Returns every test for one run, without limits. */
+  /**
+   * Returns the tests for one run, without limits. The scan of a busy run's disks takes minutes,
+   * and is left out.
+   */
   static List<Row> listAllTests(Experiment experiment) {
     return Arrays.stream(LinkingTest.values())
+        .filter(test -> test != DISK_ORDER || experiment.workload().isSequential())
         .map(test -> new Row(test, experiment, NO_LIMIT))
         .toList();
   }

@@ -4,6 +4,8 @@ import com.vadelma.vault.verification.instrumentation.TruthEvent;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -75,6 +77,9 @@ final class GroundTruth {
 
   /** For each round, the newest round that wrote a page swept so far. */
   final IntList cursorRounds = new IntArrayList();
+
+  /** For each backup page, its label at provider 1 by its label at provider 0. */
+  final Long2LongMap backupLabelPairs = new Long2LongOpenHashMap();
 
   final IntList readCounts = new IntArrayList();
   final IntList sweepCounts = new IntArrayList();
@@ -213,6 +218,7 @@ final class GroundTruth {
       switch (event.type()) {
         case PAGE_WRITTEN -> addWrite(round, values);
         case PAGE_READ -> addRead(round, roundEvents.leader, values);
+        case BACKUP_PAGE_WRITTEN -> backupLabelPairs.put(values[0], values[1]);
         case GET_FAILED ->
             Arrays.stream(values)
                 .filter(this::isPageLabel)

@@ -15,7 +15,8 @@ enum LinkingTest {
   TWO_TIMES("Label to record by two known times", RecordLinking::measureTwoTimes),
   TWO_TIMES_SELECTIVE(
       "Two known times, 500 best guesses", RecordLinking::measureTwoTimesSelectively),
-  OPERATION_TYPE("Store or fetch, by timing and backup size", TimingTests::measureOperationType),
+  ROUND_TYPE("Store or miss, by the round's requests", TimingTests::measureRoundType),
+  OPERATION_TYPE("Store or miss, with the client's latency", TimingTests::measureOperationType),
   VERSIONS("Two versions of one record", PairLinking::measureVersions),
   RELOCATION("An item and its relocation", PairLinking::measureRelocation),
   FRAGMENTS("Two fragments of one record", PairLinking::measureFragments),

@@ -7,15 +7,24 @@ import static com.vadelma.vault.verification.leakage.GroundTruth.NONE;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import java.util.Collection;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Tests that pair the labels of one page at two providers. */
 final class ProviderLinking {
   private static final int SNAPSHOT_COUNT = 5;
+
+  private static final int MIN_BACKUP_PAGE_COUNT = 200;
+
+  /** A put, and its rank among those of its extent. */
+  private record BackupRequest(int rank, int labelCount) {}
 
   private ProviderLinking() {}
 
@@ -45,13 +54,38 @@ final class ProviderLinking {
   }
 
   /**
-   * Pairs the labels of the n-th backup request. The four shares of a backup page leave together,
-   * so a guess within a request of k labels is right once in k.
+   * Pairs a label of a backup extent's n-th request with a random one of request n + lag at the
+   * other provider, for the lag that succeeds most often.
    */
   static Score measureBackupLabels(Observation run) {
-    Collection<Batch> puts = run.view().backupPuts.values();
-    int labelCount = puts.stream().mapToInt(put -> put.labels().length).sum();
-    return new Score((double) puts.size() / labelCount, 1.0 / labelCount, labelCount);
+    Map<Long, BackupRequest> requests = indexBackupRequests(run.view());
+    Map<Long, BackupRequest> otherRequests = indexBackupRequests(run.otherView());
+    var hitsByLag = new HashMap<Integer, Double>();
+    int pairCount = 0;
+    for (Long2LongMap.Entry pair : run.truth().backupLabelPairs.long2LongEntrySet()) {
+      BackupRequest request = requests.get(pair.getLongKey());
+      BackupRequest other = otherRequests.get(pair.getLongValue());
+      if (request != null && other != null) {
+        hitsByLag.merge(other.rank - request.rank, 1.0 / other.labelCount, Double::sum);
+        pairCount++;
+      }
+    }
+    return pairCount < MIN_BACKUP_PAGE_COUNT
+        ? Score.TOO_FEW_SAMPLES
+        : new Score(
+            Collections.max(hitsByLag.values()) / pairCount, 1.0 / otherRequests.size(), pairCount);
+  }
+
+  private static Map<Long, BackupRequest> indexBackupRequests(ProviderView view) {
+    var requestsByLabel = new HashMap<Long, BackupRequest>();
+    var countsByExtent = new HashMap<Long, Integer>();
+    for (Batch put : view.backupPuts.values()) {
+      var request =
+          new BackupRequest(
+              countsByExtent.merge(put.extent(), 1, Integer::sum), put.labels().length);
+      Arrays.stream(put.labels()).forEach(label -> requestsByLabel.put(label, request));
+    }
+    return requestsByLabel;
   }
 
   /** Pairs unread labels of one write round, in snapshots of two logs. */

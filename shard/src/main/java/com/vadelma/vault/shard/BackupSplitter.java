@@ -1,0 +1,76 @@
+package com.vadelma.vault.shard;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.XorShares;
+import com.vadelma.vault.protocol.Label;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Splits the pages of one backup extent into shares, in the order of their ids. */
+final class BackupSplitter {
+  private static final int NO_PROVIDER = -1;
+
+  private final LeaderContext context;
+  private final BackupFormat format;
+  private final BackupPadPool<Share> padPool = new BackupPadPool<>();
+
+  private record Share(Label label, byte[] bytes) {}
+
+  BackupSplitter(LeaderContext context, BackupFormat format) {
+    this.context = context;
+    this.format = format;
+  }
+
+  /** Returns what each provider receives for the sealed {@code pages} of the next batch. */
+  List<SortedMap<Label, byte[]>> splitBatch(long batchIndex, List<byte[]> pages) {
+    List<SortedMap<Label, byte[]>> output =
+        Stream.<SortedMap<Label, byte[]>>generate(TreeMap::new)
+            .limit(Membership.PROVIDER_COUNT)
+            .toList();
+    if (batchIndex == 0 && context.isEnabled(Mechanism.PAD_POOL)) {
+      BackupFormat.PAD_SLOT_IDS.forEach(
+          slotId -> padPool.addSlot(addSlot(slotId, NO_PROVIDER, output)));
+    }
+    for (int index = 0; index < pages.size(); index++) {
+      long pageId = BackupFormat.toPageId(batchIndex, index);
+      long selector = format.computeSelector(pageId);
+      int closingProvider = BackupPadPool.selectClosingProvider(selector);
+      List<Share> shares = padPool.exchangePads(selector, addSlot(pageId, closingProvider, output));
+      byte[][] operands = shares.stream().map(Share::bytes).toArray(byte[][]::new);
+      operands[closingProvider] = pages.get(index);
+      output
+          .get(closingProvider)
+          .put(
+              shares.get(closingProvider).label(),
+              XorShares.combineShares(operands[0], operands[1], operands[2], operands[3]));
+      context
+          .environment
+          .observer()
+          .onBackupPageWritten(
+              context.environment.shard(), shares.stream().map(Share::label).toList());
+    }
+    return output;
+  }
+
+  /**
+   * Adds a new pad to the {@code output} of each provider but {@code closingProvider}, whose share
+   * stays empty.
+   */
+  private List<Share> addSlot(
+      long slotId, int closingProvider, List<SortedMap<Label, byte[]>> output) {
+    var shares = new ArrayList<Share>();
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      var share =
+          new Share(
+              format.computeLabel(provider, slotId),
+              new byte[provider == closingProvider ? 0 : context.settings.pageBytes()]);
+      context.random.nextBytes(share.bytes());
+      output.get(provider).put(share.label(), share.bytes());
+      shares.add(share);
+    }
+    return shares;
+  }
+}
