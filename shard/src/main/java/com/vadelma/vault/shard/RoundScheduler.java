@@ -243,7 +243,7 @@ final class RoundScheduler {
           selector.addStoreCover();
         }
         // A miss is answered before its round commits, and a store after; the sum hides which.
-        long backlog = parts.sweeper.getBacklog() + parts.writer.getSlotsInFlight();
+        long backlog = parts.sweeper.getBacklog() + parts.committer.getSlotsInFlight();
         boolean behind = quiet && room > 0 && (backlog > sweepSlackPages || floor == 0);
         selector.addSweepPages(
             behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0, true);
