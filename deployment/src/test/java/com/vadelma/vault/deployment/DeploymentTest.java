@@ -9,9 +9,11 @@ import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.crypto.Keyring;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +81,21 @@ class DeploymentTest {
     Path file = deployment.getTopologyFile();
     Files.writeString(file, "shards = 7\n" + Files.readString(file));
     assertThatThrownBy(deployment::writeBundles).hasMessageContainingAll("'shards'", "set it to 3");
+  }
+
+  @Test
+  void dataPiecesCannotChange() {
+    var nodes = new ArrayList<>(topology.nodes());
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      nodes.add(LocalTopology.createNode("added-" + provider, provider, 7100 + provider));
+    }
+    var options =
+        new LocalClusterOptions()
+            .overrideSettings(new SettingsOverrides(Map.of("data_pieces", BigDecimal.TWO)));
+    Topology coded =
+        LocalTopology.updateTopology(topology.withMembers(topology.gateways(), nodes), options);
+    assertThatThrownBy(() -> deployment.replaceTopology(coded))
+        .hasMessageContainingAll("'settings.data_pieces'", "set it to 1");
   }
 
   private Membership addNode(String name) throws IOException {

@@ -8,9 +8,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,7 @@ final class PeerCopier {
     private final Map<Label, List<Request.Source>> sourcesByLabel = new LinkedHashMap<>();
 
     private final Deque<Batch> batches = new ArrayDeque<>();
+    private final Set<Request.Source> failedSources = new HashSet<>();
     private int listedSourceCount;
     private boolean hasDisagreement;
     private @Nullable String failure;
@@ -136,32 +139,40 @@ final class PeerCopier {
         finishJob();
         return;
       }
+      List<Request.Source> sources =
+          batch.sources().stream().filter(source -> !failedSources.contains(source)).toList();
+      if (sources.size() < code.getDataPieceCount()) {
+        environment.writer().execute(this::copyNextBatch);
+        return;
+      }
       var responses = new ArrayList<Response>();
-      for (Request.Source source : batch.sources()) {
+      for (Request.Source source : sources) {
         sendToSource(
             source,
             new Request.Get(batch.labels()),
             response -> {
               responses.add(response);
-              if (failure == null && !(response instanceof Response.Shares)) {
-                failure = "the source " + source.name() + " stopped answering";
+              if (!(response instanceof Response.Shares)) {
+                failedSources.add(source);
               }
-              if (responses.size() == batch.sources().size()) {
+              if (responses.size() == sources.size()) {
                 storeShares(batch.labels(), responses);
               }
             });
       }
     }
 
-    /** Returns the share at {@code index}, or null unless every source delivered a piece of it. */
+    /** Returns the share at {@code index}, or null if its pieces are too few or disagree. */
     private byte @Nullable [] decodeShare(List<Response> responses, int index) {
       var pieces = new ArrayList<byte[]>();
       for (Response response : responses) {
-        byte[] piece = ((Response.Shares) response).shares().get(index);
-        if (piece == null) {
-          return null;
+        byte[] piece = response instanceof Response.Shares reply ? reply.shares().get(index) : null;
+        if (piece != null) {
+          pieces.add(piece);
         }
-        pieces.add(piece);
+      }
+      if (pieces.size() < code.getDataPieceCount()) {
+        return null;
       }
       byte[] share = code.decodeShare(pieces.subList(0, code.getDataPieceCount()));
       if (share == null || !code.isPieceOf(pieces.getLast(), share)) {

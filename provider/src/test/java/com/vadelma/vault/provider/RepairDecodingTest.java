@@ -48,6 +48,19 @@ class RepairDecodingTest {
     assertThat(target.countListedShares()).isEqualTo(150);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void sourceThatListsButCannotReadDoesNotBlockRepair(int dataPieceCount) {
+    ShareCode code = ShareCode.of(dataPieceCount);
+    for (int row = 0; row <= dataPieceCount; row++) {
+      getPeer(row).call(encodePut(code, put, row));
+    }
+    getPeer(0).failsPeerReads = true;
+    assertThat(repairTarget(code)).isInstanceOf(Response.Done.class);
+    assertThat(target.countServedShares(encodePut(code, put, code.getRepairRow(TARGET_ID))))
+        .isEqualTo(150);
+  }
+
   private Response repairTarget(ShareCode code) {
     List<Request.Source> sources =
         IntStream.rangeClosed(0, code.getDataPieceCount())

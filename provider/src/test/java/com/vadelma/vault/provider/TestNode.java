@@ -28,6 +28,7 @@ final class TestNode {
 
   final MemoryDisk disk = new MemoryDisk();
   final Map<String, TestNode> peers = new HashMap<>();
+  boolean failsPeerReads;
   private final StorageSettings settings;
   private ManualScheduler scheduler;
   private StorageService service;
@@ -79,6 +80,8 @@ final class TestNode {
                   (node, request, _, callback) ->
                       callback.accept(
                           peers.containsKey(node.name())
+                                  && !(request instanceof Request.Get
+                                      && peers.get(node.name()).failsPeerReads)
                               ? peers.get(node.name()).call(request)
                               : new Response.Unreachable("down"))));
     } catch (IOException e) {

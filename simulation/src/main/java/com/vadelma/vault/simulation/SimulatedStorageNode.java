@@ -40,7 +40,7 @@ final class SimulatedStorageNode implements SimulatedNode {
   private @Nullable StorageService service;
   private boolean failsNextSync;
   private boolean forgesShares;
-  private boolean forgesRepairReads;
+  private boolean forgesToPeers;
 
   SimulatedStorageNode(StorageMember member, SimulatedCluster cluster) {
     this.member = member;
@@ -97,7 +97,7 @@ final class SimulatedStorageNode implements SimulatedNode {
     StorageTransport transport = cluster.network.createTransport(member.name(), process);
     return (peer, request, timeoutNanos, callback) -> {
       Request sent = request;
-      if (forgesShares && request instanceof Request.PutBody body) {
+      if ((forgesShares || forgesToPeers) && request instanceof Request.PutBody body) {
         byte[] shares = body.shares().clone();
         alterShare(shares);
         sent = new Request.PutBody(body.firstLabel(), shares);
@@ -143,9 +143,9 @@ final class SimulatedStorageNode implements SimulatedNode {
     forgesShares = enabled;
   }
 
-  /** Makes the node send altered shares to the peers that repair from it. */
-  void startForgingRepairReads() {
-    forgesRepairReads = true;
+  /** Makes the node send altered shares to its peers, in repairs and forwarded puts. */
+  void startForgingToPeers() {
+    forgesToPeers = true;
   }
 
   boolean holdsShare(Label label) {
@@ -165,7 +165,7 @@ final class SimulatedStorageNode implements SimulatedNode {
             current.handleRequest(
                 request,
                 reply -> {
-                  if ((isFromGateway ? forgesShares : forgesRepairReads)
+                  if ((isFromGateway ? forgesShares : forgesToPeers)
                       && reply instanceof Response.Shares shares) {
                     shares.shares().stream().filter(Objects::nonNull).forEach(this::alterShare);
                   }

@@ -52,11 +52,20 @@ class ReplicaSetTest {
     loadRecords(dataPieces, 0);
     for (SimulatedStorageNode node : listNodes(0)) {
       node.setForgingShares(true);
-      node.startForgingRepairReads();
+      node.startForgingToPeers();
     }
     replaceDisks(1);
     cluster.events.runFor(TIMEOUT_NANOS);
     listNodes(2).forEach(SimulatedStorageNode::crash);
+    checkAllRecords();
+  }
+
+  @Test
+  void forgingRelayCannotAlterTheOtherCopies() {
+    loadRecords(1, 1);
+    listNodes(0).forEach(SimulatedStorageNode::startForgingToPeers);
+    assertThat(clients.storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    listNodes(0).forEach(SimulatedStorageNode::crash);
     checkAllRecords();
   }
 
