@@ -156,6 +156,9 @@ paths:
                 properties:
                   shard_count: {type: integer}
                   leaders: {type: array, items: {type: [string, "null"]}}
+                  routing_key:
+                    type: [string, "null"]
+                    description: Maps ids to shards; only for a credential that may read all ids.
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/status:
     get:

@@ -24,13 +24,15 @@ ADVICE
 run_jar() {
   local jar=$1 options_directory=$2 options extra_options
   shift 2
+  # A node's heap starts at its maximum, because the page faults of a growing heap stall requests.
+  local fixed_heap=(-XX:InitialRAMPercentage=100 -XX:MaxHeapFreeRatio=100 -XX:+AlwaysPreTouch)
   case ${1:-} in
     gateway)
-      options=("@$options_directory/gateway.jvm")
+      options=("@$options_directory/gateway.jvm" "${fixed_heap[@]}")
       read -ra extra_options <<<"${VADELMA_GATEWAY_OPTS:-}"
       ;;
     provider)
-      options=("@$options_directory/provider.jvm")
+      options=("@$options_directory/provider.jvm" "${fixed_heap[@]}")
       read -ra extra_options <<<"${VADELMA_PROVIDER_OPTS:-}"
       ;;
     bench | import | export | verify | recover | audit)

@@ -11,10 +11,15 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.deployment.Polling;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +54,8 @@ class AccessAndAuditTest {
       lab.put("Lab/1", BODY);
       assertThat(sendRequest(lab, 2, "DELETE", "Lab/1")).isEqualTo(403);
       assertThat(sendRequest(lab, 2, "GET", "Patient/1")).isEqualTo(403);
+      ApiRequest routing = ApiRequest.of("GET", "/v1/routing");
+      assertThat(lab.call(routing).parseJson().hasNonNull("routing_key")).isFalse();
       assertThat(cluster.runCli("credentials", "list").getText()).contains("\"Lab/\"");
 
       cluster.nodes.killNode("g2");
@@ -63,6 +70,24 @@ class AccessAndAuditTest {
         assertThat(Polling.waitUntil(TIMEOUT, () -> sendRequest(limited, 2, "GET", "Lab/1") == 429))
             .isTrue();
       }
+    }
+  }
+
+  @Test
+  void routingKeyGivesTheShardThatTheGatewayReports() throws GeneralSecurityException {
+    JsonNode routing = cluster.client.call(ApiRequest.of("GET", "/v1/routing")).parseJson();
+    Mac mac = Mac.getInstance("HmacSHA256");
+    mac.init(
+        new SecretKeySpec(
+            HexFormat.of().parseHex(routing.get("routing_key").asText()), "HmacSHA256"));
+    int shardCount = routing.get("shard_count").asInt();
+    assertThat(shardCount).isGreaterThan(1);
+    for (int index = 0; index < 20; index++) {
+      String id = "Routed/ä" + index;
+      mac.update(ByteBuffer.allocate(Integer.BYTES).putInt(id.getBytes(UTF_8).length).array());
+      int hash = ByteBuffer.wrap(mac.doFinal(id.getBytes(UTF_8))).getInt();
+      assertThat(cluster.client.call(ApiRequest.forRecord("GET", id)).getHeader("vadelma-shard"))
+          .isEqualTo(Integer.toString(Integer.remainderUnsigned(hash, shardCount)));
     }
   }
 

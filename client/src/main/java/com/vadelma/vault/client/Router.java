@@ -3,12 +3,13 @@ package com.vadelma.vault.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the gateway for a request: the leader of the record's shard if that is known and
  * reachable, otherwise a random reachable gateway. A wrong choice costs only a forwarding hop.
  *
- * <p>Clients have no keys and cannot compute an id's shard, so the router remembers the {@code
+ * <p>With a routing key the router computes an id's shard. Without one it remembers the {@code
  * Vadelma-Shard} header of earlier responses in a direct-mapped cache. Thread-safe: a race on the
  * cache loses a hint.
  *
@@ -23,6 +24,7 @@ final class Router {
   private final int[] shardCache;
 
   private volatile int[] leaderByShard = {};
+  private volatile @Nullable RoutingKey routingKey;
 
   Router(List<Gateway> gateways, int cacheSize) {
     this.gateways = gateways;
@@ -54,7 +56,7 @@ final class Router {
 
   void recordShard(String path, ApiResponse response) {
     String shard = response.getHeader("vadelma-shard");
-    if (shard != null && shardCache.length > 0) {
+    if (shard != null && routingKey == null && shardCache.length > 0) {
       long hash = hashPath(path);
       shardCache[toCacheIndex(hash)] =
           ((int) hash & ~SHARD_MASK) | ((Integer.parseInt(shard) + 1) & SHARD_MASK);
@@ -63,15 +65,23 @@ final class Router {
 
   private int findLeader(String path) {
     int[] leaders = leaderByShard;
-    if (leaders.length == 0 || shardCache.length == 0) {
+    if (leaders.length == 0
+        || shardCache.length == 0
+        || !path.startsWith(RecordLimits.PATH_PREFIX)) {
       return -1;
     }
+    RoutingKey key = routingKey;
+    int shard =
+        key == null
+            ? findCachedShard(path)
+            : key.computeShard(RecordLimits.decodePath(path), leaders.length);
+    return shard >= 0 && shard < leaders.length ? leaders[shard] : -1;
+  }
+
+  private int findCachedShard(String path) {
     long hash = hashPath(path);
     int entry = shardCache[toCacheIndex(hash)];
-    int shard = (entry & SHARD_MASK) - 1;
-    boolean found =
-        ((entry ^ (int) hash) & ~SHARD_MASK) == 0 && shard >= 0 && shard < leaders.length;
-    return found ? leaders[shard] : -1;
+    return ((entry ^ (int) hash) & ~SHARD_MASK) == 0 ? (entry & SHARD_MASK) - 1 : -1;
   }
 
   private int toCacheIndex(long hash) {
@@ -89,6 +99,10 @@ final class Router {
 
   /** Ignores leaders outside the configured URLs, so that the token goes nowhere else. */
   void updateLeaders(JsonNode routing) {
+    String hexKey = routing.path("routing_key").asText();
+    if (routingKey == null && hexKey.matches("[0-9a-f]{64}")) {
+      routingKey = new RoutingKey(hexKey);
+    }
     List<String> urls = gateways.stream().map(gateway -> gateway.url.toString()).toList();
     leaderByShard =
         routing.path("leaders").valueStream().mapToInt(url -> urls.indexOf(url.asText())).toArray();

@@ -182,13 +182,25 @@ class VaultClientTest {
 
   @Test
   void routesAKnownIdToItsShardLeader() throws Exception {
+    assertRoutesToLeader("{\"leaders\": [null, \"URL\"]}", "a");
+  }
+
+  /** The mock's header names shard 1, so only the key leads to shard 2. */
+  @Test
+  void computesTheShardFromTheRoutingKey() throws Exception {
+    assertRoutesToLeader(
+        "{\"leaders\": [null, null, \"URL\"], \"routing_key\": \"" + "07".repeat(32) + "\"}",
+        "Patient/Mäki +8");
+  }
+
+  private void assertRoutesToLeader(String routing, String id) throws Exception {
     try (var leader = new MockGateway(authority)) {
-      gateway.routing = "{\"leaders\": [null, \"" + leader.getUrl() + "\"]}";
+      gateway.routing = routing.replace("URL", leader.getUrl().toString());
       leader.routing = gateway.routing;
       openClient(config -> config, gateway, leader);
       // Random choices reach 40 in a row once in a trillion times; the test's timeout bounds this.
       while (leader.recordRequests.size() < 40) {
-        client.put("a", BODY);
+        client.put(id, BODY);
         if (!gateway.recordRequests.isEmpty()) {
           gateway.recordRequests.clear();
           leader.recordRequests.clear();

@@ -3,6 +3,7 @@ package com.vadelma.vault.crypto;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
+import javax.crypto.SecretKey;
 
 /** HMAC-SHA256 under a key derived for one purpose. Not thread-safe: use one per thread. */
 public final class KeyedHash {
@@ -15,10 +16,15 @@ public final class KeyedHash {
   public KeyedHash(Keyring keyring, String purpose) {
     try {
       mac = Mac.getInstance(ALGORITHM);
-      mac.init(keyring.deriveIndexKey("hash/" + purpose, ALGORITHM));
+      mac.init(deriveKey(keyring, purpose));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(ALGORITHM + " is unavailable", e);
     }
+  }
+
+  /** Returns the HMAC key of {@code purpose}, which reveals no other key. */
+  public static SecretKey deriveKey(Keyring keyring, String purpose) {
+    return keyring.deriveIndexKey("hash/" + purpose, ALGORITHM);
   }
 
   /** Returns the 32-byte hash of {@code parts}, each prefixed with its length. */

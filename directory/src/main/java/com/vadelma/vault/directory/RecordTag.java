@@ -6,6 +6,17 @@ package com.vadelma.vault.directory;
  * for them.
  */
 public record RecordTag(long high, int low) {
+  // The generated methods go through method handles, which showed in the shard thread's profile.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof RecordTag tag && high == tag.high && low == tag.low;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(high);
+  }
+
   @Override
   public String toString() {
     return "RecordTag[redacted]";

@@ -43,6 +43,10 @@ public final class Caller {
     return credential.rights().contains(right);
   }
 
+  public boolean mayReadAllIds() {
+    return hasRight(Right.READ) && idPrefixes.isEmpty();
+  }
+
   public boolean mayUseId(byte[] id) {
     for (byte[] prefix : idPrefixes) {
       if (id.length >= prefix.length

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.endpoints;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.consensus.GroupStatus;
+import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditLog;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.http.Problem;
@@ -12,8 +13,10 @@ import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.LeaderClaim;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.ShardTable;
+import com.vadelma.vault.shard.RecordLocator;
 import io.netty.util.NetUtil;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,14 +37,16 @@ public record StatusRoutes(
     NodeTls tls,
     Supplier<List<GroupStatus>> raftStatus,
     BooleanSupplier draining) {
-  private record Routing(int shardCount, List<@Nullable String> leaders) {}
+  private record Routing(
+      int shardCount, List<@Nullable String> leaders, @Nullable String routingKey) {}
 
   public List<Route> getRoutes() {
     return List.of(
         Route.ofPublic("/livez", _ -> Reply.ofJson(200, Map.of("status", "live"))),
         Route.ofPublic("/readyz", _ -> checkReadiness()),
         Route.ofAuthenticated("/v1/status", _ -> Reply.ofJson(200, collectStatus())),
-        Route.ofAuthenticated("/v1/routing", _ -> Reply.ofJson(200, collectRouting())));
+        Route.ofAuthenticated(
+            "/v1/routing", request -> Reply.ofJson(200, collectRouting(request.requireCaller()))));
   }
 
   private Reply checkReadiness() {
@@ -95,14 +100,19 @@ public record StatusRoutes(
         raftStatus.get());
   }
 
-  private Routing collectRouting() {
+  private Routing collectRouting(Caller caller) {
     Map<Integer, LeaderClaim> claims = routers.getFirst().getLeaders();
     var leaders = new ArrayList<@Nullable String>();
     for (int shard = 0; shard < shards.getShardCount(); shard++) {
       LeaderClaim claim = claims.get(shard);
       leaders.add(claim == null ? null : findUrl(claim.gateway()));
     }
-    return new Routing(shards.getShardCount(), leaders);
+    // Only a caller that could learn the shard of any id by fetching it gets the key.
+    String routingKey =
+        caller.mayReadAllIds()
+            ? HexFormat.of().formatHex(RecordLocator.deriveRoutingKey(documents.getKeyring().get()))
+            : null;
+    return new Routing(shards.getShardCount(), leaders, routingKey);
   }
 
   private @Nullable String findUrl(String gateway) {
