@@ -22,7 +22,7 @@ ADVICE
 
 # run_jar JAR OPTIONS_DIRECTORY ARGUMENT... replaces the shell with the vadelma command.
 run_jar() {
-  local jar=$1 options_directory=$2 options extra_options
+  local jar=$1 options_directory=$2 options extra_options scheduler=()
   shift 2
   # A node's heap starts at its maximum, because the page faults of a growing heap stall requests.
   local fixed_heap=(-XX:InitialRAMPercentage=100 -XX:MaxHeapFreeRatio=100 -XX:+AlwaysPreTouch)
@@ -30,6 +30,10 @@ run_jar() {
     gateway)
       options=("@$options_directory/gateway.jvm" "${fixed_heap[@]}")
       read -ra extra_options <<<"${VADELMA_GATEWAY_OPTS:-}"
+      # Under SCHED_BATCH a woken thread does not preempt its waker, which lowers the tail latency.
+      if chrt --batch 0 true 2>/dev/null; then
+        scheduler=(chrt --batch 0)
+      fi
       ;;
     provider)
       options=("@$options_directory/provider.jvm" "${fixed_heap[@]}")
@@ -52,6 +56,6 @@ run_jar() {
     options+=(-XX:+AutoCreateSharedArchive "-XX:SharedArchiveFile=${jar%/*}/$1.jsa" -Xlog:disable)
   fi
   # The JVM decodes arguments and file names in the locale's encoding, and ids are UTF-8.
-  LC_ALL=C.UTF-8 exec "$JAVA_HOME/bin/java" "@$options_directory/common.jvm" \
+  LC_ALL=C.UTF-8 exec "${scheduler[@]}" "$JAVA_HOME/bin/java" "@$options_directory/common.jvm" \
     "${options[@]}" "${extra_options[@]}" -jar "$jar" "$@"
 }

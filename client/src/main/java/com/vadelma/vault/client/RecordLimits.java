@@ -42,7 +42,6 @@ public final class RecordLimits {
 
   /** Returns the id in a result of {@link #encodePath}, in UTF-8. */
   static byte[] decodePath(String path) {
-    return URLDecoder.decode(path.substring(PATH_PREFIX.length()), UTF_8)
-        .getBytes(UTF_8);
+    return URLDecoder.decode(path.substring(PATH_PREFIX.length()), UTF_8).getBytes(UTF_8);
   }
 }

@@ -8,6 +8,7 @@ import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.protocol.ShareCode;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** What all parts of one leader share. Everything that uses it runs on the shard thread. */
@@ -22,6 +23,7 @@ final class LeaderContext {
   final RandomGenerator random;
   final long epoch;
   final int pageCapacity;
+  final RoundDelay roundDelay;
   final Barrier barrier = new Barrier();
 
   private Runnable afterEvent = () -> {};
@@ -33,6 +35,7 @@ final class LeaderContext {
     this.directory = directory;
     settings = environment.settings();
     code = ShareCode.of(settings.dataPieces());
+    roundDelay = new RoundDelay(TimeUnit.MICROSECONDS.toNanos(settings.roundDelayMicros()));
     pages = directory.getPages();
     records = directory.getRecords();
     random = new KeystreamRandom(environment.random());

@@ -82,6 +82,12 @@ final class RelocationPool {
         : Math.max(overduePages, readyPages - PACKING_SLACK_PAGES);
   }
 
+  /** Returns the pages' worth beyond the excess that can be written with half the slack left. */
+  int getEarlyPages() {
+    long readyPages = ready.getTotalBytes() / context.pageCapacity;
+    return Math.clamp(readyPages - PACKING_SLACK_PAGES / 2, 0, PACKING_SLACK_PAGES / 2);
+  }
+
   /** Returns whether entries that block the release of an extent need a round. */
   boolean isFlushing() {
     return flushing;

@@ -149,6 +149,9 @@ final class RoundCommitter {
           new Command.AddSlot(sent.slot(), sent.shareSlots()),
           _ -> {
             slotsInFlight--;
+            if (sent.slot() == slots.getFirst().slot()) {
+              context.roundDelay.recordCommitTime(context.nanoTime() - startNanos);
+            }
             padPool.onSlotCommitted(target.extent, Slots.getOffset(sent.slot()));
           });
     }

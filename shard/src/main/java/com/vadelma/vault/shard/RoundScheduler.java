@@ -5,7 +5,6 @@ import com.vadelma.vault.shard.ExtentAllocator.OpenExtent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +46,6 @@ final class RoundScheduler {
 
   private final LeaderContext context;
   private final LeaderParts parts;
-  private final long delayNanos;
   private final int floorPages;
   private final int sweepSlackPages;
   private long nextDataRoundNanos;
@@ -60,7 +58,6 @@ final class RoundScheduler {
   RoundScheduler(LeaderContext context, LeaderParts parts) {
     this.context = context;
     this.parts = parts;
-    delayNanos = TimeUnit.MICROSECONDS.toNanos(context.settings.roundDelayMicros());
     floorPages = context.isEnabled(Mechanism.ROUND_FLOOR) ? GROUP_PAGES : 0;
     sweepSlackPages = context.settings.minPadPoolSize() / SWEEP_SLACK_DIVISOR;
     nextDataRoundNanos = context.nanoTime();
@@ -71,6 +68,7 @@ final class RoundScheduler {
   /** Sends every round that is due, and sets a timer for the next. */
   void sendDueRounds() {
     long now = context.nanoTime();
+    long delayNanos = context.roundDelay.getNanos();
     boolean writable = parts.nodes.isWritable();
     long allowedPages = parts.sweeper.getAllowedPages();
     parts.padPool.updateTargetSize(allowedPages);
@@ -102,7 +100,9 @@ final class RoundScheduler {
     }
     parts.nodes.probeProviders();
     context.barrier.onRoundSent(false);
-    nextProbeNanos = advanceDeadline(nextProbeNanos, now, delayNanos / PROBES_PER_ROUND_DELAY);
+    nextProbeNanos =
+        advanceDeadline(
+            nextProbeNanos, now, context.roundDelay.getNanos() / PROBES_PER_ROUND_DELAY);
   }
 
   /** Spaces events {@code interval} apart on average, and lets two follow a pause at once. */
@@ -275,15 +275,21 @@ final class RoundScheduler {
     int maxPages = Math.min(maxSlots - reservedPadSlots, parts.padPool.getAvailablePages());
     // Relocation gets up to three quarters of a round, so that stores cannot starve reads.
     int relocationPages = Math.min(parts.pool.getExcessPages(), maxPages * 3 / 4);
-    int fragmentQuota =
-        computeFragmentQuota(Math.max(floor, parts.stores.estimatePages() + relocationPages));
+    // Relocations that are written early let a record of a few fragments finish in fewer rounds.
+    int earlyPages = quiet || floor == 0 ? 0 : parts.pool.getEarlyPages();
+    int expectedPages = parts.stores.estimatePages() + relocationPages;
+    int fragmentQuota = computeFragmentQuota(Math.max(floor, expectedPages + earlyPages));
     var pages = new ArrayList<PageDraft>();
     var packer =
         new StorePacker(pages, context.pageCapacity, maxPages - relocationPages, relocationPages);
     int recordCount = parts.stores.fillPages(packer, fragmentQuota);
+    int minPages =
+        earlyPages > 0 && context.isEnabled(Mechanism.FRAGMENT_SPREADING)
+            ? Math.max(floor, GROUP_PAGES * parts.stores.getMaxSuppliedFragments())
+            : floor;
     pages.forEach(parts.pool::fillPage);
     while (pages.size() < maxPages
-        && (pages.size() < floor
+        && (pages.size() < minPages
             || parts.pool.getExcessPages() > 0
             || (quiet
                 && floor > 0

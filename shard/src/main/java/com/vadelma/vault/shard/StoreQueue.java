@@ -48,6 +48,7 @@ final class StoreQueue {
   private long nextVersion;
   private long queuedHeadBytes;
   private int attachedCount;
+  private int maxSuppliedFragments;
 
   /** A superseding store inherits the node, so a busy record is not moved back again and again. */
   private static final class QueueNode {
@@ -162,12 +163,18 @@ final class StoreQueue {
    * @return the number of records that supplied entries
    */
   int fillPages(StorePacker packer, int fragmentQuota) {
+    maxSuppliedFragments = 0;
     var served = new ArrayList<PendingStore>();
     while (size() > 0 && queue.element().store.addEntries(packer, fragmentQuota)) {
       served.add(removeFirst());
     }
     served.stream().filter(PendingStore::hasUnsentEntries).forEach(this::enqueueStore);
     return served.size();
+  }
+
+  /** Returns the most entries that one record supplied in the last call of {@link #fillPages}. */
+  int getMaxSuppliedFragments() {
+    return maxSuppliedFragments;
   }
 
   private void enqueueStore(PendingStore store) {
@@ -243,6 +250,7 @@ final class StoreQueue {
         }
         addedCount++;
       }
+      maxSuppliedFragments = Math.max(maxSuppliedFragments, addedCount);
       return addedCount > 0;
     }
 
