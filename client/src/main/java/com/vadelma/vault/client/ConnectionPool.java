@@ -133,6 +133,8 @@ final class ConnectionPool {
   void close() {
     closed = true;
     failQueue("the client is closed");
+    // With no quiet period, Netty can end a loop without closing its sockets.
+    List.copyOf(connections.keySet()).forEach(Channel::close);
   }
 
   private void dispatch() {
