@@ -8,6 +8,7 @@ import com.vadelma.vault.verification.instrumentation.TruthEvent;
  * @param node the index of the node among those of its provider
  * @param operation the log's {@code op}
  * @param owner empty if the request had none
+ * @param itemBytes the size of each item of a put
  * @param labels the first 64 bits of each label, in arrival order; extents in a delete
  * @param labelSuffixes the last 64 bits of each label
  * @param missingLabels those of {@code labels} in a get that the node did not hold
@@ -19,6 +20,7 @@ record Batch(
     String requestId,
     String owner,
     long extent,
+    int itemBytes,
     long[] labels,
     long[] labelSuffixes,
     long[] missingLabels) {

@@ -142,7 +142,8 @@ final class PairLinking {
           if (Math.abs(writeLag) <= 32
               && (lag > 0 || first.item.index < second.item.index)
               && pairs.size() < MAX_PAIR_COUNT) {
-            long common = combineFeatures(lag, clusterBucket);
+            long common =
+                combineFeatures(lag, clusterBucket, first.item.byteCount, second.item.byteCount);
             pairs.add(
                 new Pair(
                     first.item,
@@ -171,6 +172,8 @@ final class PairLinking {
   private static long describeDistance(ProviderView view, Read first, Read second) {
     return combineFeatures(
         second.round - first.round,
+        first.item.byteCount,
+        second.item.byteCount,
         computeBucket(view.getReads(first.round).size(), 2),
         computeBucket(Math.abs(first.item.putRound - second.item.putRound), 0.5),
         view.computeCursorOffset(first) <= 1 || view.computeCursorOffset(second) <= 1 ? 1 : 0);

@@ -131,7 +131,11 @@ final class ProviderLinking {
       int[] otherPositions = listPositions(run.otherView(), round);
       for (int i = 0; i < items.size(); i++, query++) {
         for (int j = 0; j < others.size(); j++) {
-          int distance = computeBucket(items.get(i).putRound - others.get(j).putRound);
+          long distance =
+              combineFeatures(
+                  computeBucket(items.get(i).putRound - others.get(j).putRound),
+                  items.get(i).byteCount,
+                  others.get(j).byteCount);
           candidates.addCandidate(
               query,
               items.get(i).isSamePage(others.get(j)),

@@ -133,6 +133,7 @@ record ProviderLog(List<Batch> batches, IntSet itemSizes) {
               Objects.requireNonNullElse(first.requestId, ""),
               Objects.requireNonNullElse(first.owner, "").intern(),
               first.extent == null ? 0 : parsePrefix(first.extent),
+              first.bytes,
               labels.toLongArray(),
               suffixes.toLongArray(),
               missingLabels.toLongArray()));

@@ -32,6 +32,9 @@ final class ProviderView {
     /** Whether a node was asked for the item while it did not hold it. */
     boolean wasMissing;
 
+    /** Equal for all items, except that seeded pads are smaller than closing shares. */
+    int byteCount;
+
     long putFingerprint;
     long putTimeMicros;
 
@@ -153,14 +156,17 @@ final class ProviderView {
     return computeBucket(read.item.putRound - truth.cursorRounds.getInt(read.round));
   }
 
-  /** Summarizes an item's history: request count, side of the sweep cursor and age at its end. */
+  /**
+   * Summarizes an item's history: size, request count, side of the sweep cursor and age at its end.
+   */
   long computeLifetime(Item item) {
     if (item.reads.isEmpty()) {
       int age = item.deleteRound == NONE ? NONE : computeBucket(item.deleteRound - item.putRound);
-      return combineFeatures(0, age);
+      return combineFeatures(item.byteCount, 0, age);
     }
     Read first = item.reads.getFirst();
     return combineFeatures(
+        item.byteCount,
         computeBucket(item.reads.size()),
         Integer.signum(computeCursorOffset(first)),
         computeBucket(first.getAge()));
@@ -177,6 +183,7 @@ final class ProviderView {
       if (!itemsByLabel.containsKey(label)) {
         List<Item> puts = putsByRound.get(round);
         var item = new Item(label, round, puts.size(), items.size(), truth.findPage(label));
+        item.byteCount = batch.itemBytes();
         item.putFingerprint = fingerprint;
         item.putTimeMicros = batch.timeMicros();
         items.add(item);

@@ -129,6 +129,7 @@ final class RecordLinking {
         long feature =
             combineFeatures(
                 computeBucket(read.item.putRound - previous.round()),
+                read.item.byteCount,
                 previous.isStore() ? 1 : 0,
                 wasRead ? 1 : 0,
                 run.view().computeCursorOffset(read) <= 0 ? 1 : 0);
@@ -146,7 +147,10 @@ final class RecordLinking {
   private static long describeAge(ProviderView view, Read read) {
     boolean isRepeat = read.item.reads.getFirst().round < read.round;
     return combineFeatures(
-        computeBucket(read.getAge()), view.computeCursorOffset(read), isRepeat ? 1 : 0);
+        computeBucket(read.getAge()),
+        view.computeCursorOffset(read),
+        isRepeat ? 1 : 0,
+        read.item.byteCount);
   }
 
   private static Score guessStores(Observation run, Function<Item, long[]> features) {

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -78,22 +79,36 @@ final class StatementLog {
   private void addStatement(long timeMicros, List<String> parameters) {
     String sql = statement.toString();
     if (sql.contains("INSERT INTO vadelma_v1_shares")) {
-      SHARE
-          .matcher(parameters.get(SHARES_INDEX))
-          .results()
-          .forEach(share -> log.itemSizes().add((share.end(1) - share.start(1)) / 2));
+      int[] sizes =
+          SHARE
+              .matcher(parameters.get(SHARES_INDEX))
+              .results()
+              .mapToInt(share -> (share.end(1) - share.start(1)) / 2)
+              .toArray();
+      Arrays.stream(sizes).forEach(log.itemSizes()::add);
       long extent = UUID.fromString(parameters.get(EXTENT_INDEX)).getMostSignificantBits();
       String owner = HexFormat.of().toHexDigits(Long.parseLong(parameters.get(OWNER_INDEX)));
-      addBatch(timeMicros, "put", owner, extent, parameters.get(LABELS_INDEX));
+      addBatch(
+          timeMicros,
+          "put",
+          owner,
+          extent,
+          Arrays.stream(sizes).max().orElse(0),
+          parameters.get(LABELS_INDEX));
     } else if (sql.contains("SELECT label, share FROM vadelma_v1_shares")) {
-      addBatch(timeMicros, "get", "", 0, parameters.getFirst());
+      addBatch(timeMicros, "get", "", 0, 0, parameters.getFirst());
     } else if (sql.contains("DELETE FROM vadelma_v1_shares")) {
-      addBatch(timeMicros, "delete", "", 0, parameters.getFirst());
+      addBatch(timeMicros, "delete", "", 0, 0, parameters.getFirst());
     }
   }
 
   private void addBatch(
-      long timeMicros, String operation, String owner, long extent, String labelArray) {
+      long timeMicros,
+      String operation,
+      String owner,
+      long extent,
+      int itemBytes,
+      String labelArray) {
     if (!labelArray.endsWith("}")) {
       throw new IllegalStateException("labels are cut off; raise log_parameter_max_length");
     }
@@ -112,6 +127,7 @@ final class StatementLog {
                 "",
                 owner,
                 extent,
+                itemBytes,
                 labels.stream().mapToLong(UUID::getMostSignificantBits).toArray(),
                 labels.stream().mapToLong(UUID::getLeastSignificantBits).toArray(),
                 new long[0]));

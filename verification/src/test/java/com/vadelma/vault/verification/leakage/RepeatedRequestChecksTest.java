@@ -152,7 +152,8 @@ class RepeatedRequestChecksTest {
 
   private void logRequest(int node, String operation, long... labels) {
     long timeMicros = TruthEvent.getTimeMicros() + arrivalDelayMicros;
-    batches.add(new Batch(node, timeMicros, operation, "", "", 0, labels, labels, new long[0]));
+    batches.add(
+        new Batch(node, timeMicros, operation, "", "", 0, 512, labels, labels, new long[0]));
   }
 
   private static List<Label> toLabels(long... prefixes) {
