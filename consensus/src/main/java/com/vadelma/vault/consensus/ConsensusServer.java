@@ -47,7 +47,7 @@ public final class ConsensusServer implements AutoCloseable {
     this.config = config;
     this.host = host;
     network = new PeerNetwork(config);
-    monitor = new PeerMonitor(network);
+    monitor = new PeerMonitor(network, groups.keySet());
     DurableFiles.createDirectories(config.directory());
     // Peers take a missing group for an empty one, so every group on disk is opened first.
     updateGroups();

@@ -1,5 +1,6 @@
 package com.vadelma.vault.consensus;
 
+import java.util.Collections;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.consensus.PeerConnection.FrameType;
 import java.io.IOException;
@@ -18,6 +19,10 @@ import org.slf4j.LoggerFactory;
 final class PeerMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** For a gateway that shares no group with this one, and so takes no part in its failover. */
+  private static final Duration UNRELATED_POLL_INTERVAL = Duration.ofMillis(700);
+
   private static final Duration MAX_REPORT_AGE = Duration.ofSeconds(1);
 
   /** A new connection that fails sooner than this was refused, as opposed to timing out. */
@@ -26,11 +31,14 @@ final class PeerMonitor implements AutoCloseable {
   private record Sample(long requestNanos, PeerReport report) {}
 
   private final PeerNetwork network;
+  private final Set<Integer> hostedShards;
   private final Map<String, Thread> pollers = new ConcurrentHashMap<>();
   private final Map<String, Sample> samples = new ConcurrentHashMap<>();
   private final Set<String> stoppedPeers = ConcurrentHashMap.newKeySet();
 
-  PeerMonitor(PeerNetwork network) {
+  /** {@code hostedShards} is a thread-safe view. */
+  PeerMonitor(PeerNetwork network, Set<Integer> hostedShards) {
+    this.hostedShards = hostedShards;
     this.network = network;
   }
 
@@ -84,10 +92,11 @@ final class PeerMonitor implements AutoCloseable {
           long requestNanos = System.nanoTime();
           byte[] reply =
               connection.sendRequest(FrameType.STATUS, 0, new byte[0], PeerNetwork.REQUEST_TIMEOUT);
-          samples.put(
-              peer, new Sample(requestNanos, Json.MAPPER.readValue(reply, PeerReport.class)));
+          PeerReport report = Json.MAPPER.readValue(reply, PeerReport.class);
+          samples.put(peer, new Sample(requestNanos, report));
           stoppedPeers.remove(peer);
-          Thread.sleep(POLL_INTERVAL);
+          boolean isUnrelated = !report.groups().isEmpty() && Collections.disjoint(report.groups().keySet(), hostedShards);
+          Thread.sleep(isUnrelated ? UNRELATED_POLL_INTERVAL : POLL_INTERVAL);
         }
       } catch (IOException e) {
         if (samples.remove(peer) != null) {

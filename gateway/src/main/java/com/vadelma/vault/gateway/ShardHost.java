@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs each shard replica on a thread of its own, with its own connections to the providers. */
 final class ShardHost implements ReplicaHost, AutoCloseable {
+  private static final long PROBE_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long CONNECT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final GatewayConfig config;
@@ -82,10 +83,13 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
 
   /** Keeps a follower connected to the nodes, so that it needs no handshakes once elected. */
   private void maintainConnections(NettyStorageTransport transport, Scheduler scheduler) {
-    frontEnd.getDocuments().getMembership().get().nodes().stream()
-        .filter(node -> node.kind() == Membership.StorageKind.NATIVE)
-        .forEach(
-            node -> transport.send(node, new Request.Probe(), CONNECT_INTERVAL_NANOS, _ -> {}));
+    var nodes = frontEnd.getDocuments().getMembership().get().nodes().stream()
+        .filter(node -> node.kind() == Membership.StorageKind.NATIVE).toList();
+    // Hundreds of probes at once would delay the rounds of the shards that this gateway leads.
+    for (int index = 0; index < nodes.size(); index++) {
+      var node = nodes.get(index);
+      scheduler.schedule(index * PROBE_SPACING_NANOS, () -> transport.send(node, new Request.Probe(), CONNECT_INTERVAL_NANOS, _ -> {}));
+    }
     scheduler.schedule(CONNECT_INTERVAL_NANOS, () -> maintainConnections(transport, scheduler));
   }
 

@@ -1,5 +1,8 @@
 package com.vadelma.vault.shard;
 
+import java.util.concurrent.TimeUnit;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Command;
@@ -38,6 +41,11 @@ import org.slf4j.LoggerFactory;
 final class Inventory {
   private static final Logger LOG = LoggerFactory.getLogger(Inventory.class);
 
+  static final long LISTING_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The nodes without an extent of this shard take turns, this many in each period. */
+  private static final int MAX_UNUSED_NODES_PER_PERIOD = 16;
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
@@ -48,6 +56,7 @@ final class Inventory {
   private final List<BiConsumer<StorageNode, Listing>> listeners = new ArrayList<>();
   private Runnable degradationListener = () -> {};
   private boolean recoveryRequired;
+  private int unusedNodeIndex;
 
   /** What one node holds of one extent. */
   record Content(int shareCount, long labelDigest) {
@@ -150,11 +159,43 @@ final class Inventory {
     listNode(node);
   }
 
-  /** Lists all reachable nodes, and forgets released extents. */
+  /** Spreads the listings of one period over that period, and forgets released extents. */
   void listNodes() {
     incompleteCopies.removeIf(copy -> context.pages.findExtent(copy.extentNumber()) == null);
     degradedParts.removeIf(part -> context.pages.findExtent(part.extentNumber()) == null);
-    nodes.getNodes().stream().filter(node -> node.reachable).forEach(this::listNode);
+    Int2IntMap extentCounts = countExtentsByNode();
+    var dueNodes = new ArrayList<StorageNode>();
+    var unusedNodes = new ArrayList<StorageNode>();
+    for (StorageNode node : nodes.getNodes()) {
+      (extentCounts.containsKey(node.getId()) ? dueNodes : unusedNodes).add(node);
+    }
+    for (int count = Math.min(MAX_UNUSED_NODES_PER_PERIOD, unusedNodes.size()); count > 0; count--) {
+      unusedNodeIndex = (unusedNodeIndex + 1) % unusedNodes.size();
+      dueNodes.add(unusedNodes.get(unusedNodeIndex));
+    }
+    for (int index = 0; index < dueNodes.size(); index++) {
+      StorageNode node = dueNodes.get(index);
+      context.schedule(
+          LISTING_PERIOD_NANOS * index / dueNodes.size(),
+          () -> {
+            if (node.reachable) {
+              listNode(node);
+            }
+          });
+    }
+  }
+
+  /** Returns, by node id, the number of extents of which the directory places a copy there. */
+  Int2IntMap countExtentsByNode() {
+    var counts = new Int2IntOpenHashMap();
+    for (Extent extent : context.pages.getExtents()) {
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        for (int id : extent.getReplicas(provider)) {
+          counts.addTo(id, 1);
+        }
+      }
+    }
+    return counts;
   }
 
   /** Lists the reachable nodes whose check failed or has not begun. */

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.consensus.ReplicatedLog;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
   private static final long FAST_TICK_NANOS = MILLISECONDS.toNanos(50);
   private static final long SLOW_TICK_NANOS = MILLISECONDS.toNanos(500);
-  private static final long LISTING_PERIOD_NANOS = MILLISECONDS.toNanos(2000);
   private static final int MAX_PENDING_OPERATIONS = 32_768;
 
   private enum Phase {
@@ -158,7 +158,7 @@ final class Leader {
     parts.retirement.beginRefill();
     parts.backup.start();
     context.repeat(SLOW_TICK_NANOS, this::runSlowTick);
-    context.repeat(LISTING_PERIOD_NANOS, parts.inventory::listNodes);
+    context.repeat(Inventory.LISTING_PERIOD_NANOS, parts.inventory::listNodes);
     earlyOperations.stream().filter(pending -> !pending.finished).forEach(this::dispatchOperation);
     earlyOperations.clear();
   }
@@ -239,6 +239,7 @@ final class Leader {
             || parts.backup.isInterrupted())) {
       cause = phase == Phase.BEGINNING ? RefusalCause.NO_QUORUM : RefusalCause.PROVIDER_UNAVAILABLE;
     }
+    Int2IntMap extentCounts = parts.inventory.countExtentsByNode();
     List<NodeStatus> nodes =
         parts.nodes.getNodes().stream()
             .map(
@@ -247,7 +248,7 @@ final class Leader {
                         node.member.name(),
                         node.reachable && node.verified,
                         node.lowSpace,
-                        parts.inventory.findExtentsOf(node).size()
+                        extentCounts.get(node.getId())
                             + parts.backup.countExtentsOn(node)))
             .toList();
     return new LeaderStatus(

@@ -24,6 +24,7 @@ final class StorageNodes {
   private static final long IDLE_PROBE_NANOS = MILLISECONDS.toNanos(1000);
   private static final long UNREACHABLE_PROBE_NANOS = MILLISECONDS.toNanos(100);
   private static final long REJECTION_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  private static final int MAX_IDLE_PROBES_PER_TICK = 2;
   private static final int BARRIER_PROBE_NODES = 2;
 
   private final LeaderContext context;
@@ -195,16 +196,24 @@ final class StorageNodes {
     for (StorageNode node : nodes.values()) {
       boolean due =
           node.reachable
-              ? now - node.lastReplyNanos > IDLE_PROBE_NANOS
-                  || !context.barrier.hasContacted(node.getProvider(), overdueTicket)
+              ? !context.barrier.hasContacted(node.getProvider(), overdueTicket)
               : now - node.lastProbeNanos > UNREACHABLE_PROBE_NANOS;
       if (due && !node.probing) {
-        node.probing = true;
-        node.lastProbeNanos = now;
-        send(node, new Request.Probe(), _ -> node.probing = false);
+        probeNode(node);
       }
     }
+    nodes.values().stream()
+        .filter(node -> node.reachable && !node.probing && now - node.lastReplyNanos > IDLE_PROBE_NANOS)
+        .sorted(Comparator.comparingLong(node -> node.lastReplyNanos - now))
+        .limit(MAX_IDLE_PROBES_PER_TICK)
+        .forEach(this::probeNode);
     overdueTicket = context.barrier.getRoundTicket();
+  }
+
+  private void probeNode(StorageNode node) {
+    node.probing = true;
+    node.lastProbeNanos = context.nanoTime();
+    send(node, new Request.Probe(), _ -> node.probing = false);
   }
 
   void refreshMembership() {

@@ -21,13 +21,14 @@ final class InboundLink extends Link {
   private final Router router;
   private final RoutingEnvironment environment;
   private final Consumer<InboundLink> onClose;
+  private int pendingCount;
 
   InboundLink(
       Channel channel,
       Router router,
       RoutingEnvironment environment,
       Consumer<InboundLink> onClose) {
-    super(channel, router.getLoop(), environment.budget());
+    super(channel, router.getLoop(), environment.budget(), environment.membership().get().gateways().size());
     this.router = router;
     this.environment = environment;
     this.onClose = onClose;
@@ -48,6 +49,7 @@ final class InboundLink extends Link {
 
   @Override
   void handleMessage(FrameType type, int number, ByteBuf header, byte @Nullable [] body) {
+    pendingCount++;
     if (type == FrameType.CALL) {
       handleCall(number, header.toString(StandardCharsets.UTF_8), body);
     } else if (body == null) {
@@ -72,6 +74,7 @@ final class InboundLink extends Link {
   }
 
   private void sendOutcome(int number, Outcome outcome) {
+    pendingCount--;
     byte[] body = OperationCodec.getBody(outcome);
     boolean sent =
         trySend(
@@ -93,6 +96,7 @@ final class InboundLink extends Link {
   }
 
   private void sendCallResult(int number, byte @Nullable [] response) {
+    pendingCount--;
     if (response == null
         || response.length > MAX_MESSAGE_BYTES
         || !trySend(FrameType.CALL, number, out -> out.writeBoolean(true), response)) {
@@ -103,6 +107,11 @@ final class InboundLink extends Link {
   @Override
   boolean isQueueCharged() {
     return true;
+  }
+
+  @Override
+  boolean hasPendingRequests() {
+    return pendingCount > 0;
   }
 
   @Override

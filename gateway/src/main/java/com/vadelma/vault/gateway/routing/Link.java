@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Small messages are batched into one write. A large body is sent in chunks while the socket has
  * room, so small messages overtake it. Both ends send heartbeats and close a silent connection,
- * which detects a frozen peer without limiting how long an operation may take.
+ * which detects a frozen peer without limiting how long an operation may take. In a large cluster, a link without pending requests sends fewer heartbeats.
  *
  * <pre>
  * frame:        length of the rest (4) | format version (1) | type (1) | payload
@@ -69,6 +69,11 @@ abstract class Link extends ByteToMessageDecoder {
   /** Counting intervals, not time, keeps a pause of this process from condemning its peers. */
   private static final int MAX_SILENT_INTERVALS = 11;
 
+  /** The heartbeat period of an idle link grows by one interval for this many gateways. */
+  private static final int GATEWAYS_PER_IDLE_INTERVAL = 3;
+
+  private static final int MAX_IDLE_INTERVALS = 10;
+
   private record LargeMessage(
       FrameType type, int number, Consumer<ByteBuf> headerWriter, byte[] body) {}
 
@@ -84,9 +89,13 @@ abstract class Link extends ByteToMessageDecoder {
   private @Nullable ByteBuf batch;
   private @Nullable PartialMessage partialMessage;
   private int receivedBytes;
+  private final int idleHeartbeatIntervals;
+  private long intervalCount;
   private int silentIntervals;
+  private int pendingSilentIntervals;
 
-  Link(Channel channel, Scheduler loop, MemoryBudget budget) {
+  Link(Channel channel, Scheduler loop, MemoryBudget budget, int gatewayCount) {
+    idleHeartbeatIntervals = Math.clamp(gatewayCount / GATEWAYS_PER_IDLE_INTERVAL, 1, MAX_IDLE_INTERVALS);
     this.channel = channel;
     this.loop = loop;
     this.budget = budget;
@@ -101,6 +110,8 @@ abstract class Link extends ByteToMessageDecoder {
   abstract void handleMessage(FrameType type, int number, ByteBuf header, byte @Nullable [] body);
 
   abstract void handleClose();
+
+  abstract boolean hasPendingRequests();
 
   /**
    * Returns whether a large body must be charged to the memory budget while it waits to be sent.
@@ -205,6 +216,7 @@ abstract class Link extends ByteToMessageDecoder {
   @Override
   protected final void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     silentIntervals = 0;
+    pendingSilentIntervals = 0;
     while (input.readableBytes() >= Integer.BYTES) {
       int length = input.getInt(input.readerIndex());
       if (length < 2 || length > MAX_FRAME_BYTES) {
@@ -284,12 +296,17 @@ abstract class Link extends ByteToMessageDecoder {
     if (!channel.isActive()) {
       return;
     }
-    if (++silentIntervals > MAX_SILENT_INTERVALS) {
+    boolean pending = hasPendingRequests() || partialMessage != null;
+    pendingSilentIntervals = pending ? pendingSilentIntervals + 1 : 0;
+    if (++silentIntervals >= MAX_SILENT_INTERVALS + idleHeartbeatIntervals || pendingSilentIntervals > MAX_SILENT_INTERVALS) {
       // Closing below the TLS handler does not wait for the peer to read a close_notify.
       channel.pipeline().firstContext().close();
     } else {
-      sendHeartbeat();
-      loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::checkLiveness);
+      if (intervalCount++ % idleHeartbeatIntervals == 0 || pending) {
+        sendHeartbeat();
+      }
+      // Aligned deadlines let all links of an event loop share one wake-up.
+      loop.schedule(HEARTBEAT_INTERVAL_NANOS - Math.floorMod(loop.nanoTime(), HEARTBEAT_INTERVAL_NANOS), this::checkLiveness);
     }
   }
 

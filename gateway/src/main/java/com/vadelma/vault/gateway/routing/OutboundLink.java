@@ -30,10 +30,10 @@ final class OutboundLink extends Link implements OperationSink {
   OutboundLink(
       Channel channel,
       Scheduler loop,
-      MemoryBudget budget,
+      MemoryBudget budget, int gatewayCount,
       String gateway,
       Runnable onClaimsChanged) {
-    super(channel, loop, budget);
+    super(channel, loop, budget, gatewayCount);
     this.gateway = gateway;
     this.onClaimsChanged = onClaimsChanged;
   }
@@ -121,6 +121,11 @@ final class OutboundLink extends Link implements OperationSink {
   @Override
   boolean isQueueCharged() {
     return false;
+  }
+
+  @Override
+  boolean hasPendingRequests() {
+    return !operations.isEmpty() || !calls.isEmpty();
   }
 
   @Override
