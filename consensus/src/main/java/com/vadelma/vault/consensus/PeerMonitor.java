@@ -1,10 +1,10 @@
 package com.vadelma.vault.consensus;
 
-import java.util.Collections;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.consensus.PeerConnection.FrameType;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -95,7 +95,9 @@ final class PeerMonitor implements AutoCloseable {
           PeerReport report = Json.MAPPER.readValue(reply, PeerReport.class);
           samples.put(peer, new Sample(requestNanos, report));
           stoppedPeers.remove(peer);
-          boolean isUnrelated = !report.groups().isEmpty() && Collections.disjoint(report.groups().keySet(), hostedShards);
+          boolean isUnrelated =
+              !report.groups().isEmpty()
+                  && Collections.disjoint(report.groups().keySet(), hostedShards);
           Thread.sleep(isUnrelated ? UNRELATED_POLL_INTERVAL : POLL_INTERVAL);
         }
       } catch (IOException e) {

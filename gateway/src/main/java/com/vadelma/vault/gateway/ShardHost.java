@@ -83,12 +83,16 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
 
   /** Keeps a follower connected to the nodes, so that it needs no handshakes once elected. */
   private void maintainConnections(NettyStorageTransport transport, Scheduler scheduler) {
-    var nodes = frontEnd.getDocuments().getMembership().get().nodes().stream()
-        .filter(node -> node.kind() == Membership.StorageKind.NATIVE).toList();
+    var nodes =
+        frontEnd.getDocuments().getMembership().get().nodes().stream()
+            .filter(node -> node.kind() == Membership.StorageKind.NATIVE)
+            .toList();
     // Hundreds of probes at once would delay the rounds of the shards that this gateway leads.
     for (int index = 0; index < nodes.size(); index++) {
       var node = nodes.get(index);
-      scheduler.schedule(index * PROBE_SPACING_NANOS, () -> transport.send(node, new Request.Probe(), CONNECT_INTERVAL_NANOS, _ -> {}));
+      scheduler.schedule(
+          index * PROBE_SPACING_NANOS,
+          () -> transport.send(node, new Request.Probe(), CONNECT_INTERVAL_NANOS, _ -> {}));
     }
     scheduler.schedule(CONNECT_INTERVAL_NANOS, () -> maintainConnections(transport, scheduler));
   }

@@ -1,8 +1,5 @@
 package com.vadelma.vault.shard;
 
-import java.util.concurrent.TimeUnit;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Command;
@@ -10,6 +7,8 @@ import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -169,7 +169,9 @@ final class Inventory {
     for (StorageNode node : nodes.getNodes()) {
       (extentCounts.containsKey(node.getId()) ? dueNodes : unusedNodes).add(node);
     }
-    for (int count = Math.min(MAX_UNUSED_NODES_PER_PERIOD, unusedNodes.size()); count > 0; count--) {
+    for (int count = Math.min(MAX_UNUSED_NODES_PER_PERIOD, unusedNodes.size());
+        count > 0;
+        count--) {
       unusedNodeIndex = (unusedNodeIndex + 1) % unusedNodes.size();
       dueNodes.add(unusedNodes.get(unusedNodeIndex));
     }

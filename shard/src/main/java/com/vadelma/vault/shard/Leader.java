@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.consensus.ReplicatedLog;
@@ -11,6 +10,7 @@ import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.shard.Outcome.RefusalCause;
 import com.vadelma.vault.shard.ShardStatus.LeaderStatus;
 import com.vadelma.vault.shard.ShardStatus.NodeStatus;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -248,8 +248,7 @@ final class Leader {
                         node.member.name(),
                         node.reachable && node.verified,
                         node.lowSpace,
-                        extentCounts.get(node.getId())
-                            + parts.backup.countExtentsOn(node)))
+                        extentCounts.get(node.getId()) + parts.backup.countExtentsOn(node)))
             .toList();
     return new LeaderStatus(
         cause,

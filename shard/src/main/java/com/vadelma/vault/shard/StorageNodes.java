@@ -203,7 +203,8 @@ final class StorageNodes {
       }
     }
     nodes.values().stream()
-        .filter(node -> node.reachable && !node.probing && now - node.lastReplyNanos > IDLE_PROBE_NANOS)
+        .filter(
+            node -> node.reachable && !node.probing && now - node.lastReplyNanos > IDLE_PROBE_NANOS)
         .sorted(Comparator.comparingLong(node -> node.lastReplyNanos - now))
         .limit(MAX_IDLE_PROBES_PER_TICK)
         .forEach(this::probeNode);

@@ -28,7 +28,11 @@ final class InboundLink extends Link {
       Router router,
       RoutingEnvironment environment,
       Consumer<InboundLink> onClose) {
-    super(channel, router.getLoop(), environment.budget(), environment.membership().get().gateways().size());
+    super(
+        channel,
+        router.getLoop(),
+        environment.budget(),
+        environment.membership().get().gateways().size());
     this.router = router;
     this.environment = environment;
     this.onClose = onClose;

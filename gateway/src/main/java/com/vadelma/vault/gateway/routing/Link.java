@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Small messages are batched into one write. A large body is sent in chunks while the socket has
  * room, so small messages overtake it. Both ends send heartbeats and close a silent connection,
- * which detects a frozen peer without limiting how long an operation may take. In a large cluster, a link without pending requests sends fewer heartbeats.
+ * which detects a frozen peer without limiting how long an operation may take. In a large cluster,
+ * a link without pending requests sends fewer heartbeats.
  *
  * <pre>
  * frame:        length of the rest (4) | format version (1) | type (1) | payload
@@ -95,7 +96,8 @@ abstract class Link extends ByteToMessageDecoder {
   private int pendingSilentIntervals;
 
   Link(Channel channel, Scheduler loop, MemoryBudget budget, int gatewayCount) {
-    idleHeartbeatIntervals = Math.clamp(gatewayCount / GATEWAYS_PER_IDLE_INTERVAL, 1, MAX_IDLE_INTERVALS);
+    idleHeartbeatIntervals =
+        Math.clamp(gatewayCount / GATEWAYS_PER_IDLE_INTERVAL, 1, MAX_IDLE_INTERVALS);
     this.channel = channel;
     this.loop = loop;
     this.budget = budget;
@@ -298,7 +300,8 @@ abstract class Link extends ByteToMessageDecoder {
     }
     boolean pending = hasPendingRequests() || partialMessage != null;
     pendingSilentIntervals = pending ? pendingSilentIntervals + 1 : 0;
-    if (++silentIntervals >= MAX_SILENT_INTERVALS + idleHeartbeatIntervals || pendingSilentIntervals > MAX_SILENT_INTERVALS) {
+    if (++silentIntervals >= MAX_SILENT_INTERVALS + idleHeartbeatIntervals
+        || pendingSilentIntervals > MAX_SILENT_INTERVALS) {
       // Closing below the TLS handler does not wait for the peer to read a close_notify.
       channel.pipeline().firstContext().close();
     } else {
@@ -306,7 +309,9 @@ abstract class Link extends ByteToMessageDecoder {
         sendHeartbeat();
       }
       // Aligned deadlines let all links of an event loop share one wake-up.
-      loop.schedule(HEARTBEAT_INTERVAL_NANOS - Math.floorMod(loop.nanoTime(), HEARTBEAT_INTERVAL_NANOS), this::checkLiveness);
+      loop.schedule(
+          HEARTBEAT_INTERVAL_NANOS - Math.floorMod(loop.nanoTime(), HEARTBEAT_INTERVAL_NANOS),
+          this::checkLiveness);
     }
   }
 

@@ -30,7 +30,8 @@ final class OutboundLink extends Link implements OperationSink {
   OutboundLink(
       Channel channel,
       Scheduler loop,
-      MemoryBudget budget, int gatewayCount,
+      MemoryBudget budget,
+      int gatewayCount,
       String gateway,
       Runnable onClaimsChanged) {
     super(channel, loop, budget, gatewayCount);

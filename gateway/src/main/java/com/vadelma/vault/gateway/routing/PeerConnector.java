@@ -76,7 +76,14 @@ final class PeerConnector {
           @Override
           protected void initChannel(Channel channel) {
             String name = member.name();
-            var link = new OutboundLink(channel, loop, environment.budget(), environment.membership().get().gateways().size(), name, onClaimsChanged);
+            var link =
+                new OutboundLink(
+                    channel,
+                    loop,
+                    environment.budget(),
+                    environment.membership().get().gateways().size(),
+                    name,
+                    onClaimsChanged);
             links.put(name, link);
             channel.pipeline().addLast(environment.tls().createClientHandler(channel, name), link);
           }

@@ -1,0 +1,70 @@
+package com.vadelma.vault.gateway.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Scheduler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** A link to a silent peer in a cluster of 30 gateways, in virtual time. */
+class LinkLivenessTest implements Scheduler {
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final List<Runnable> timers = new ArrayList<>();
+  private final OutboundLink link;
+  private long nowNanos;
+
+  LinkLivenessTest() {
+    link = new OutboundLink(channel, this, MemoryBudget.forHeap(1 << 30), 30, "g1", () -> {});
+    channel.pipeline().addLast(link).fireUserEventTriggered(SslHandshakeCompletionEvent.SUCCESS);
+  }
+
+  @Override
+  public long nanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    timers.add(task);
+  }
+
+  private void runIntervals(int intervalCount) {
+    for (int interval = 0; interval < intervalCount; interval++) {
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
+      List<Runnable> dueTimers = List.copyOf(timers);
+      timers.clear();
+      dueTimers.forEach(Runnable::run);
+    }
+  }
+
+  @Test
+  void idleLinkSendsOneHeartbeatPerSecondAndClosesAfterTwoSeconds() {
+    runIntervals(19);
+    assertThat(channel.outboundMessages()).hasSize(2);
+    assertThat(link.isOpen()).isTrue();
+
+    runIntervals(1);
+    assertThat(link.isOpen()).isFalse();
+  }
+
+  @Test
+  void pendingCallFailsAsSoonAsInASmallCluster() {
+    var response = new CompletableFuture<byte[]>();
+    link.sendCall("method", new byte[0], response);
+
+    runIntervals(11);
+    assertThat(response).isNotDone();
+    runIntervals(1);
+    assertThat(response).isCompletedExceptionally();
+  }
+}
