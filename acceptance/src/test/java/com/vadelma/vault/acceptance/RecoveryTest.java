@@ -9,6 +9,8 @@ import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.deployment.Polling;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +64,43 @@ class RecoveryTest {
 
       restartSecondGatewayWithOverride(cluster);
       checkRecords(cluster, records);
+    }
+  }
+
+  @Test
+  void oneShardOfFiveReplicasIsRestoredDespiteAcceptedDamage() throws Exception {
+    var options =
+        TestCluster.createOptions().setGatewayCount(5).setReplicaCount(5).setShardCount(2);
+    try (var cluster = TestCluster.start(options)) {
+      Map<String, byte[]> records = TestCluster.generateRecords("old", 200, 2000, 1);
+      cluster.storeRecords(records);
+      // A delete is acknowledged once everything before it in its shard is backed up.
+      List<String> removedIds = records.keySet().stream().limit(40).toList();
+      TestCluster.runForEachId(removedIds, cluster.client::deleteAsync);
+      removedIds.forEach(records::remove);
+      cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+      List<Path> raftDirectories =
+          cluster.nodes.getGatewayNames().stream()
+              .map(name -> cluster.nodes.getDataDirectory(name).resolve("raft"))
+              .toList();
+      for (Path directory : raftDirectories) {
+        DurableFiles.deleteRecursively(directory.resolve("shard-1"));
+      }
+      cluster.nodes.killNodes(List.of("p1-n0", "p1-n1"));
+
+      assertThat(runRecover(cluster, "--shard=2").assertExitCode(2).errorText())
+          .contains("from 0 to 1");
+      assertThat(runRecover(cluster, "--shard=1").assertExitCode(1).errorText())
+          .contains("--accept-damage");
+      assertThat(raftDirectories)
+          .noneMatch(directory -> Files.exists(directory.resolve("shard-1")));
+      assertThat(runRecover(cluster, "--shard=1", "--accept-damage").assertSuccess().getText())
+          .contains("shard 1: ", "loss window: unknown")
+          .doesNotContain("shard 0");
+
+      cluster.nodes.startAll();
+      cluster.assertRecords(records);
+      removedIds.forEach(id -> assertThat(cluster.client.get(id)).isEmpty());
     }
   }
 

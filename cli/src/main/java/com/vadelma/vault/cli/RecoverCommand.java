@@ -46,10 +46,9 @@ final class RecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var options = new GatewayRecovery.Options(shards, replacesState, acceptsDamage);
-    for (GatewayConfig config : bundles.stream().map(GatewayConfig::load).toList()) {
-      System.err.printf("Reading the backups for gateway %s...%n", config.name());
-      GatewayRecovery.recoverGateway(config, options, RecoverCommand::printShard);
-    }
+    List<GatewayConfig> configs = bundles.stream().map(GatewayConfig::load).toList();
+    System.err.println("Reading the backups...");
+    GatewayRecovery.recoverGateways(configs, options, RecoverCommand::printShard);
     System.out.println("Start the gateways once every one of them has been recovered.");
     return ExitCode.OK;
   }

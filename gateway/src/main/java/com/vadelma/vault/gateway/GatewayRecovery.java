@@ -20,12 +20,14 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Restores a stopped gateway's part of the directory from the backups at the providers. */
 public final class GatewayRecovery {
@@ -40,23 +42,46 @@ public final class GatewayRecovery {
    */
   public record Options(Set<Integer> shards, boolean replacesState, boolean acceptsDamage) {}
 
+  private record MemberSeed(
+      Path directory, int shard, List<String> members, @Nullable RestoredShard restored) {}
+
   private GatewayRecovery() {}
 
   /**
-   * Restores the shards of which {@code config}'s gateway is the preferred leader, and prepares its
-   * other replicas to be refilled. No Raft state changes unless every backup could be read.
+   * Restores at each gateway the shards of which it is the preferred leader, and prepares its other
+   * replicas to be refilled. No Raft state changes unless every backup could be read.
    *
    * @param listener told of each restored shard
    */
-  public static void recoverGateway(
+  public static void recoverGateways(
+      List<GatewayConfig> configs, Options options, BiConsumer<Integer, RestoredShard> listener)
+      throws IOException {
+    try (var resources = new Resources()) {
+      List<MemberSeed> seeds = new ArrayList<>();
+      for (GatewayConfig config : configs) {
+        checkGatewaysAreStopped(MembershipFile.read(config.membershipFile()));
+        resources.add(
+            DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
+        seeds.addAll(readSeeds(config, options, listener));
+      }
+      for (MemberSeed seed : seeds) {
+        GroupSeeder.seedMember(
+            seed.directory(),
+            seed.shard(),
+            seed.members(),
+            seed.restored() == null ? null : seed.restored().checkpoint(),
+            Instant.now());
+      }
+    }
+  }
+
+  private static List<MemberSeed> readSeeds(
       GatewayConfig config, Options options, BiConsumer<Integer, RestoredShard> listener)
       throws IOException {
     Membership membership = MembershipFile.read(config.membershipFile());
     List<Integer> shards = selectShards(config, options);
-    checkGatewaysAreStopped(membership);
     Path directory = ConsensusConfig.getDirectory(config);
     try (var resources = new Resources()) {
-      resources.add(DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
       if (!options.replacesState()
           && shards.stream().anyMatch(shard -> GroupSeeder.hasGroup(directory, shard))) {
         throw new ConfigException(
@@ -89,18 +114,14 @@ public final class GatewayRecovery {
           listener.accept(shard, result);
         }
       }
+      List<MemberSeed> seeds = new ArrayList<>();
       for (int shard : shards) {
         List<String> members = Placement.selectMembers(membership, shard, config.replicaCount());
         if (members.contains(config.name()) || GroupSeeder.hasGroup(directory, shard)) {
-          RestoredShard result = restored.get(shard);
-          GroupSeeder.seedMember(
-              directory,
-              shard,
-              members,
-              result == null ? null : result.checkpoint(),
-              Instant.now());
+          seeds.add(new MemberSeed(directory, shard, members, restored.get(shard)));
         }
       }
+      return seeds;
     }
   }
 

@@ -27,17 +27,21 @@ final class ProxyNetwork implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-  private final Supplier<Map<String, Long>> pidsByName;
+  private final SocketOwners owners;
   private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
 
   /** Interrupting a virtual thread closes the socket on which it blocks. */
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  private record Direction(String sender, String receiver) {}
+  private record Direction(String sender, String receiver) {
+    boolean involves(String name) {
+      return sender.equals(name) || receiver.equals(name);
+    }
+  }
 
   /** Takes a supplier of the running nodes' process ids. */
   ProxyNetwork(Supplier<Map<String, Long>> pidsByName) {
-    this.pidsByName = pidsByName;
+    owners = new SocketOwners(pidsByName);
   }
 
   /** Starts a proxy for {@code targetPort} of the node {@code serverName}, and returns its port. */
@@ -83,6 +87,7 @@ final class ProxyNetwork implements AutoCloseable {
     private final Socket client;
     private final String serverName;
     private final int targetPort;
+    private final long acceptNanos = System.nanoTime();
     private volatile @Nullable String clientName;
 
     Connection(Socket client, String serverName, int targetPort) {
@@ -124,14 +129,15 @@ final class ProxyNetwork implements AutoCloseable {
     }
 
     private boolean isBlocked(boolean toServer) throws IOException {
-      if (blockedDirections.isEmpty()) {
+      if (blockedDirections.stream().noneMatch(direction -> direction.involves(serverName))) {
         return false;
       }
       String name = clientName;
       if (name == null) {
         // Dropping a connection of unknown origin keeps the partition complete.
         name =
-            SocketOwners.findOwner(client.getPort(), client.getLocalPort(), pidsByName.get())
+            owners
+                .findOwner(client.getPort(), client.getLocalPort(), acceptNanos)
                 .orElseThrow(() -> new IOException("no running node owns the connection"));
         clientName = name;
       }

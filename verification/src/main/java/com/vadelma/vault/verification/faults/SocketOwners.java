@@ -1,60 +1,101 @@
 package com.vadelma.vault.verification.faults;
 
+import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Finds which node opened a loopback connection, from Linux's /proc. */
+/**
+ * Finds which node opened a loopback connection, from Linux's /proc. One scan takes tens of
+ * milliseconds, so it serves all connections that were open when it began. Thread-safe.
+ */
 final class SocketOwners {
   private static final List<Path> SOCKET_TABLES =
       List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"));
   private static final int INODE_COLUMN = 9;
 
-  private SocketOwners() {}
+  private final Supplier<Map<String, Long>> pidsByName;
+  private Map<Ports, String> owners = Map.of();
+  private long scanStartNanos = System.nanoTime();
 
-  /** Returns the key in {@code pidsByName} of the process that owns the client's socket. */
-  static Optional<String> findOwner(int clientPort, int serverPort, Map<String, Long> pidsByName)
-      throws IOException {
-    String clientSuffix = ":%04X".formatted(clientPort);
-    String serverSuffix = ":%04X".formatted(serverPort);
-    for (Path table : SOCKET_TABLES.stream().filter(Files::exists).toList()) {
-      for (String line : Files.readAllLines(table)) {
-        if (!line.contains(clientSuffix)) {
-          continue;
-        }
-        List<String> columns = List.of(line.strip().split(" +", -1));
-        if (columns.get(1).endsWith(clientSuffix) && columns.get(2).endsWith(serverSuffix)) {
-          Path target = Path.of("socket:[" + columns.get(INODE_COLUMN) + "]");
-          for (var entry : pidsByName.entrySet()) {
-            if (hasDescriptor(entry.getValue(), target)) {
-              return Optional.of(entry.getKey());
-            }
-          }
-        }
+  private record Ports(int clientPort, int serverPort) {}
+
+  /** Takes a supplier of the running nodes' process ids. */
+  SocketOwners(Supplier<Map<String, Long>> pidsByName) {
+    this.pidsByName = pidsByName;
+  }
+
+  /**
+   * Returns the node that owns the client's socket of a connection accepted at {@code acceptNanos}.
+   */
+  synchronized Optional<String> findOwner(int clientPort, int serverPort, long acceptNanos) {
+    if (scanStartNanos - acceptNanos <= 0) {
+      scanStartNanos = System.nanoTime();
+      // File reads occupy a virtual thread's carrier, and would stop the other proxies.
+      owners =
+          CompletableFuture.supplyAsync(
+                  this::scanOwners, task -> Thread.ofPlatform().daemon().start(task))
+              .join();
+    }
+    return Optional.ofNullable(owners.get(new Ports(clientPort, serverPort)));
+  }
+
+  private Map<Ports, String> scanOwners() {
+    Map<Path, String> namesByTarget = new HashMap<>();
+    pidsByName
+        .get()
+        .forEach(
+            (name, pid) ->
+                listDescriptorTargets(pid).forEach(target -> namesByTarget.put(target, name)));
+    Map<Ports, String> found = new HashMap<>();
+    for (String line : readSocketTables()) {
+      List<String> columns = List.of(line.strip().split(" +", -1));
+      String name = namesByTarget.get(Path.of("socket:[" + columns.get(INODE_COLUMN) + "]"));
+      if (name != null) {
+        found.put(new Ports(parsePort(columns.get(1)), parsePort(columns.get(2))), name);
       }
     }
-    return Optional.empty();
+    return found;
   }
 
-  private static boolean hasDescriptor(long pid, Path target) throws IOException {
-    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + pid + "/fd"))) {
-      return descriptors.anyMatch(descriptor -> linksTo(descriptor, target));
-    } catch (NoSuchFileException _) {
-      return false;
+  private static List<String> readSocketTables() {
+    List<String> lines = new ArrayList<>();
+    for (Path table : SOCKET_TABLES.stream().filter(Files::exists).toList()) {
+      try {
+        lines.addAll(Files.readAllLines(table));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
+    return lines;
   }
 
-  private static boolean linksTo(Path descriptor, Path target) {
+  private static int parsePort(String address) {
+    return Integer.parseInt(address.substring(address.indexOf(':') + 1), 16);
+  }
+
+  private static List<Path> listDescriptorTargets(long pid) {
+    File[] descriptors = new File("/proc/" + pid + "/fd").listFiles();
+    return descriptors == null
+        ? List.of()
+        : Stream.of(descriptors).flatMap(descriptor -> readLink(descriptor).stream()).toList();
+  }
+
+  private static Optional<Path> readLink(File descriptor) {
     try {
-      return Files.readSymbolicLink(descriptor).equals(target);
+      return Optional.of(Files.readSymbolicLink(descriptor.toPath()));
     } catch (IOException _) {
       // The process closed the descriptor after it was listed.
-      return false;
+      return Optional.empty();
     }
   }
 }
