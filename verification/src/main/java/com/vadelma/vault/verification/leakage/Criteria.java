@@ -10,6 +10,7 @@ import static com.vadelma.vault.verification.leakage.LinkingTest.LIVE_LABELS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.OPERATION_TYPE;
 import static com.vadelma.vault.verification.leakage.LinkingTest.OVERWRITTEN_PAGES;
 import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS_SHUFFLED;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RELOCATION;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RETIRED_LABELS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RETIRED_LABELS_TRAINED;
@@ -60,6 +61,7 @@ final class Criteria {
           createRow(HOTTEST_RECORD, HOT_QUIET, 0.22),
           createRow(HOTTEST_RECORD, HOT_BUSY, 0.22),
           createRow(POPULAR_RECORDS, BUSY, 0.35),
+          createRow(POPULAR_RECORDS_SHUFFLED, BUSY, NO_LIMIT),
           createRow(STORE_TIME, QUIET, 0.10),
           createRow(STORE_DETAILS, QUIET, 0.10),
           createRow(FETCH_TIME, QUIET, 0.20),
@@ -127,6 +129,7 @@ final class Criteria {
           createSmallRow(FRAGMENTS, LARGE_BUSY, 0.05),
           createSmallRow(SPREAD_FRAGMENTS, LARGE_BUSY, 0.05),
           createSmallRow(POPULAR_RECORDS, ZIPFIAN, 0.30),
+          createSmallRow(OVERWRITTEN_PAGES, ZIPFIAN, 0.35),
           createSmallRow(OVERWRITTEN_PAGES, FRAGMENTED, 0.75),
           createSmallRow(FRAGMENTS, FRAGMENTED, NO_LIMIT),
           createSmallRow(TWO_TIMES, ZIPFIAN, 0.60),
@@ -146,7 +149,7 @@ final class Criteria {
           createControl(Mechanism.LABEL_ORDER, RETIRED_LABELS_TRAINED, ZIPFIAN),
           createControl(Mechanism.PAGE_GROUPS, RETIRED_LABELS, QUIET),
           createControl(Mechanism.PAGE_GROUPS, SPREAD_FRAGMENTS, LARGE_BUSY),
-          createControl(Mechanism.WRITE_ORDER_SWEEP, POPULAR_RECORDS, ZIPFIAN),
+          createControl(Mechanism.WRITE_ORDER_SWEEP, OVERWRITTEN_PAGES, ZIPFIAN),
           createControl(Mechanism.DEAD_PAGE_READS, OVERWRITTEN_PAGES, FRAGMENTED));
 
   private Criteria() {}

@@ -6,6 +6,8 @@ import java.util.function.Function;
 enum LinkingTest {
   HOTTEST_RECORD("Label to the hottest record", RecordLinking::measurePopularity),
   POPULAR_RECORDS("Label to the most popular 1% of records", RecordLinking::measurePopularRecords),
+  POPULAR_RECORDS_SHUFFLED(
+      "Most popular 1%, trained on a random half", RecordLinking::measurePopularRecordsShuffled),
   OVERWRITTEN_PAGES(
       "Label to a page of overwritten records", RecordLinking::measureOverwrittenPages),
   STORE_TIME("Label to record by a known store time", RecordLinking::measureStoreTime),

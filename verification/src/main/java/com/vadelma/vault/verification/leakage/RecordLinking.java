@@ -21,18 +21,29 @@ final class RecordLinking {
 
   /** Finds labels of the most stored record by request count, age at read and age at deletion. */
   static Score measurePopularity(Observation run) {
-    return guessLabelsOf(run, Set.of(run.truth().rankRecords().getFirst()));
+    return guessLabelsOf(run, run.listItems(), Set.of(run.truth().rankRecords().getFirst()));
   }
 
   /** The same for any of the most stored 1% of the records, which are also fetched most. */
   static Score measurePopularRecords(Observation run) {
-    List<Long> records = run.truth().rankRecords();
-    return guessLabelsOf(run, Set.copyOf(records.subList(0, records.size() / 100)));
+    return guessLabelsOf(run, run.listItems(), findPopularRecords(run));
   }
 
-  private static Score guessLabelsOf(Observation run, Set<Long> records) {
+  /** The same, with folds that are random halves, so that both have items of every age. */
+  static Score measurePopularRecordsShuffled(Observation run) {
+    var items = new ArrayList<>(run.listItems());
+    Collections.shuffle(items, run.random());
+    return guessLabelsOf(run, items, findPopularRecords(run));
+  }
+
+  private static Set<Long> findPopularRecords(Observation run) {
+    List<Long> records = run.truth().rankRecords();
+    return Set.copyOf(records.subList(0, records.size() / 100));
+  }
+
+  private static Score guessLabelsOf(Observation run, List<Item> items, Set<Long> records) {
     var candidates = new Candidates(run.random());
-    for (Item item : run.listItems()) {
+    for (Item item : items) {
       boolean isCorrect =
           item.getEntries().stream().anyMatch(entry -> records.contains(entry.record()));
       candidates.addCandidate(0, isCorrect, run.view().computeLifetime(item));
