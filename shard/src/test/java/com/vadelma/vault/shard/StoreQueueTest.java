@@ -1,0 +1,99 @@
+package com.vadelma.vault.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Precondition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StoreQueueTest {
+  private static final int STORE_COUNT = 100;
+
+  /** No two bodies of this length fit in one page. */
+  private static final int BODY_LENGTH = 400;
+
+  private static final Precondition CREATE_ONLY =
+      new Precondition(null, new long[] {Precondition.ANY_VERSION});
+
+  private BackupFixture fixture;
+  private long initialPageCount;
+
+  @BeforeEach
+  void storeFirstRecord() throws Exception {
+    fixture = new BackupFixture(1);
+    fixture.storeRecord(0, "first");
+    initialPageCount = countPages();
+  }
+
+  @Test
+  void supersededStoresGetTheirOwnVersionsAndNoPage() throws Exception {
+    var stores = new ArrayList<Operation.Store>();
+    IntStream.range(0, STORE_COUNT)
+        .forEach(_ -> stores.add(createStore(1, "a", Precondition.NONE, null)));
+    stores.add(createStore(1, "end", Precondition.NONE, null));
+
+    List<Outcome> outcomes = submitTogether(stores);
+
+    assertThat(outcomes).hasOnlyElementsOfType(Outcome.Stored.class).doesNotHaveDuplicates();
+    assertThat(outcomes)
+        .filteredOn(outcome -> ((Outcome.Stored) outcome).created())
+        .containsExactly(outcomes.getFirst());
+    assertThat(countPages() - initialPageCount).isLessThan(STORE_COUNT / 2);
+    fixture.startReplica(fixture.replica.captureCheckpoint());
+    assertThat(fixture.fetchRecord(1)).isEqualTo("end".repeat(BODY_LENGTH));
+  }
+
+  @Test
+  void failingStoresTakeNoPage() {
+    var stores = new ArrayList<>(List.of(createStore(1, "a", Precondition.NONE, null)));
+    IntStream.range(0, STORE_COUNT)
+        .forEach(_ -> stores.add(createStore(0, "b", CREATE_ONLY, null)));
+
+    assertThat(submitTogether(stores).subList(1, stores.size()))
+        .containsOnly(new Outcome.PreconditionFailed());
+    assertThat(countPages() - initialPageCount).isLessThan(STORE_COUNT / 2);
+    assertThat(fixture.fetchRecord(0)).isEqualTo("first");
+  }
+
+  @Test
+  void storeIsWrittenIfTheSupersedingStoreOnlyRepeatsAnEarlierOne() throws Exception {
+    Operation.Store repeated = createStore(1, "a", Precondition.NONE, new IdempotencyKey(1, 2, 3));
+    Outcome firstOutcome = submitTogether(List.of(repeated)).getFirst();
+
+    assertThat(submitTogether(List.of(createStore(1, "b", Precondition.NONE, null), repeated)))
+        .hasOnlyElementsOfType(Outcome.Stored.class)
+        .endsWith(firstOutcome);
+    fixture.startReplica(fixture.replica.captureCheckpoint());
+    assertThat(fixture.fetchRecord(1)).isEqualTo("b".repeat(BODY_LENGTH));
+  }
+
+  private Operation.Store createStore(
+      int id, String pattern, Precondition precondition, IdempotencyKey key) {
+    return new Operation.Store(
+        fixture.toTag(id),
+        precondition,
+        key,
+        ("id" + id).getBytes(UTF_8),
+        pattern.repeat(BODY_LENGTH).getBytes(UTF_8));
+  }
+
+  private List<Outcome> submitTogether(List<Operation.Store> stores) {
+    var outcomes = new Outcome[stores.size()];
+    IntStream.range(0, outcomes.length)
+        .forEach(
+            index ->
+                fixture.replica.submit(stores.get(index), outcome -> outcomes[index] = outcome));
+    fixture.runFor(Duration.ofMillis(200));
+    return List.of(outcomes);
+  }
+
+  private long countPages() {
+    return fixture.replica.getDirectory().getPages().getPageCount();
+  }
+}
