@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +28,15 @@ import org.jspecify.annotations.Nullable;
 public final class Importer {
   private static final long MAX_WINDOW_BYTES = 48 << 20;
 
+  /** The window's lines per store in flight, so that one slow store does not stop the others. */
+  private static final int WINDOW_LINES_PER_STORE = 8;
+
   /** Refusals that concern one line; any other failure stops the import. */
   private static final Set<Integer> LINE_REFUSAL_STATUSES = Set.of(400, 403, 413);
 
   private final BiFunction<String, byte[], CompletableFuture<?>> store;
-  private final int concurrency;
+  private final int maxWindowLines;
+  private final Semaphore storePermits;
   private final PrintStream messages;
   private final Progress progress;
   private final ArrayDeque<PendingLine> window = new ArrayDeque<>();
@@ -54,7 +59,8 @@ public final class Importer {
       throw new ConfigException("--concurrency is " + concurrency + "; use 1 to 65536");
     }
     this.store = store;
-    this.concurrency = concurrency;
+    maxWindowLines = WINDOW_LINES_PER_STORE * concurrency;
+    storePermits = new Semaphore(concurrency);
     this.messages = messages;
     progress = new Progress(messages, "imported");
   }
@@ -121,11 +127,13 @@ public final class Importer {
   }
 
   private PendingLine sendLine(int fileIndex, long lineNumber, RecordLine record) {
+    storePermits.acquireUninterruptibly();
     CompletableFuture<?> previous = latestStoreById.get(record.id());
     CompletableFuture<?> result =
         previous == null
             ? store.apply(record.id(), record.body())
             : previous.thenCompose(_ -> store.apply(record.id(), record.body()));
+    result = result.whenComplete((_, _) -> storePermits.release());
     latestStoreById.put(record.id(), result);
     return new PendingLine(fileIndex, lineNumber, record.id(), record.body().length, result);
   }
@@ -134,7 +142,7 @@ public final class Importer {
     window.add(line);
     windowBytes += line.byteCount();
     while (!window.isEmpty()
-        && (window.size() >= concurrency
+        && (window.size() >= maxWindowLines
             || windowBytes > MAX_WINDOW_BYTES
             || window.element().result().isDone())) {
       finishOldestLine();

@@ -105,6 +105,29 @@ class ImportExportTest {
   }
 
   @Test
+  void slowStoreDoesNotStopLaterLines() throws IOException {
+    var slowStore = new CompletableFuture<Void>().orTimeout(1, TimeUnit.MINUTES);
+    var importer =
+        new Importer(
+            (id, body) -> {
+              if (id.equals("Patient/0")) {
+                return slowStore;
+              }
+              // The slow store holds one of the two permits, so the other lines go one at a time.
+              assertThat(id).isEqualTo("Patient/" + (records.size() + 1));
+              if (id.equals("Patient/9")) {
+                slowStore.complete(null);
+              }
+              return storeLater(id, body);
+            },
+            2,
+            messages);
+    Path file = Files.write(directory.resolve("input"), formatLines(10, 10));
+    assertThat(importer.importFiles(List.of(file), null)).isZero();
+    assertThat(records).hasSize(9);
+  }
+
+  @Test
   void importResumesFromItsCheckpointAndRefusesChangedInput() throws IOException {
     List<Path> files =
         List.of(
