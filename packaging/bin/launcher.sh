@@ -54,6 +54,8 @@ run_jar() {
   if [[ ${1:-} =~ ^(put|get|delete|status|safe-to-stop)$ && -w ${jar%/*} ]]; then
     # The first run after a build saves its parsed classes for the later ones.
     options+=(-XX:+AutoCreateSharedArchive "-XX:SharedArchiveFile=${jar%/*}/$1.jsa" -Xlog:disable)
+    # One compiler thread saves a quarter of the CPU time on a machine with many cores.
+    options+=(-XX:CICompilerCount=1)
   fi
   # The JVM decodes arguments and file names in the locale's encoding, and ids are UTF-8.
   LC_ALL=C.UTF-8 exec "${scheduler[@]}" "$JAVA_HOME/bin/java" "@$options_directory/common.jvm" \
