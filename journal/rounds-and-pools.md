@@ -2,6 +2,7 @@
 
 Figures are from the virtual-time set-up in [page-format.md](page-format.md), `hospital`, one change
 at a time. They count pages; they are not timings.
+[pages-per-operation.md](pages-per-operation.md) has the later changes and their figures.
 
 | Change from the default | Pages written/op | Pages read/op | Stored/live bytes, one copy |
 | --- | --- | --- | --- |
