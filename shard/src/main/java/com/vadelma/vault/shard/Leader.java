@@ -180,6 +180,7 @@ final class Leader {
       parts.retirement.refuseBlockedFetches();
       parts.sweeper.updateLowSpaceLimit();
       parts.sweeper.releaseExtents();
+      parts.hot.sweeper.releaseExtents();
     }
   }
 

@@ -24,6 +24,7 @@ final class PadPool {
   private static final int MAX_PAD_AGE_IN_POOLS = 3;
 
   private final LeaderContext context;
+  private final int sweepGeneration;
   private final Inventory inventory;
   private final List<PriorityQueue<Pad>> pads = new ArrayList<>();
   private final boolean enabled;
@@ -33,8 +34,9 @@ final class PadPool {
 
   private record Pad(long due, long slot) {}
 
-  PadPool(LeaderContext context, Inventory inventory) {
+  PadPool(LeaderContext context, Inventory inventory, int sweepGeneration) {
     this.context = context;
+    this.sweepGeneration = sweepGeneration;
     this.inventory = inventory;
     enabled = context.isEnabled(Mechanism.PAD_POOL);
     inventory.setDegradationListener(this::invalidatePads);
@@ -55,7 +57,10 @@ final class PadPool {
     for (Extent extent : context.pages.getExtents()) {
       boolean isRecent = slotCount + extent.getWrittenSlotCount() > oldestSlotCount;
       for (int offset = 0;
-          isRecent && extent.getWrappedSeed() != null && offset < extent.getCapacity();
+          isRecent
+              && extent.getNumber() % 2 == sweepGeneration
+              && extent.getWrappedSeed() != null
+              && offset < extent.getCapacity();
           offset++) {
         addPads(extent, offset, slotCount + offset);
       }
