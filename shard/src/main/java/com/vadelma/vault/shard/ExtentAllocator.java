@@ -27,12 +27,12 @@ final class ExtentAllocator {
   private static final int MIN_CAPACITY = 2 * RoundScheduler.BULK_FLOOR_PAGES;
 
   private final LeaderContext context;
-  private final int sweepGeneration;
   private final StorageNodes nodes;
   private final Inventory inventory;
   private final Proposer proposer;
   private final ArrayDeque<OpenExtent> ready = new ArrayDeque<>();
   private final LongSet extentsInUse = new LongOpenHashSet();
+  private long nextNumber;
   private int uncommittedCount;
 
   /** An open extent and its unfinished rounds. */
@@ -78,13 +78,8 @@ final class ExtentAllocator {
   }
 
   ExtentAllocator(
-      LeaderContext context,
-      StorageNodes nodes,
-      Inventory inventory,
-      Proposer proposer,
-      int sweepGeneration) {
+      LeaderContext context, StorageNodes nodes, Inventory inventory, Proposer proposer) {
     this.context = context;
-    this.sweepGeneration = sweepGeneration;
     this.nodes = nodes;
     this.inventory = inventory;
     this.proposer = proposer;
@@ -124,9 +119,8 @@ final class ExtentAllocator {
   }
 
   private void openExtent(int capacity, int[][] replicas) {
-    long minNumber = Math.max(context.nextExtentNumber, context.pages.getNextExtentNumber());
-    long number = minNumber + (minNumber + sweepGeneration) % 2;
-    context.nextExtentNumber = number + 1;
+    long number = Math.max(nextNumber, context.pages.getNextExtentNumber());
+    nextNumber = number + 1;
     Keyring keyring = context.environment.keyring().get();
     int generation = keyring.getCurrentGeneration();
     byte[] wrappedSeed =

@@ -180,7 +180,6 @@ final class Leader {
       parts.retirement.refuseBlockedFetches();
       parts.sweeper.updateLowSpaceLimit();
       parts.sweeper.releaseExtents();
-      parts.hot.sweeper.releaseExtents();
     }
   }
 

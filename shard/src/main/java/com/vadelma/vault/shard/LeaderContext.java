@@ -23,7 +23,6 @@ final class LeaderContext {
   final long epoch;
   final int pageCapacity;
   final Barrier barrier = new Barrier();
-  long nextExtentNumber;
 
   private Runnable afterEvent = () -> {};
   private boolean active = true;

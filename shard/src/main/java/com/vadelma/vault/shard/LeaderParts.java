@@ -22,7 +22,6 @@ final class LeaderParts {
   final PageReader reader;
   final PageWriter writer;
   final Sweeper sweeper;
-  final HotGeneration hot;
   final Repairer repairer;
 
   LeaderParts(LeaderContext context, Proposer proposer) {
@@ -36,25 +35,21 @@ final class LeaderParts {
     fetches = new FetchTable(context, tracker, pool);
     stores = new StoreQueue(context, tracker, proposer, fetches, backup);
     retirement = new PageRetirement(context, proposer, pool, fetches);
-    padPool = new PadPool(context, inventory, HotGeneration.COLD);
-    allocator = new ExtentAllocator(context, nodes, inventory, proposer, HotGeneration.COLD);
+    padPool = new PadPool(context, inventory);
+    allocator = new ExtentAllocator(context, nodes, inventory, proposer);
     reader = new PageReader(context, nodes, keys, inventory);
     writer = new PageWriter(context, nodes, keys, inventory, padPool, proposer);
     sweeper =
         new Sweeper(
             context,
-            HotGeneration.COLD,
             nodes,
             proposer,
             padPool,
             retirement,
-            extent -> onExtentReleased(context, extent));
-    hot = new HotGeneration(context, this, extent -> onExtentReleased(context, extent));
-    inventory.setDegradationListener(
-        () -> {
-          padPool.invalidatePads();
-          hot.padPool.invalidatePads();
-        });
+            extent -> {
+              context.addCount(ShardMetrics.Counter.EXTENTS_DELETED, 1);
+              awaitBackup(() -> deleteExtent(extent));
+            });
     repairer = new Repairer(context, nodes, keys, inventory, proposer, sweeper::markForged);
     inventory.addListener(repairer::onNodeListed);
     inventory.addListener(new OrphanCollector(context, this)::deleteOrphans);
@@ -64,11 +59,6 @@ final class LeaderParts {
   /** Runs {@code action} once everything applied so far would survive the loss of all gateways. */
   void awaitBackup(Runnable action) {
     backup.awaitBackup(action);
-  }
-
-  private void onExtentReleased(LeaderContext context, Extent extent) {
-    context.addCount(ShardMetrics.Counter.EXTENTS_DELETED, 1);
-    awaitBackup(() -> deleteExtent(extent));
   }
 
   /** Deletes a released extent. A copy that this misses is found by a later listing. */

@@ -24,7 +24,6 @@ final class PadPool {
   private static final int MAX_PAD_AGE_IN_POOLS = 3;
 
   private final LeaderContext context;
-  private final int sweepGeneration;
   private final Inventory inventory;
   private final List<PriorityQueue<Pad>> pads = new ArrayList<>();
   private final boolean enabled;
@@ -34,9 +33,8 @@ final class PadPool {
 
   private record Pad(long due, long slot) {}
 
-  PadPool(LeaderContext context, Inventory inventory, int sweepGeneration) {
+  PadPool(LeaderContext context, Inventory inventory) {
     this.context = context;
-    this.sweepGeneration = sweepGeneration;
     this.inventory = inventory;
     enabled = context.isEnabled(Mechanism.PAD_POOL);
     inventory.setDegradationListener(this::invalidatePads);
@@ -57,10 +55,7 @@ final class PadPool {
     for (Extent extent : context.pages.getExtents()) {
       boolean isRecent = slotCount + extent.getWrittenSlotCount() > oldestSlotCount;
       for (int offset = 0;
-          isRecent
-              && extent.getNumber() % 2 == sweepGeneration
-              && extent.getWrappedSeed() != null
-              && offset < extent.getCapacity();
+          isRecent && extent.getWrappedSeed() != null && offset < extent.getCapacity();
           offset++) {
         addPads(extent, offset, slotCount + offset);
       }

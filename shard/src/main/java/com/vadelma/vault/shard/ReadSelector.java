@@ -75,17 +75,6 @@ final class ReadSelector implements FetchTable.PageRequester {
     }
   }
 
-  /** Adds up to {@code maxPages} pages of the hot generation's backlog. */
-  void addHotSweepPages(Sweeper hotSweeper, int maxPages) {
-    for (int batchSize = batch.size() + maxPages; batch.size() < batchSize; ) {
-      long slot = hotSweeper.findNextPage(0, false);
-      if (slot == Slots.NONE) {
-        return;
-      }
-      addPage(slot, true, quiet);
-    }
-  }
-
   void addCoverPages(int batchSize) {
     while (batch.size() < batchSize) {
       long slot = findRandomUnreadPage();

@@ -75,7 +75,6 @@ final class RoundScheduler {
     long allowedPages = parts.sweeper.getAllowedPages();
     parts.padPool.updateTargetSize(allowedPages);
     parts.allocator.openExtents(allowedPages);
-    parts.hot.openExtents();
     while (parts.nodes.getUnreachableProviders().isEmpty() && hasDataWork(writable)) {
       boolean full = isFull();
       if (!full && nextDataRoundNanos - now > 0) {
@@ -230,7 +229,6 @@ final class RoundScheduler {
     int recordCount = 0;
     parts.retirement.takeRereads(selector.getBatch(), room);
     if (!parts.retirement.isRefilling()) {
-      selector.addHotSweepPages(parts.hot.sweeper, Math.min(room, 2 * parts.hot.getPageCount()));
       if (target != null && !quiet) {
         addSweepPages(selector, room);
       }
@@ -277,10 +275,10 @@ final class RoundScheduler {
     var pages = new ArrayList<PageDraft>();
     var packer =
         new StorePacker(pages, context.pageCapacity, maxPages - relocationPages, relocationPages);
-    int recordCount = parts.stores.fillPages(packer, parts.hot.beginRound(), fragmentQuota);
+    int recordCount = parts.stores.fillPages(packer, fragmentQuota);
     pages.forEach(parts.pool::fillPage);
     while (pages.size() < maxPages
-        && (pages.size() + parts.hot.getPageCount() < floor
+        && (pages.size() < floor
             || parts.pool.getExcessPages() > 0
             || (quiet
                 && floor > 0
@@ -295,7 +293,6 @@ final class RoundScheduler {
             Math.min(
                 maxSlots - pages.size(),
                 needsPads() ? MAX_ROUND_PAGES : Math.max(GROUP_PAGES, pages.size())));
-    parts.hot.writeRound();
     lastWrittenPages = pages.size();
     parts.pool.onPagesWritten(pages.size());
     if (pages.size() + padSlotCount > 0) {

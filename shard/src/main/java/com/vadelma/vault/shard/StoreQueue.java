@@ -161,9 +161,9 @@ final class StoreQueue {
    * @param fragmentQuota the most entries that one record may supply
    * @return the number of records that supplied entries
    */
-  int fillPages(StorePacker packer, StorePacker hotPacker, int fragmentQuota) {
+  int fillPages(StorePacker packer, int fragmentQuota) {
     var served = new ArrayList<PendingStore>();
-    while (size() > 0 && queue.element().store.addEntries(packer, hotPacker, fragmentQuota)) {
+    while (size() > 0 && queue.element().store.addEntries(packer, fragmentQuota)) {
       served.add(removeFirst());
     }
     served.stream().filter(PendingStore::hasUnsentEntries).forEach(this::enqueueStore);
@@ -192,7 +192,6 @@ final class StoreQueue {
     private final int fragmentCapacity;
     private final int fragmentCount;
     private final int headBytes;
-    private final boolean isHot;
     private final ArrayDeque<StoreEntry> failedEntries = new ArrayDeque<>(0);
     private int nextIndex;
     private int stagedCount;
@@ -207,7 +206,6 @@ final class StoreQueue {
       this.pending = pending;
       this.request = request;
       this.version = version;
-      isHot = context.environment.cache().get(request.tag()) != null;
       int size = request.body().length;
       fragmentCapacity =
           PageCipher.getFragmentCapacity(context.settings.pageBytes(), request.id().length);
@@ -234,12 +232,12 @@ final class StoreQueue {
     }
 
     /** Returns whether any entry fitted. */
-    boolean addEntries(StorePacker packer, StorePacker hotPacker, int quota) {
+    boolean addEntries(StorePacker packer, int quota) {
       int addedCount = 0;
       while (addedCount < quota && hasUnsentEntries()) {
         StoreEntry entry =
             failedEntries.isEmpty() ? createEntry(nextIndex++) : failedEntries.remove();
-        if (!(isHot && hotPacker.tryAddEntry(entry)) && !packer.tryAddEntry(entry)) {
+        if (!packer.tryAddEntry(entry)) {
           failedEntries.addFirst(entry);
           break;
         }

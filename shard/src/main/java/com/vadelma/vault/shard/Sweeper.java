@@ -35,7 +35,6 @@ final class Sweeper {
   private static final long NO_EXTENT = -1;
 
   private final LeaderContext context;
-  private final int sweepGeneration;
   private final StorageNodes nodes;
   private final Proposer proposer;
   private final PadPool padPool;
@@ -53,14 +52,12 @@ final class Sweeper {
 
   Sweeper(
       LeaderContext context,
-      int sweepGeneration,
       StorageNodes nodes,
       Proposer proposer,
       PadPool padPool,
       PageRetirement retirement,
       Consumer<Extent> onReleased) {
     this.context = context;
-    this.sweepGeneration = sweepGeneration;
     this.nodes = nodes;
     this.proposer = proposer;
     this.padPool = padPool;
@@ -74,15 +71,7 @@ final class Sweeper {
     double factor =
         nodes.isSpaceLow() ? Math.min(spaceFactor, EMERGENCY_SPACE_FACTOR) : spaceFactor;
     return Math.max(
-        Math.min(
-            lowSpacePageLimit,
-            (long)
-                (factor
-                    * (sweepGeneration == HotGeneration.HOT
-                        ? HotGeneration.SPACE_PERCENT
-                        : 100 - HotGeneration.SPACE_PERCENT)
-                    / 100
-                    * context.records.estimateLivePages())),
+        Math.min(lowSpacePageLimit, (long) (factor * context.records.estimateLivePages())),
         (long) MIN_PAD_POOLS_PER_STORE * context.settings.minPadPoolSize());
   }
 
@@ -94,13 +83,14 @@ final class Sweeper {
     if (!nodes.isSpaceLow()) {
       lowSpacePageLimit = Long.MAX_VALUE;
     } else if (lowSpacePageLimit == Long.MAX_VALUE) {
-      lowSpacePageLimit = (long) (LOW_SPACE_GROWTH * (countPages() - pagesBehindCursor));
+      lowSpacePageLimit =
+          (long) (LOW_SPACE_GROWTH * (context.pages.getPageCount() - pagesBehindCursor));
     }
   }
 
   /** Returns the pages ahead of the cursor beyond those allowed; negative if there are fewer. */
   long getBacklog() {
-    return countPages() - pagesBehindCursor - getAllowedPages();
+    return context.pages.getPageCount() - pagesBehindCursor - getAllowedPages();
   }
 
   /**
@@ -110,7 +100,7 @@ final class Sweeper {
    */
   long updateBacklogCeiling(long slackPages) {
     long allowedPages = getAllowedPages();
-    long pagesAhead = countPages() - pagesBehindCursor;
+    long pagesAhead = context.pages.getPageCount() - pagesBehindCursor;
     pagesAheadCeiling =
         Math.max(allowedPages + slackPages, Math.min(pagesAheadCeiling, pagesAhead));
     return pagesAheadCeiling - allowedPages;
@@ -137,8 +127,6 @@ final class Sweeper {
       }
       if (extent.getNumber() != cursorExtent) {
         cursorExtent = extent.getNumber();
-      } else if (!isInGeneration(extent)) {
-        cursorExtent++;
       } else if (extent.getState() != State.FENCED) {
         fenceExtents(extent);
         break;
@@ -152,18 +140,6 @@ final class Sweeper {
       }
     }
     return Slots.NONE;
-  }
-
-  private boolean isInGeneration(Extent extent) {
-    return extent.getNumber() % 2 == sweepGeneration;
-  }
-
-  private long countPages() {
-    long pageCount = 0;
-    for (Extent extent : context.pages.getExtents()) {
-      pageCount += isInGeneration(extent) ? extent.getPageCount() : 0;
-    }
-    return pageCount;
   }
 
   private boolean needsRead(long slot) {
@@ -198,7 +174,7 @@ final class Sweeper {
       remainingPages -= extent.getPageCount();
       extent =
           remainingPages > 0 && uncommittedFences < MAX_FENCES_PER_ENTRY
-              ? context.pages.findExtent(extent.getNumber() + 2)
+              ? context.pages.findExtent(extent.getNumber() + 1)
               : null;
     }
   }
@@ -209,9 +185,6 @@ final class Sweeper {
       return;
     }
     for (Extent extent : context.pages.getExtents()) {
-      if (!isInGeneration(extent)) {
-        continue;
-      }
       if (extent.getNumber() >= cursorExtent
           || (extent.isReferenced() && context.pages.getQuarantinedPageCount() == 0)) {
         return;
@@ -249,9 +222,6 @@ final class Sweeper {
     long lastReferencing = NO_EXTENT;
     lastUrgentExtent = NO_EXTENT;
     for (Extent extent : context.pages.getExtents()) {
-      if (!isInGeneration(extent)) {
-        continue;
-      }
       // Extents are released in order, so an urgent one also waits for all before it.
       lastReferencing = Math.max(lastReferencing, extent.getLastReferencingExtent());
       if (extent.getOpenedAtMillis() < openedBefore
