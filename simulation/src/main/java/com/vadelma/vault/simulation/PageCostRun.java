@@ -18,7 +18,7 @@ import com.vadelma.vault.shard.Outcome;
 import com.vadelma.vault.shard.RecordLocator;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardReplica;
-import com.vadelma.vault.shard.SizeAwareCache;
+import com.vadelma.vault.shard.TinyLfuCache;
 import com.vadelma.vault.simulation.PageCostMeter.Quantity;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -73,7 +73,7 @@ final class PageCostRun {
                 () -> keyring,
                 () -> membership,
                 new MemoryProviders(events),
-                new SizeAwareCache(options.computeCacheBytes(), settings.pageBytes()),
+                new TinyLfuCache(options.computeCacheBytes()),
                 meter,
                 meter,
                 options.disabledMechanisms));
