@@ -2,7 +2,6 @@ package com.vadelma.vault.shard;
 
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
-import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
@@ -45,7 +44,6 @@ final class RelocationPool {
       new PriorityQueue<>(Comparator.comparingLong(entry -> entry.dueArrival));
   private final ArrayDeque<PooledEntry> arrivalOrder = new ArrayDeque<>();
   private final ReadyEntries<PooledEntry> ready = new ReadyEntries<>();
-  private final ArrayDeque<PooledEntry> deferred = new ArrayDeque<>();
   private long arrivalCount;
   private long writtenPageCount;
   private long totalBytes;
@@ -100,17 +98,13 @@ final class RelocationPool {
     waiting.add(pooled);
     arrivalOrder.add(pooled);
     while (waiting.size() > floor) {
-      deferOrMakeReady(waiting.remove());
+      makeReady(waiting.remove());
     }
   }
 
   /** Ends the wait of entries that have seen too many pages written. */
   void onPagesWritten(int pageCount) {
     writtenPageCount += pageCount;
-    for (int count = Math.min(4 * pageCount, deferred.size()); count > 0; count--) {
-      totalBytes += deferred.element().size;
-      deferOrMakeReady(deferred.remove());
-    }
     while (!arrivalOrder.isEmpty()
         && (!arrivalOrder.element().isWaiting
             || arrivalOrder.element().deadlinePage < writtenPageCount)) {
@@ -148,20 +142,6 @@ final class RelocationPool {
       }
     }
     flushing = false;
-  }
-
-  /** Defers an entry while the cache holds its record and its extent is not fenced. */
-  private void deferOrMakeReady(PooledEntry pooled) {
-    if (pooled.isLive()
-        && context.environment.cache() instanceof TinyLfuCache cache
-        && cache.containsRecord(pooled.key.tag())
-        && context.pages.getExtentOf(pooled.sourceSlot).getState() != Extent.State.FENCED) {
-      pooled.isWaiting = false;
-      totalBytes -= pooled.size;
-      deferred.add(pooled);
-    } else {
-      makeReady(pooled);
-    }
   }
 
   private void endWait(PooledEntry pooled) {

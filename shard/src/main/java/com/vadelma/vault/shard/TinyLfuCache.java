@@ -34,10 +34,6 @@ public final class TinyLfuCache implements RecordCache {
     return cache.getIfPresent(tag);
   }
 
-  boolean containsRecord(RecordTag tag) {
-    return cache.policy().getIfPresentQuietly(tag) != null;
-  }
-
   @Override
   public void put(RecordTag tag, Outcome.Found record) {
     if (computeWeight(record) <= maxRecordBytes) {
