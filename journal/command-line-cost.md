@@ -1,7 +1,7 @@
 # The cost of `get` and `import`
 
-All figures are CPU time on a 32-core machine with a load average of 50 to 110, which about doubles
-them. Only alternating runs can be compared, and no wall time was measured.
+The figures for `get` are CPU time on a 32-core machine with a load average of 50 to 110, which about doubles
+them. Only alternating runs can be compared.
 
 ## `get`
 

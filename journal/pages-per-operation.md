@@ -30,7 +30,7 @@ A real local cluster had written 16.6 to 16.8 KB at this size. Afterwards one wi
 
 One shard with `--records 100000 --shards 1 --rate 17000 --max-record-bytes 65536`. The rare records of
 up to 1 MiB are cut because they moved single runs by 2%. A counted pass holds few checkpoints, so the
-backup varies by about 0.002 pages.
+backup varies by about 0.002 pages. The switches for these runs were temporary.
 
 | Change | Pages | KB | Gain |
 | --- | --- | --- | --- |
@@ -77,7 +77,8 @@ entry now gets a page after 512 others.
 
 Fewer pages now die whole, which weakens the control of the write-order sweep: its test of popular
 records fell from 0.42 to between 0.25 and 0.32 in four runs, around its limit of 0.30. The test of
-overwritten pages still separates the two: 0.24 with the mechanism, 0.56 to 0.70 without.
+overwritten pages still separates the two: 0.24 with the mechanism, 0.56 to 0.70 without. The control now
+uses that test.
 
 ## Rejected
 

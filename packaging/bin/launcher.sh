@@ -39,10 +39,14 @@ run_jar() {
       options=("@$options_directory/provider.jvm" "${fixed_heap[@]}")
       read -ra extra_options <<<"${VADELMA_PROVIDER_OPTS:-}"
       ;;
-    bench | import | export | verify | recover | audit)
+    bench)
+      # A pause of the generator would count as latency.
+      options=(-XX:+UseZGC -XX:-ZUncommit -Xms2g -XX:+AlwaysPreTouch)
+      read -ra extra_options <<<"${VADELMA_OPTS:-}"
+      ;;
+    import | export | verify | recover | audit)
       # A small young generation is reused, so it causes neither long pauses nor page faults.
       options=(-XX:+UseG1GC -XX:MaxGCPauseMillis=5 -XX:+UseTransparentHugePages)
-      [[ $1 != bench ]] || options+=(-Xms1g -XX:+AlwaysPreTouch)
       read -ra extra_options <<<"${VADELMA_OPTS:-}"
       ;;
     *)
