@@ -40,6 +40,12 @@ final class WriteApplier {
 
   /** {@code successor} must be applied in the same log entry, after only unwritten stores. */
   Result applyUnwrittenStore(UnwrittenStore store, Command successor) {
+    // A result under the successor's key would keep it from replacing the stores before this one.
+    if (successor instanceof Store next
+        && store.key() != null
+        && store.key().hasSameHash(next.key())) {
+      return Result.REJECTED;
+    }
     Result result = decideResult(store.tag(), store.version(), store.precondition(), store.key());
     if (result.changesRecord()) {
       if (!(successor instanceof Store replacement && isCertainToReplace(replacement, store))) {
@@ -63,8 +69,7 @@ final class WriteApplier {
     IdempotencyKey key = replacement.key();
     return replacement.tag().equals(store.tag())
         && replacement.precondition().isUnconditional()
-        && (key == null
-            || (!key.hasSameHash(store.key()) && idempotentResults.findResult(key) == null))
+        && (key == null || idempotentResults.findResult(key) == null)
         && records.isPublishable(replacement.tag(), replacement.location());
   }
 

@@ -202,6 +202,21 @@ class DirectoryTest {
         .containsExactly(Result.REJECTED, new Result(Status.REPLACED, 4, false));
   }
 
+  @Test
+  void failingStoreCannotTakeTheKeyOfASupersedingStore() {
+    assertThat(
+            applyCommands(
+                0,
+                new UnwrittenStore(TAG, 1, Precondition.NONE, null),
+                new UnwrittenStore(TAG, 2, createIfMatch(9), new IdempotencyKey(5, 6, 700)),
+                createStore(3, getPage(0), Precondition.NONE, new IdempotencyKey(5, 6, 800))))
+        .containsExactly(
+            new Result(Status.CREATED, 1, false),
+            Result.REJECTED,
+            new Result(Status.REPLACED, 3, false));
+    assertThat(directory.getRecords().findVersion(TAG)).isEqualTo(3);
+  }
+
   private static Precondition createIfMatch(long version) {
     return new Precondition(new long[] {version}, null);
   }
