@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -39,7 +38,6 @@ public final class ConsensusServer implements AutoCloseable {
   private final PeerMonitor monitor;
   private final Map<Integer, GroupMember> groups = new ConcurrentHashMap<>();
   private final Thread thread;
-  private volatile Map<Integer, String> reportedLeaders = Map.of();
   private volatile boolean isDraining;
   private volatile boolean isClosed;
 
@@ -83,13 +81,6 @@ public final class ConsensusServer implements AutoCloseable {
       }
     }
     throw new IOException("no gateway is running on " + directory + "; start it first");
-  }
-
-  /** Returns the name of the gateway that leads {@code shard}, as far as is known. Never blocks. */
-  public Optional<String> getLeader(int shard) {
-    GroupMember group = groups.get(shard);
-    String leader = group == null ? null : group.getLeader();
-    return Optional.ofNullable(leader == null ? reportedLeaders.get(shard) : leader);
   }
 
   /** Returns the status of each hosted group, in shard order. */
@@ -148,7 +139,6 @@ public final class ConsensusServer implements AutoCloseable {
                 .collect(Collectors.toSet()));
         network.closeExpiredConnections();
         updateGroups();
-        updateReportedLeaders();
         if (Files.deleteIfExists(config.directory().resolve(OVERRIDE_FILE))) {
           groups.values().forEach(GroupMember::overrideVoteFloor);
         }
@@ -168,25 +158,6 @@ public final class ConsensusServer implements AutoCloseable {
         groups.put(shard, new GroupMember(config, shard, network, monitor, host));
       }
     }
-  }
-
-  private void updateReportedLeaders() {
-    Map<Integer, String> leaders = new HashMap<>();
-    Map<Integer, Long> terms = new HashMap<>();
-    monitor
-        .getReports()
-        .forEach(
-            (peer, report) ->
-                report
-                    .groups()
-                    .forEach(
-                        (shard, state) -> {
-                          if (state.role() == Role.LEADER
-                              && terms.merge(shard, state.term(), Math::max) == state.term()) {
-                            leaders.put(shard, peer);
-                          }
-                        }));
-    reportedLeaders = leaders;
   }
 
   private byte[] handleRequest(Frame request, PeerConnection connection) throws IOException {

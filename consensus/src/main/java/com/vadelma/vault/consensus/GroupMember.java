@@ -92,11 +92,6 @@ final class GroupMember {
     return current;
   }
 
-  @Nullable String getLeader() {
-    RatisMember current = member;
-    return current == null ? null : current.getLeader();
-  }
-
   MemberState getState() {
     RatisMember current = member;
     return current == null ? waitingState : current.getState();

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls every other gateway for its {@link PeerReport}. The reports feed the vote floor, routing,
- * leader placement and failover. Thread-safe.
+ * Polls every other gateway for its {@link PeerReport}. The reports feed the vote floor, leader
+ * placement and failover. Thread-safe.
  */
 final class PeerMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);

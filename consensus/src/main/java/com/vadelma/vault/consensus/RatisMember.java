@@ -154,7 +154,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
     silenceDetector.recordTick(division.getInfo().isLeader());
   }
 
-  @Nullable String getLeader() {
+  private @Nullable String getLeader() {
     RaftPeerId leader = division.getInfo().getLeaderId();
     return leader == null ? null : leader.toString();
   }

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,7 +75,6 @@ class ConsensusServerTest {
 
       assertThat(cluster.findLostValues()).isEmpty();
       assertThat(Files.exists(leader.getStorage().root())).isFalse();
-      waitUntil("g0 still routes", () -> leader.server.getLeader(0).equals(Optional.of("g2")));
     }
   }
 

@@ -61,7 +61,7 @@ final class SpaceBudget {
     // Entries also wait in the relocation pool, and space is freed an extent at a time.
     double expectedSlotsBehind =
         maxPadDelaySlots
-            + (double) context.settings.relocationFloor()
+            + (double) context.settings.computeRelocationFloor(context.records.getRecordCount())
             + (double) storedSlots / Math.max(1, context.pages.getExtents().size());
     double slotsBehind = Math.max(expectedSlotsBehind, (double) (storedSlots - slotsAhead));
     double storedPerAllowedSlot = 1 + slotsBehind / allowedSlots;

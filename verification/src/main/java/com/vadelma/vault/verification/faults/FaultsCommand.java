@@ -3,24 +3,22 @@ package com.vadelma.vault.verification.faults;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.verification.faults.RecordedRun.LoadSettings;
+import com.vadelma.vault.verification.leakage.ClusterOverrides;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -58,18 +56,7 @@ public final class FaultsCommand implements Callable<Integer> {
           "Start a PostgreSQL server as provider 3, and make it the target of the provider faults.")
   private boolean usesPostgresql;
 
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      showDefaultValue = Help.Visibility.NEVER,
-      description = "A key of the topology's [settings] table, such as forward_writes=1.")
-  private Map<String, BigDecimal> settingValues = new TreeMap<>();
-
-  @Option(
-      names = "--nodes-per-provider",
-      paramLabel = "N",
-      description = "Nodes in each provider; the fewest possible by default.")
-  private @Nullable Integer nodesPerProvider;
+  @Mixin private ClusterOverrides overrides = new ClusterOverrides();
 
   @Option(names = "--records", paramLabel = "N", description = "The number of records.")
   private int recordCount = 1000;
@@ -82,12 +69,6 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Where the run's own directory is created. It is kept only after a failure.")
   private Path outputDirectory = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(
-      names = "--base-port",
-      paramLabel = "PORT",
-      description = "The cluster's first port; free ports by default.")
-  private @Nullable Integer basePort;
 
   @Option(
       names = "--cluster",
@@ -143,10 +124,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 System.out)
             .runScenarios(
                 directory,
-                FaultyCluster.createOptions()
-                    .setBasePort(basePort)
-                    .setNodesPerProvider(nodesPerProvider)
-                    .overrideSettings(new SettingsOverrides(settingValues)),
+                overrides.applyTo(FaultyCluster.createOptions()),
                 usesPostgresql,
                 scenarios);
       } else {

@@ -8,15 +8,17 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
-/** The command-line options that make the suite's clusters differ from their defaults. */
-final class ClusterOverrides {
+/** The command-line options that make a suite's clusters differ from their defaults. */
+public final class ClusterOverrides {
   private static final int PORTS_PER_CLUSTER = 100;
 
   @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
+      showDefaultValue = Visibility.NEVER,
       description = "A key of the topology's [settings] table, such as round_delay_micros=3000.")
   private Map<String, BigDecimal> settings = new TreeMap<>();
 
@@ -49,13 +51,17 @@ final class ClusterOverrides {
     return getSettings().toSettings().dataPieces();
   }
 
-  /** Returns the options of the one cluster that the calling thread runs at a time. */
-  synchronized LocalClusterOptions createOptions() {
+  LocalClusterOptions createOptions() {
+    return applyTo(new LocalClusterOptions());
+  }
+
+  /** Changes the options of the one cluster that the calling thread runs at a time. */
+  public synchronized LocalClusterOptions applyTo(LocalClusterOptions options) {
     if (basePort != null) {
       basePortsByThread.putIfAbsent(
           Thread.currentThread(), basePort + PORTS_PER_CLUSTER * basePortsByThread.size());
     }
-    return new LocalClusterOptions()
+    return options
         .overrideSettings(getSettings())
         .setNodesPerProvider(nodesPerProvider)
         .setBasePort(basePortsByThread.get(Thread.currentThread()));
