@@ -15,13 +15,13 @@ All four concern repair, and only the first showed to a client. The others were 
 read the nodes' disks and traffic and do not trust the status. The fault suite on real processes
 found none of them.
 
-## Open
+## An idle shard's space
 
 `SPACE_IS_BOUNDED` failed in 1 of 40,000 seeds, with 1,219 stored pages against a limit of 1,176. The
 pages had piled up behind one referenced extent during a series of outages, and the load ended before
 it was released. The count stayed flat while the shard was idle, and fell to 350 within half a second
-of new load. So space is bounded, but an idle shard keeps such a surplus until its next writes or the
-erasure deadline. Neither the engine nor the limit was changed.
+of new load. So space is bounded, but an idle shard kept such a surplus.
+[full-disks.md](full-disks.md) has the fix. That seed was not replayed, since the engine had changed.
 
 ## In the tests
 

@@ -43,7 +43,7 @@ blocks, each on the newest commit at its start. [bugs-found.md](bugs-found.md) e
 | --- | --- | --- |
 | 0 to 9,999 | 1 | Slots committed after their pads were dropped |
 | 10,000 to 19,999 | 2 | A flaw of the workload |
-| 20,000 to 29,999 | 2 | A stale orphan deletion; the open `SPACE_IS_BOUNDED` case |
+| 20,000 to 29,999 | 2 | A stale orphan deletion; the `SPACE_IS_BOUNDED` case |
 | 30,000 to 39,999 | 1 | The same stale orphan deletion, before its fix |
 
 ## The independent check after the last fix

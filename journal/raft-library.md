@@ -23,7 +23,7 @@ not built or measured.
 | A failed log write closes the log for good. | One Ratis server per group, so that a group can be reopened alone. |
 | A member with a higher priority refuses its vote to an equal log. | No priorities. `GroupBalancer` transfers the leadership. |
 | Votes of members with an empty log are ignored. | Counted again; the floor covers the case, and a long refill must not block elections. |
-| A follower sleeps a whole timeout between checks, so it notices silence after one to two timeouts. | 350 to 500 ms, and an immediate election when a majority finds the leader's port closed. |
+| A follower sleeps a whole timeout between checks, so it notices silence after one to two timeouts. | `GroupBalancer` starts the election when a majority finds the leader silent or its port closed; see [failover.md](failover.md). |
 | A leader that loses its majority does not stand again for 10 s; a pause of 60 s closes the server. | 1 s, and never. |
 | `submitClientRequestAsync` hops to a thread pool and joins it. | We call the division directly, under its monitor, which also makes the term check atomic. |
 

@@ -71,9 +71,9 @@ Leaders delete orphans anyway, for rolled-back disks, so tombstones would be a s
 - **A fixed reserve deadlocks.** With a reserve of 3% of the capacity, a store that was loaded until
   it was refused and then only read filled its disks and stayed stuck, refusing even deletes. Fetches
   rewrite pages, and the sweep let an all-live store grow to 1.75 times its size. The first test missed
-  it because its reserve was a quarter of the capacity. The reserve is now half of the stored bytes,
+  it because its reserve was a quarter of the capacity. The reserve became half of the stored bytes,
   and while space is low the sweep caps growth at 20%. The two changes were tested only together
-  (`FullProviderTest`).
+  (`FullProviderTest`). [full-disks.md](full-disks.md) has the budget that replaced that reserve.
 - **Equal counts hid a gap.** The simulation found two copies of an extent with equal share counts and
   different shares, left by failed rounds. Listings now carry a digest of the labels.
 - **A gap in the tests.** Of four faults put in on purpose, the tests caught three: no sync before an

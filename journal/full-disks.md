@@ -1,0 +1,52 @@
+# Using the providers' disks
+
+## Problem
+
+Nodes kept half of their stored bytes in reserve, so they refused stores at two thirds full. At space factor 2, 12
+million records took 35 times their bytes, where the design says 32. Together that made 6.5 TB for 60 million records.
+
+The reserve covered a growth that only a freshly loaded store has ahead of it. An extent stays until the sweep has
+passed the last page that uses its pads, two pad pools later. A store in steady state already holds those extents.
+
+## Decision
+
+Nodes report used and spare bytes, and each shard computes what it will grow to (`SpaceBudget`). It lowers its space
+factor to fit, and refuses stores when 1.75 does not fit. The reserve is a sixteenth.
+
+A smaller reserve alone was rejected on paper: a fresh store at factor 3 with a pad pool of a tenth must rewrite up to
+37% of itself before deletions keep pace, which is the deadlock in [storage-engine.md](storage-engine.md).
+
+## Runs
+
+66,000 records, 3 shards, `hospital` with 300 clients, a pad pool of a tenth, one run each on a loaded machine. Segments
+were cut to 0.5 or 1 MiB, so that these small nodes had the reserve of large ones. Without a limit, the old code's
+files took 413 to 434 MiB per node at factor 2. Every capacity below is therefore too small on purpose.
+
+| Variant | Capacity MiB | `space_factor` | Result |
+| --- | --- | --- | --- |
+| Dead bytes count as spare | 400 | 2 and 3 | **Deadlock** at 100% full |
+| They do not, and cleaning has no delay near the reserve | 390 | 2 and 3 | 95–96% full, factor 1.75–1.8, 55,000 and 70,000 refusals in 45 s |
+| The same | 430 | 3 | 96% full, factor 2.05, 1,309 low-space warnings |
+| **The budget uses the measured slots behind the sweep, and a margin of 4%, not 3%** | 430 | 3 | 95% full, factor 1.85–2.05, 50 warnings, 595 refusals |
+
+The margin was 14 MiB there, less than a second of writes. On a 25 GB node it is about 0.9 GB.
+
+**The deadlock.** Compaction was slower than the writes, so nodes rejected puts while they reported 30 MiB spare. The
+rejections dropped pads, and new pads took the space that compaction then freed. A disk that is really full still needs
+added space; the reserve only keeps the shards from filling it.
+
+## Where the bytes go
+
+In these runs live chunks took 31 times the record bytes, and files 36 to 40 times.
+
+- Segments held 11% dead bytes even while compaction ran, because it leaves those that are over three quarters live.
+  They are probably backup pages and commit padding, which die long before their neighbours. Without pressure it was
+  about 20%, since shards delete their parts of a segment at different times. Neither was changed.
+- Slots that hold only pads did not count towards the space factor, which added one pad pool during the first pass of
+  the sweep. They count now. The gain, 8% of the peak, is calculated.
+
+## An idle shard's surplus
+
+An entry in the relocation pool pins its extent, and its deadline counts written pages, so it never ended on an idle
+shard. Entries now leave once the pages behind the sweep exceed those allowed ahead of it. `IdleShardTest` ends with
+1,473 pages without that rule, and with fewer than 640 with it.
