@@ -138,7 +138,7 @@ final class BackupWriter {
   }
 
   private void runTick() {
-    if (inventory.isRecoveryRequired()) {
+    if (inventory.hasFoundUnknownExtent()) {
       return;
     }
     if (sentTicket < context.barrier.getLastTicket()

@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * soon as fewer than a quorum of its copies are complete.
  *
  * <p>Extents are committed before use, so one that the directory has never heard of proves that the
- * directory is empty or old. The leader then refuses to work, which also keeps it from deleting.
+ * directory is empty or old. The leader then refuses to work, which also keeps it from deleting. A
+ * deposed leader sees its successor's extents too, so a recovery is requested only after a commit.
  */
 final class Inventory {
   private static final Logger LOG = LoggerFactory.getLogger(Inventory.class);
@@ -55,6 +56,7 @@ final class Inventory {
   private final Set<ExtentPart> degradedParts = new HashSet<>();
   private final List<BiConsumer<StorageNode, Listing>> listeners = new ArrayList<>();
   private Runnable degradationListener = () -> {};
+  private boolean foundUnknownExtent;
   private boolean recoveryRequired;
   private int unusedNodeIndex;
 
@@ -94,6 +96,10 @@ final class Inventory {
     degradationListener = listener;
   }
 
+  boolean hasFoundUnknownExtent() {
+    return foundUnknownExtent;
+  }
+
   boolean isRecoveryRequired() {
     return recoveryRequired;
   }
@@ -108,7 +114,7 @@ final class Inventory {
         return false;
       }
     }
-    return !recoveryRequired;
+    return !foundUnknownExtent;
   }
 
   boolean isIncomplete(long extentNumber, int nodeId) {
@@ -256,16 +262,12 @@ final class Inventory {
   }
 
   private void checkListing(StorageNode node, Listing listing, Long2IntMap expectedCounts) {
-    if (!recoveryRequired
+    if (!foundUnknownExtent
         && listing.shareCounts().keySet().stream().anyMatch(this::isUnknownExtent)) {
-      recoveryRequired = true;
-      LOG.error(
-          "Shard {}: node {} holds extents that are newer than the directory. If the gateways'"
-              + " disks were lost or restored, run `vadelma recover`.",
-          context.environment.shard(),
-          node.member.name());
+      foundUnknownExtent = true;
+      proposer.awaitCommit(() -> requestRecovery(node));
     }
-    if (recoveryRequired) {
+    if (foundUnknownExtent) {
       return;
     }
     for (Extent extent : findExtentsOf(node)) {
@@ -281,6 +283,15 @@ final class Inventory {
     }
     node.verified = true;
     listeners.forEach(listener -> listener.accept(node, listing));
+  }
+
+  private void requestRecovery(StorageNode node) {
+    recoveryRequired = true;
+    LOG.error(
+        "Shard {}: node {} holds extents that are newer than the directory. If the gateways'"
+            + " disks were lost or restored, run `vadelma recover`.",
+        context.environment.shard(),
+        node.member.name());
   }
 
   Content getContent(Listing listing, Extent extent) {

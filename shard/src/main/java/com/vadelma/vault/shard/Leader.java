@@ -138,7 +138,7 @@ final class Leader {
         beginServing();
       }
     }
-    if (phase == Phase.SERVING && !parts.inventory.isRecoveryRequired()) {
+    if (phase == Phase.SERVING && !parts.inventory.hasFoundUnknownExtent()) {
       context.barrier.releaseWaiters();
       rounds.sendDueRounds();
     }
@@ -197,8 +197,10 @@ final class Leader {
 
   /** Returns why every operation is refused now, if it is. */
   private @Nullable RefusalCause findOutage() {
-    if (parts.inventory.isRecoveryRequired()) {
-      return RefusalCause.RECOVERY_REQUIRED;
+    if (parts.inventory.hasFoundUnknownExtent()) {
+      return parts.inventory.isRecoveryRequired()
+          ? RefusalCause.RECOVERY_REQUIRED
+          : RefusalCause.NO_QUORUM;
     }
     if (!parts.nodes.getUnreachableProviders().isEmpty()) {
       return RefusalCause.PROVIDER_UNAVAILABLE;

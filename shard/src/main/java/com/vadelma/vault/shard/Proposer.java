@@ -4,6 +4,7 @@ import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.LogEntryCodec;
+import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,6 +53,12 @@ final class Proposer {
   void enqueue(Command command, Consumer<Result> callback) {
     hasUrgentCommand = true;
     enqueueForNextEntry(command, callback);
+  }
+
+  /** Runs {@code action} once a new entry commits, which proves that this leader is current. */
+  void awaitCommit(Runnable action) {
+    // No store has this version, so the command changes nothing.
+    enqueue(new Command.AbortStore(Precondition.ABSENT), _ -> action.run());
   }
 
   /** Enqueues a command that no request waits for, so it causes no entry of its own. */

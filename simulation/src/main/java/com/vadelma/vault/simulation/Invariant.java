@@ -30,6 +30,8 @@ enum Invariant {
   RECOVERY_KEEPS_DELETES,
   /** The stores that such a directory lacks were acknowledged within one second. */
   RECOVERY_LOSES_UNDER_A_SECOND,
+  /** No gateway, not even a deposed leader, asks for a recovery while the log is intact. */
+  NO_FALSE_RECOVERY_REQUEST,
   /** Replicas that applied one log, through any checkpoints, hold one directory. */
   REPLICAS_AGREE,
   /** Without faults, nothing is refused. After faults end, service resumes. */

@@ -119,6 +119,9 @@ final class SimulatedGateway implements SimulatedNode {
                       || (serving.member().hasCommittedSince(arrivalEventNumber)
                           && cluster.traffic.hasContactedAllProviders(name, arrivalEventNumber)),
                   () -> name + " answered " + outcome.getClass().getSimpleName());
+              Invariant.NO_FALSE_RECOVERY_REQUEST.check(
+                  !outcome.equals(new Outcome.Refused(Outcome.RefusalCause.RECOVERY_REQUIRED)),
+                  () -> name + " answered " + outcome);
               cluster.recoveryChecker.onOperationAnswered(
                   operation, outcome, cluster.events.getNowNanos());
               callback.accept(outcome);

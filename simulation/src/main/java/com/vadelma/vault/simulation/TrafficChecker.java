@@ -122,9 +122,14 @@ final class TrafficChecker {
     return Objects.requireNonNull(shares.get(label), "label that was never written");
   }
 
-  @SuppressWarnings("ReferenceEquality") // One round sends one list of labels to all replicas.
-  private void checkPut(StorageMember node, Request.Put put) {
+  /** A round sends all replicas one list of labels and, unless it is coded, one array of shares. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isSameRound(Request.Put first, Request.Put second) {
+    return first.labels() == second.labels()
+        && (scenario.settings().dataPieces() > 1 || first.shares() == second.shares());
+  }
 
+  private void checkPut(StorageMember node, Request.Put put) {
     Invariant.ONE_ITEM_SIZE.check(
         put.shares().length == put.labels().size() * itemBytes,
         () -> put.shares().length + " bytes for " + put.labels().size() + " labels");
@@ -135,7 +140,7 @@ final class TrafficChecker {
       checkIdentifier(node, label.high());
       Share earlier = shares.putIfAbsent(label, new Share(put));
       Invariant.LABEL_WRITTEN_ONCE.check(
-          earlier == null || earlier.put.labels() == put.labels(), label::toString);
+          earlier == null || isSameRound(earlier.put, put), label::toString);
       Invariant.SHARES_ARE_DISTINCT.check(
           earlier != null
               || sharePrefixes.add(
