@@ -10,6 +10,7 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.Inventory.Content;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -130,11 +131,29 @@ final class Repairer {
           provider++) {
         if (extent.getState() != Extent.State.OPEN
             && lacksCopy(extent, provider)
+            && !hasBusySources(extent, provider)
             && !isUnderRepair(extent, provider)) {
           repairExtent(extent, provider);
         }
       }
     }
+  }
+
+  /** A lost node's extents share a few sources, its ring neighbors, which also serve clients. */
+  private boolean hasBusySources(Extent extent, int provider) {
+    IntList replicaIds = IntList.of(extent.getReplicas(provider));
+    int sharingCount = 0;
+    for (Task task : running) {
+      Extent other =
+          task.target().getProvider() == provider
+              ? context.pages.findExtent(task.extentNumber())
+              : null;
+      if (other != null
+          && Arrays.stream(other.getReplicas(provider)).anyMatch(replicaIds::contains)) {
+        sharingCount++;
+      }
+    }
+    return sharingCount >= MAX_REPAIRS_PER_NODE;
   }
 
   private void repairExtent(Extent extent, int provider) {
