@@ -309,6 +309,8 @@ final class FaultyCluster implements AutoCloseable {
       applyToNode(
           name, node -> setFileSizeLimit(node, "unlimited"), PostgresqlServer::killProcesses);
     }
+    // A gateway halts after EFBIG on its log, but possibly only after the limit is lifted.
+    cluster.killNodes(getGatewayNames().stream().filter(fullDiskNames::contains).toList());
     fullDiskNames.clear();
     startNodes(getAllNames());
     namesAllowedToExit.clear();
