@@ -40,6 +40,22 @@ checks its labels against the committed slots.
 
 ## Checks
 
+All 19 fault scenarios pass with k = 2 and with k = 4. At k = 4, `mixed` first failed twice with one seed,
+because a gateway had exited. The first run's log showed why: it had met the injected full disk, was
+paused, and halted as designed only 0.4 s after the fault had ended. The second run's log had no
+fatal error, but that fault also blocks the log. The suite now restarts such a gateway.
+
+The small leakage suite passes with k = 2 and with forwarding; it was not run with k = 4. One run each,
+before the pools were enlarged:
+
+| Test | k = 2 | Forwarding | Chance | Limit |
+| --- | --- | --- | --- | --- |
+| Label to record by a known store time, quiet | 0.054 | 0.059 | 0.125 | 0.10 |
+| By a known fetch time, quiet | 0.124 | 0.116 | 0.125 | 0.20 |
+| By two known times, Zipfian | 0.333 | 0.311 | 0.124 | 0.60 |
+| Labels across providers, by log order | 0.00012 | 0.00012 | 0.00012 | 0.001 |
+| Retired labels, with a trained classifier | 0.266 | 0.282 | 0.125 | 0.60 |
+
 On a local cluster with 10,000 records and k = 2 or 4, two nodes of every provider were killed and wiped
 at once, pair after pair until no original disk was left. Every record read back, and with k = 4 again after
 all gateway disks were wiped and recovered.

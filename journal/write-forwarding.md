@@ -37,6 +37,9 @@ saves nothing.
 
 ## Checks
 
+All 19 fault scenarios and the small leakage suite pass with forwarding. `erasure-coding.md` has the
+leakage figures of both options.
+
 In virtual time, with each node in turn paused for 500 ms, no request takes 100 ms. That test fails
 without the hedge timer.
 
