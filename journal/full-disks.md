@@ -35,6 +35,11 @@ The margin was 14 MiB there, less than a second of writes. On a 25 GB node it is
 rejections dropped pads, and new pads took the space that compaction then freed. A disk that is really full still needs
 added space; the reserve only keeps the shards from filling it.
 
+**A second deadlock.** A store was loaded into 400 MiB until it was refused, at 86% full, and then only read. It filled
+the disks: the budget had allowed for the pages, but not for the dead bytes that reads add. While stores are refused,
+the sweep may now go down to a factor of 1.25. The same run then read 62,000 records three times without a failure, and
+peaked at 394 MiB. That margin is thin. With its real segments, a node of this size reserves about 72 MiB, not 25.
+
 ## Where the bytes go
 
 In these runs live chunks took 31 times the record bytes, and files 36 to 40 times.

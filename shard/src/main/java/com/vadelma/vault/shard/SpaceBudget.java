@@ -18,8 +18,14 @@ final class SpaceBudget {
   /** A store smaller than this many pad pools would fence its pads before they are used. */
   private static final int MIN_PAD_POOLS_PER_STORE = 4;
 
-  /** Lack of space lowers the space factor no further, since packing may need 1.7. */
+  /** Stores are refused if this factor does not fit, since packing may need 1.7. */
   private static final double MIN_SPACE_FACTOR = 1.75;
+
+  /**
+   * The floor while stores are refused. Dead bytes at the nodes may still grow by more than their
+   * reserve, and a sweep that never reaches its target is better than a full disk.
+   */
+  private static final double EMERGENCY_SPACE_FACTOR = 1.25;
 
   /** How far the slots may grow beyond their number when space became low. */
   private static final double LOW_SPACE_GROWTH = 1.2;
@@ -47,7 +53,12 @@ final class SpaceBudget {
         Math.min(
             context.settings.spaceFactor() * context.records.estimateLivePages(),
             TARGET_UTILIZATION * diskSlotLimit);
-    double slots = nodes.isSpaceLow() ? getMinSlots() : Math.max(getMinSlots(), targetSlots);
+    double floorSlots =
+        Math.min(getMinSlots(), EMERGENCY_SPACE_FACTOR * context.records.estimateLivePages());
+    double slots =
+        isSpaceLow()
+            ? Math.clamp(targetSlots, floorSlots, getMinSlots())
+            : Math.max(getMinSlots(), targetSlots);
     return Math.max(
         Math.min(lowSpaceSlotLimit, (long) slots),
         (long) MIN_PAD_POOLS_PER_STORE * context.settings.minPadPoolSize());
