@@ -5,7 +5,6 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.Response.Reply;
 import com.vadelma.vault.protocol.WireFormat;
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads never wait for the writer thread. Deletions and listings take effect after all writes
  * that arrived before them, so a listing does not make a merely slower replica look incomplete.
  */
-public final class StorageService implements Closeable {
+public final class StorageService implements StorageEngine {
   static final int MAX_PENDING_REQUESTS = 8192;
 
   private static final int MAX_REPLY_BYTES = WireFormat.MAX_FRAME_BYTES / 2;
@@ -58,6 +57,7 @@ public final class StorageService implements Closeable {
   }
 
   /** Calls {@code callback} once, on any thread. Does not block. */
+  @Override
   public void handleRequest(Request request, Consumer<Reply> callback) {
     if (pendingCount.incrementAndGet() > MAX_PENDING_REQUESTS) {
       pendingCount.decrementAndGet();
@@ -102,12 +102,14 @@ public final class StorageService implements Closeable {
   }
 
   /** Returns the size of the share under {@code label}, or 0 if there is none. */
-  int getShareBytes(Label label) {
+  @Override
+  public int getShareBytes(Label label) {
     ShareLocation location = catalog.find(label);
     return location == null ? 0 : location.chunk().shareBytes;
   }
 
-  Reply createReply(@Nullable String failure) {
+  @Override
+  public Reply createReply(@Nullable String failure) {
     return failure == null
         ? new Response.Done(getState())
         : new Response.Rejected(getState(), failure);
