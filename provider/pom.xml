@@ -18,11 +18,5 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>10.2.1</version>
-      <classifier>linux64</classifier>
-    </dependency>
   </dependencies>
 </project>

@@ -1,6 +1,5 @@
 package com.vadelma.vault.common;
 
-import com.vadelma.vault.network.Variants;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -28,12 +27,6 @@ public final class NodeTls {
   public static final String PROVIDER_AUTHORITY_FILE = "provider-ca.pem";
 
   private static final String PROTOCOL = "TLSv1.3";
-
-  /** An experiment. Raft connections always use the JDK's TLS. */
-  private static final SslProvider SSL_PROVIDER =
-      Variants.getChoice("vadelma.tls", "boringssl", "jdk").equals("jdk")
-          ? SslProvider.JDK
-          : SslProvider.OPENSSL;
 
   private final X509TrustManager gatewayAuthority;
   private final X509TrustManager providerAuthority;
@@ -67,7 +60,7 @@ public final class NodeTls {
   public SslContext createClientContext(NodeIdentity server) {
     return buildContext(
         SslContextBuilder.forClient()
-            .sslProvider(SSL_PROVIDER)
+            .sslProvider(SslProvider.OPENSSL)
             .protocols(PROTOCOL)
             .endpointIdentificationAlgorithm(null)
             .keyManager(keyManager)
@@ -76,7 +69,7 @@ public final class NodeTls {
 
   /** Returns a builder for a server that asks for no client certificate. The caller adds ALPN. */
   public SslContextBuilder createHttpsServerBuilder() {
-    return SslContextBuilder.forServer(keyManager).sslProvider(SSL_PROVIDER);
+    return SslContextBuilder.forServer(keyManager).sslProvider(SslProvider.OPENSSL);
   }
 
   /** Returns the key manager, for libraries that build their own contexts. */

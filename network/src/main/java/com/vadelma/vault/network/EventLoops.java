@@ -12,13 +12,8 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUring;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 
@@ -26,10 +21,6 @@ import java.net.InetAddress;
 public final class EventLoops {
   private static final BackgroundResolverGroup RESOLVERS =
       new BackgroundResolverGroup(InetAddress::getAllByName);
-
-  /** An experiment. Netty throws if the kernel has no io_uring. */
-  private static final boolean USES_IO_URING =
-      Variants.getChoice("vadelma.transport", "epoll", "io_uring").equals("io_uring");
 
   private EventLoops() {}
 
@@ -52,24 +43,10 @@ public final class EventLoops {
   }
 
   private static IoHandlerFactory createHandlerFactory() {
-    if (USES_IO_URING) {
-      IoUring.ensureAvailability();
-      return IoUringIoHandler.newFactory();
-    }
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  private static Class<? extends SocketChannel> getChannelClass() {
-    if (USES_IO_URING) {
-      return IoUringSocketChannel.class;
-    }
-    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
-  }
-
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {
-    if (USES_IO_URING) {
-      return IoUringServerSocketChannel.class;
-    }
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
@@ -79,7 +56,7 @@ public final class EventLoops {
   public static Bootstrap createBootstrap(EventLoop eventLoop, int connectTimeoutMillis) {
     return new Bootstrap()
         .group(eventLoop)
-        .channel(getChannelClass())
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
         .resolver(RESOLVERS)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis);
   }

@@ -24,11 +24,11 @@ import org.slf4j.event.Level;
 final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
 
-  private final StorageEngine service;
+  private final StorageService service;
   private final @Nullable RequestLog requestLog;
   private @Nullable NodeIdentity peer;
 
-  ConnectionHandler(StorageEngine service, @Nullable RequestLog requestLog) {
+  ConnectionHandler(StorageService service, @Nullable RequestLog requestLog) {
     this.service = service;
     this.requestLog = requestLog;
   }

@@ -1,7 +1,6 @@
 package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.DurableFiles;
-import com.vadelma.vault.network.Variants;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -22,18 +21,12 @@ import java.util.regex.Pattern;
 final class FileDisk implements Disk {
   private static final Pattern FILE_NAME = Pattern.compile("segment-([0-9]{12})\\.log");
 
-  private static final String IO_MODE =
-      Variants.getChoice("vadelma.io", "buffered", "direct", "direct-writes");
-
   private final Path directory;
   private final FileStore fileStore;
 
   FileDisk(Path directory) throws IOException {
     this.directory = directory;
     fileStore = Files.getFileStore(directory);
-    if (!IO_MODE.equals("buffered") && fileStore.type().equals("tmpfs")) {
-      throw new IOException("vadelma.io is " + IO_MODE + ", but tmpfs ignores O_DIRECT");
-    }
   }
 
   Path getPath(long number) {
@@ -54,12 +47,8 @@ final class FileDisk implements Disk {
 
   @Override
   public File openFile(long number) throws IOException {
-    var file =
-        new ChannelFile(
-            FileChannel.open(getPath(number), StandardOpenOption.READ, StandardOpenOption.WRITE));
-    return IO_MODE.equals("buffered")
-        ? file
-        : new DirectFile(getPath(number), file, IO_MODE.equals("direct"));
+    return new ChannelFile(
+        FileChannel.open(getPath(number), StandardOpenOption.READ, StandardOpenOption.WRITE));
   }
 
   @Override

@@ -44,7 +44,7 @@ final class LogWriter {
     this.scheduler = scheduler;
     this.catalog = catalog;
     this.pool = pool;
-    buffer = DirectFile.allocateAligned(Math.min(MAX_COMMIT_BYTES, segmentBytes));
+    buffer = ByteBuffer.allocateDirect(Math.min(MAX_COMMIT_BYTES, segmentBytes));
   }
 
   /** Thread-safe. */

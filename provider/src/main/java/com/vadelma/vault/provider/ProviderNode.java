@@ -7,7 +7,6 @@ import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.EventLoops;
-import com.vadelma.vault.network.Variants;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.WireFormat;
 import io.netty.bootstrap.ServerBootstrap;
@@ -88,23 +87,17 @@ public final class ProviderNode implements Closeable {
     ExecutorService readers =
         Executors.newFixedThreadPool(READER_THREAD_COUNT, new DefaultThreadFactory("reader", true));
     resources.addFirst(readers::close);
-    StorageEngine service =
-        Variants.getChoice("vadelma.engine", "segments", "rocksdb").equals("rocksdb")
-            ? new RocksEngine(
-                directory.getPath().resolve("rocksdb"),
+    StorageService service =
+        StorageService.open(
+            new StorageEnvironment(
+                config.provider(),
                 RANDOM.nextLong(),
+                StorageSettings.fromConfig(config),
+                new FileDisk(directory.getPath()),
                 startThread("writer"),
-                readers)
-            : StorageService.open(
-                new StorageEnvironment(
-                    config.provider(),
-                    RANDOM.nextLong(),
-                    StorageSettings.fromConfig(config),
-                    new FileDisk(directory.getPath()),
-                    startThread("writer"),
-                    startThread("maintenance"),
-                    readers,
-                    new NettyStorageTransport(network, tls)));
+                startThread("maintenance"),
+                readers,
+                new NettyStorageTransport(network, tls)));
     resources.addLast(service);
     RequestLog requestLog = null;
     if (config.requestLog() != null) {
@@ -125,7 +118,7 @@ public final class ProviderNode implements Closeable {
       ProviderConfig config,
       EventLoopGroup network,
       NodeTls tls,
-      StorageEngine service,
+      StorageService service,
       @Nullable RequestLog requestLog) {
     SslContext context =
         tls.createServerContext(peer -> peer.isGateway() || peer.provider() == config.provider());

@@ -5,6 +5,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.Response.Reply;
 import com.vadelma.vault.protocol.WireFormat;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads never wait for the writer thread. Deletions and listings take effect after all writes
  * that arrived before them, so a listing does not make a merely slower replica look incomplete.
  */
-public final class StorageService implements StorageEngine {
+public final class StorageService implements Closeable {
   static final int MAX_PENDING_REQUESTS = 8192;
 
   private static final int MAX_REPLY_BYTES = WireFormat.MAX_FRAME_BYTES / 2;
@@ -57,7 +58,6 @@ public final class StorageService implements StorageEngine {
   }
 
   /** Calls {@code callback} once, on any thread. Does not block. */
-  @Override
   public void handleRequest(Request request, Consumer<Reply> callback) {
     if (pendingCount.incrementAndGet() > MAX_PENDING_REQUESTS) {
       pendingCount.decrementAndGet();
@@ -102,14 +102,12 @@ public final class StorageService implements StorageEngine {
   }
 
   /** Returns the size of the share under {@code label}, or 0 if there is none. */
-  @Override
-  public int getShareBytes(Label label) {
+  int getShareBytes(Label label) {
     ShareLocation location = catalog.find(label);
     return location == null ? 0 : location.chunk().shareBytes;
   }
 
-  @Override
-  public Reply createReply(@Nullable String failure) {
+  Reply createReply(@Nullable String failure) {
     return failure == null
         ? new Response.Done(getState())
         : new Response.Rejected(getState(), failure);

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 final class Zeros {
   private static final int MAX_WRITE_BYTES = 256 << 10;
   private static final int MAX_UNSYNCED_BYTES = 4 << 20;
-  private static final ByteBuffer ZEROS = DirectFile.allocateAligned(MAX_WRITE_BYTES);
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(MAX_WRITE_BYTES);
 
   private Zeros() {}
 
