@@ -1,11 +1,11 @@
 # Unlinkability: what each mechanism gains and costs
 
-[docs/security.md](../docs/security.md) has the current results. This entry has the control runs and
-the experiments behind page groups.
+[docs/security.md](../docs/security.md) has the current results. This entry has the control runs, the
+experiments behind each mechanism, and the effect of each setting.
 
 ## Each mechanism by itself
 
-From one `vadelma verify leakage --small`: real nodes, default page size, 4,000 records (12,000 for
+From one `vadelma verify leakage --small`, before the changes under "Shrinking the known leaks": real nodes, default page size, 4,000 records (12,000 for
 large-busy), one mechanism off in each run. Each cell is **on → off**. Written, read and stored count
 shares at one provider, without the backup. Chance is for the run with everything on.
 
@@ -94,17 +94,6 @@ in writes, but keeps most large records in gateway memory and makes a new leader
   the age of the pads. Looking for unread labels behind the cursor finds the leak.
 - **The first randomness test failed on its own fixture**, because it detected `java.util.Random`.
 
-## Open
-
-- The hottest-record test depends on round size: 0.160 at 24 operations per round, and 0.220, exactly
-  its limit, when overload made rounds bursty. Every version in a round gets an entry, although all but
-  the last are dead on arrival. Writing only the last should lower this row and save pages.
-- Two known times (0.316 of 0.33) and retired labels (0.114 of 0.12) have little margin at 79 operations
-  per round. Both fall as rounds grow: 0.248 and 0.054 at 138, in the control of fragment spreading.
-- Store and miss rounds could be made alike by reading one sweep group and one other group in every
-  quiet round. That doubles a quiet shard's reads to hide an aggregate rate, so it was not built.
-- Backup pages could take pads from the pool, but recovery must find all four labels without the directory.
-
 ## False alarms of the hedge check
 
 "A hedge repeats a whole get request" failed in 5 of 6 runs on an overloaded machine, with 2 to 6
@@ -115,3 +104,156 @@ partial requests of 85 to 216. The request logs showed two causes, both in the c
   missing, 4 to 39 in a run. That alone repaired one of the five runs.
 - After an election, the new leader's refill was counted as a hedge of its predecessor's requests.
   Only a repetition by the same leader counts now.
+
+The narrowed check still fails on a broken system. With `HedgedRead` changed so that its timer hedges
+only the first label, the faulty run reported 9 partial requests of 57. `RepeatedRequestChecksTest` keeps that case.
+
+## Labels in two rounds
+
+An overloaded cluster of 108 nodes once reported 83,376 of 1.8 million labels as written in two rounds
+([scaling.md](scaling.md)). Its logs are gone, so the cause was reproduced with the old checker, at 1,000 operations/s:
+
+| Faults | Repeated writes | Repeated reads |
+| --- | --- | --- |
+| Two gateways paused for 3 s each, so leaders change | 0 of 229,956 | 9,350 |
+| Then one provider node paused for 7 s | 2,624 of 433,156 | 9,374 |
+
+All 2,624 were equal requests that reached a second replica over 5 s after the first, which the checker
+took for another round. The gateway of that version had no code that sends a put again. So the likely
+cause is lagging nodes; the guess that changes of leader repeat writes was wrong. They repeat reads, by design.
+
+The checks on rounds used to be skipped for a whole run after one failed get or one election. They now
+run always, for each label: the ground truth says in which rounds a put left, and which page's get failed. On logs
+without ground truth, `--had-faults` checks writes without the time limit, and cannot check reads.
+
+## Shrinking the known leaks
+
+Figures in this section and the next are from the production shard classes in virtual time, with
+providers in memory, scored by the suite's tests at full size. That scratch driver is not in the
+repository. It gives exactly 100 operations per round on a loaded machine, and it agreed with a real cluster:
+0.321 against 0.318 for two known times, 0.099 against 0.098 for retired labels, 0.940 against 0.946 for store or
+miss. Each figure is one run. The standard error is about 0.007 for two known times, and 0.02 for 500 guesses.
+
+Together the changes cost no bytes: `simulation/run page-cost` on `hospital` with 100,000 records gave
+14.26 KB per operation before and 14.17 after. Disk space rose by 4.6%.
+
+### Store or miss, on a quiet shard
+
+A round without a miss used to read the sweep's group, which is recognizable by age.
+
+| Mechanism | Success (chance 0.26) | Writes/op |
+| --- | --- | --- |
+| The sweep replaces cover | 0.940 | 8.27 |
+| A store reads a random group, and the sweep reads only when it is behind | 0.384 | 8.78 |
+| **The same, and the sweep counts the slots in flight** | 0.290, 0.298 | 8.78, 8.69 |
+| The same, and the round's size is chosen before its store is packed | 0.280, 0.298 | 8.78, 8.69 |
+
+The earlier estimate that this doubles a quiet shard's reads was wrong: random reads retire most groups
+before the sweep reaches them. The remaining 0.384 was first blamed on the backup's size. The cause was that a miss is
+answered before its round commits and a store after, so the sweep saw 8 more pages in the round after a store.
+
+### Backup labels
+
+| Mechanism | Small quiet run | Cost |
+| --- | --- | --- |
+| Four shares leave together | 0.642 | |
+| Batches padded to 8 pages (calculated, not built) | 0.125 | up to 7 pages every 50 ms |
+| **A pool of 32 pads in each backup extent** | 0.014 | 32 pages per extent: 0.0001 per `hospital` operation |
+
+These two scores are from real clusters. Recovery has no directory, which had seemed to rule out a pad pool. It needs none if the choices
+are a keyed function of the page id: the reader repeats them in order.
+
+Backup requests stay recognizable, because their extents are never read and are deleted out of write order.
+Sending them inside rounds would not change that. They would have to lie in data extents and be read
+by the sweep, and recovery could then find them only by reading whole data extents. That was not built.
+
+### Dead pages
+
+Clients never ask for a dead page, so dead pages collected among those that only the sweep reads. For each requested
+page, a busy round now draws one unread page and reads it if it is dead. Nothing is relocated, and the sweep has one read fewer later.
+
+| Test | Before | After |
+| --- | --- | --- |
+| Hottest record, two seeds (chance 0.095) | 0.236, 0.202 | 0.182, 0.140 |
+| Two versions, the same runs | 0.052, 0.032 | 0.040, 0.006 |
+| Overwritten pages, the same runs (chance 0.032) | 0.214, 0.220 | 0.100, 0.068 |
+| Writes/op | 0.883 | 0.886, 0.888 |
+
+Writing only the last version of a record in a round, with the larger pad pool, then gave 0.092 for the hottest record.
+
+### Two known times, on a busy shard
+
+The closing share of a stored record is written in the round of the store, and is read in the round of the miss.
+Among the 20 or so other misses of that round, a label of that exact age is rare. Only a second label of
+that age lowers the precision of selective guesses, and reading it relocates a page.
+
+| Change, each by itself unless stated | Two times | 500 best guesses | Retired labels | Writes/op | Stored shares |
+| --- | --- | --- | --- | --- | --- |
+| None: pad pool 0.10, relocation floor 1,000 | 0.321 | 0.788 | 0.099 | 0.362 | 344,000 |
+| A decoy of the same age and closing provider, for 4% of misses | 0.312 | 0.780 | 0.097 | 0.372 | 343,000 |
+| The same for every miss | 0.158 | 0.490 | 0.067 | 0.581 | 345,000 |
+| Groups of 8 for every miss | 0.064 | 0.126 | 0.027 | 2.050 | 345,000 |
+| A decoy only if a dead page of that age exists | 0.274 | 0.708 | 0.101 | 0.360 | 347,000 |
+| Dead pages at random times | 0.307 | 0.784 | 0.099 | 0.364 | 346,000 |
+| Pad delays spread a third wider | 0.304 | 0.834 | 0.095 | 0.360 | 354,000 |
+| Pad pool 0.20 | 0.307 | 0.872 | 0.058 | 0.358 | 412,000 |
+| Relocation floor 4,000 | 0.291 | 0.656 | 0.101 | 0.357 | 348,000 |
+| Dead pages, pad pool 0.14 and floor 3,000 | 0.259 | 0.712 | 0.076 | 0.358 | 374,000 |
+| **Dead pages, pad pool 0.125 and floor 2,000**, with one version per round | 0.271 | 0.704 | 0.087 | 0.347 | 362,000 |
+
+So 3% more writes gain nothing measurable, halving the precision costs 60%, and 0.13 costs 5.7 times the writes. This leak stays.
+
+- Dead decoys are free, but they raised the test of popular records from 0.16 to 0.31.
+- A larger pad pool makes selective guesses better, probably because fewer young pads are in use to imitate a closing share.
+- The floor's saving in writes is not real: the cache kept its size here. A larger floor also lengthens a new leader's refill,
+  so it grows with the store only up to twice its setting.
+- That bound makes the gain small on large shards. With 800,000 records, two known times gave 0.329, the 500 best guesses 0.904, and retired labels 0.100.
+- Packing each store with relocated entries came afterwards, and took two known times back to 0.296.
+
+## The effect of each setting
+
+`./vadelma verify leakage --workload busy,quiet --set KEY=VALUE` runs these on real clusters. Bold figures exceed the limit of
+the default workload. Busy, at 10,000 operations/s:
+
+| Setting | Two times | 500 best | Retired labels | The same, trained | Popular records | Overwritten pages | Fragments, 8 rounds | Writes/op | Reads/op | Stored shares |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Limit | 0.33 | | 0.12 | | 0.35 | | 0.05 | | | |
+| Defaults, but a round delay of 10 ms (100 operations per round) | 0.296 | 0.744 | 0.090 | 0.094 | 0.268 | 0.152 | 0.016 | 0.335 | 0.334 | 361,000 |
+| Round delay 6 ms (60 per round) | **0.364** | 0.812 | **0.149** | 0.151 | 0.278 | 0.158 | 0.010 | 0.343 | 0.342 | 363,000 |
+| Round delay 3 ms (30 per round) | **0.474** | 0.898 | **0.293** | 0.300 | 0.272 | 0.132 | 0.022 | 0.346 | 0.343 | 362,000 |
+| Seeded shares | **0.342** | 0.810 | 0.090 | 0.168 | **0.390** | 0.164 | 0.016 | 0.337 | 0.336 | 362,000 |
+| The same, on a real cluster | **0.356** | 0.772 | 0.089 | 0.165 | **0.384** | 0.162 | 0.024 | 0.338 | 0.337 | 361,000 |
+| Seeded shares, `pad_pool_fraction` 0.4 | 0.313 | 0.780 | 0.039 | 0.082 | **0.384** | 0.124 | 0.016 | 0.338 | 0.333 | 539,000 |
+| Dead pages are not read | 0.292 | 0.750 | 0.099 | 0.101 | 0.258 | 1.000 | 0.030 | 0.336 | 0.307 | 361,000 |
+| Earlier relocation: `relocation_floor` 100, so 200 entries | 0.314 | 0.956 | 0.088 | 0.090 | 0.242 | 0.108 | 0.028 | 0.342 | 0.342 | 361,000 |
+| Later relocation: `relocation_floor` 8,000 | 0.255 | 0.622 | 0.094 | 0.096 | 0.260 | 0.162 | 0.024 | 0.322 | 0.321 | 367,000 |
+
+Chance for the first four columns is 0.03 at 10 ms, 0.05 at 6 ms and 0.10 at 3 ms. For popular records it is 0.33, and 0.23 with the large pad pool.
+
+Quiet:
+
+| Setting | Store time | Fetch time | Two times | Retired labels | Relocation | Writes/op |
+| --- | --- | --- | --- | --- | --- | --- |
+| Limit | 0.10 | 0.20 | 0.33 | 0.16 | 0.03 | |
+| Defaults | 0.051 | 0.128 | 0.123 | 0.101 | 0.000 | 8.60 |
+| Seeded shares | **0.111** | 0.128 | 0.128 | 0.101 | 0.000 | 8.60 |
+| Seeded shares, `pad_pool_fraction` 0.4 | **0.110** | 0.133 | 0.124 | 0.098 | 0.000 | 8.64 |
+| Dead pages are not read | 0.049 | 0.127 | 0.127 | 0.099 | 0.002 | 8.63 |
+| `relocation_floor` 100 | 0.048 | 0.129 | 0.139 | 0.100 | 0.000 | 8.95 |
+| `relocation_floor` 8,000 | 0.055 | 0.127 | 0.127 | 0.100 | 0.002 | 6.22 |
+
+- Operations per round matter more than any other setting. A shard between quiet and busy leaks most.
+- The tests ignored item sizes at first, and so could not have seen what seeded shares reveal. They now use them.
+- Seeds do not make a large pad pool free. An extent mixes pads and closing shares, and stays until the last page that uses one of its
+  pads is swept. A pool of 0.4 therefore stores 49% more of both. It cannot be much larger, or the sweep would fence pads before their use.
+
+## Open
+
+- The adaptive round delay lengthens rounds on an overloaded machine, so the suite then understates the busy rows: 0.227 for two known
+  times at 142 operations per round, against 0.284 at 100. The suite prints the round size but does not bound it.
+- The test of popular records scores below chance on the busy run, because it trains on the older half of the items and
+  scores the younger, and the reverse. With random halves it gave 0.394 at a chance of 0.330. Its limit of 0.35 dates from a chance of 0.215,
+  before stores were packed with relocated entries. The suite reports both forms.
+- That packing also weakened the control of the write-order sweep, to between 0.22 and 0.37 against a limit of 0.30, and one whole run failed on it.
+  The control now uses the test of overwritten pages on the same run: over four seeds, 0.10 to 0.15 with the mechanism and 0.57 to 0.73 without.
+  That limit, 0.35, and the limit for store or miss, 0.40, were set after seeing results.
