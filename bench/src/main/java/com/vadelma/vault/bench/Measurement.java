@@ -40,9 +40,19 @@ final class Measurement {
   private final List<Second> series = new ArrayList<>();
   private volatile String lastError = "";
 
-  /** The latency of one type of operation. A failed operation is infinitely slow. */
+  /**
+   * The latency of one type of operation. A failed operation is infinitely slow.
+   *
+   * @param countsByMs by latency, rounded up to milliseconds; generators' counts can be added
+   */
   record Latency(
-      long count, double p50Ms, double p99Ms, double p999Ms, double maxMs, double shareOver100Ms) {}
+      long count,
+      double p50Ms,
+      double p99Ms,
+      double p999Ms,
+      double maxMs,
+      double shareOver100Ms,
+      Map<Long, Long> countsByMs) {}
 
   /** The operations that ended in one second. The latencies are those of the successful ones. */
   record Second(int second, long successes, long errors, double p99Ms, double maxMs) {}
@@ -149,10 +159,22 @@ final class Measurement {
                     getMillis(histogram, 99),
                     getMillis(histogram, 99.9),
                     getMillis(histogram, 100),
-                    (double) slowCount / count));
+                    (double) slowCount / count,
+                    countByMillis(histogram)));
           }
         });
     return summaries;
+  }
+
+  private static Map<Long, Long> countByMillis(Histogram histogram) {
+    var counts = new LinkedHashMap<Long, Long>();
+    for (var value : histogram.recordedValues()) {
+      counts.merge(
+          Math.ceilDiv(value.getValueIteratedTo(), 1000),
+          value.getCountAtValueIteratedTo(),
+          Long::sum);
+    }
+    return counts;
   }
 
   private Histogram getHistogram(OperationType type) {

@@ -83,6 +83,9 @@ class WorkloadModelTest {
     measurement.recordError(OperationType.FETCH, new IllegalStateException());
     assertThat(measurement.isWithinLimit(60_000)).isFalse();
     assertThat(measurement.summarizeLatencies().get("fetch").maxMs()).isInfinite();
+    Measurement.Latency latency = measurement.summarizeLatencies().get("fetch");
+    assertThat(latency.countsByMs().values().stream().reduce(Long::sum)).hasValue(latency.count());
+    assertThat(latency.countsByMs().keySet()).anyMatch(millis -> millis >= 3_600_000);
   }
 
   private static int[] countDraws(KeyChooser keys, Duration time) {
