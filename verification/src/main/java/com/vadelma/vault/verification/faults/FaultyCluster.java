@@ -298,6 +298,11 @@ final class FaultyCluster implements AutoCloseable {
     }
   }
 
+  /** A gateway halts after EFBIG on its log, but after a pause or a short fault it does so late. */
+  void killGatewaysWithFullDisks() throws IOException {
+    cluster.killNodes(getGatewayNames().stream().filter(fullDiskNames::contains).toList());
+  }
+
   /** Ends every fault and starts the nodes that are down. */
   void endAllFaults() throws IOException {
     checkNoUnexpectedExit();
@@ -309,8 +314,6 @@ final class FaultyCluster implements AutoCloseable {
       applyToNode(
           name, node -> setFileSizeLimit(node, "unlimited"), PostgresqlServer::killProcesses);
     }
-    // A gateway halts after EFBIG on its log, but possibly only after the limit is lifted.
-    cluster.killNodes(getGatewayNames().stream().filter(fullDiskNames::contains).toList());
     fullDiskNames.clear();
     startNodes(getAllNames());
     namesAllowedToExit.clear();

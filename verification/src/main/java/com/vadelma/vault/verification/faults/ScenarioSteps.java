@@ -214,10 +214,14 @@ final class ScenarioSteps {
         case 6 ->
             cluster.damageDisks(
                 drawSubset(unreliableNames), drawElement(List.of(DiskDamage.values())), random);
-        default -> cluster.endAllFaults();
+        default -> {
+          cluster.killGatewaysWithFullDisks();
+          cluster.endAllFaults();
+        }
       }
       Thread.sleep(random.nextLong(FAULT_DURATION.toMillis() * 3 / 4));
     }
+    cluster.killGatewaysWithFullDisks();
   }
 
   /** Returns one gateway and one node of each native provider. */
