@@ -15,6 +15,16 @@ All four concern repair, and only the first showed to a client. The others were 
 read the nodes' disks and traffic and do not trust the status. The fault suite on real processes
 found none of them.
 
+## Found by an independent client
+
+| Bug | Effect | Found by | Fix |
+| --- | --- | --- | --- |
+| Store A was superseded by store S, whose idempotency key was still unused. A failing conditional store between them had the same key and saved its 412 under it, so S got 422. | **An acknowledged store was lost.** A got 200 and was never written. | Reading `WriteApplier`; then 7 records in 128,868 recorded calls | An unwritten store with its successor's key is rejected, and so written. |
+| A paused leader woke after it was deposed, listed a node, and took its successor's extents for proof of a lost directory. | On a healthy cluster, clients and the log were told to run `vadelma recover`. | 9 answers in two recorded runs; then 46 of 150 seeds, with the new invariant `NO_FALSE_RECOVERY_REQUEST` | The leader stops at once, but asks for a recovery only after it has committed another entry. |
+
+The suites missed both: their workload never reuses a key for another request, and they accepted
+any cause of a refusal. `DirectoryTest` now holds the first.
+
 ## An idle shard's space
 
 `SPACE_IS_BOUNDED` failed in 1 of 40,000 seeds, with 1,219 stored pages against a limit of 1,176. The

@@ -46,9 +46,9 @@ blocks, each on the newest commit at its start. [bugs-found.md](bugs-found.md) e
 | 20,000 to 29,999 | 2 | A stale orphan deletion; the `SPACE_IS_BOUNDED` case |
 | 30,000 to 39,999 | 1 | The same stale orphan deletion, before its fix |
 
-## The independent check after the last fix
+## The first independent check
 
-A reviewer who wrote none of the code repeated the check on commit 2a2738a, which has the last change
+A reviewer who wrote none of the code repeated the check on commit 2a2738a, after a change
 to the sweep. The machine had 32 cores and a load average near 200.
 
 | Run | Result |
@@ -91,3 +91,61 @@ and `--postgresql` were not repeated.
 
 `verify faults` used to skip clock-jumps with exit code 0 when libfaketime was missing. It now exits
 with code 2 before it starts a node, unless `--scenario` leaves that scenario out.
+
+## The independent check of unwritten stores, early pages and erasure coding
+
+A reviewer who wrote none of the code used a client and a checker that share no code with the
+repository. Twelve tasks each send bursts of 2 to 9 concurrent requests to one record, at random gateways:
+stores of up to 70 KB, fetches and deletes, with conditions and with idempotency keys that are sent twice at
+once, repeated later or reused for another request. Another 24 tasks create and fetch other records through
+a 1 MiB cache.
+
+The faults follow each other, with repair in between:
+
+- Two nodes of one provider pause for 100 to 500 ms, which commits thousands of pages early in each run.
+- They are killed during such a pause, together with a gateway, or with one node of each provider that
+  is then rolled back, or with both, the gateway rolled back too.
+- Each gateway pauses for 0.7 to 3 s. A provider freezes for 4 s. Every process is killed.
+- Last, all gateway disks are destroyed under load, and `recover` runs with one node of each provider down.
+
+| Promise | Check |
+| --- | --- |
+| Durable, Linearizable, Deleted, no torn write, atomic conditions, refusals without effect, at most once | An exhaustive search for an order of each record's calls, with a read-back of every record |
+| Refuses | No answer to a call that lies within the outage |
+| ETags and idempotency | One ETag for each body and the reverse; one result for each key |
+| Statuses and routing | Only documented statuses, `Retry-After` with 503, and `Vadelma-Shard` as the routing key computes it |
+| Recovery | A second read-back shows every acknowledged delete, and every store but those of the last second |
+| Service and redundancy return | The status is healthy after each fault, and stores resume after deletes free a full disk |
+
+The checker rejected all 20 corruptions of each of eight kinds: a stale version, an undone delete, foreign bytes,
+a lost record, a refused store that took effect, two results for one key, an answer during the outage, and
+an old version after the recovery.
+
+| Commit | Cluster | Calls | Records with a violation |
+| --- | --- | --- | --- |
+| 4dd8f2c | Default; no reused keys | 204,637 | 0 |
+| 4dd8f2c | `forward_writes=1` | 128,868 | **7**: [a lost store](bugs-found.md#found-by-an-independent-client), unrelated to forwarding |
+| 1bdd0c6 | `data_pieces=2` | 159,173 | 0 |
+| 1bdd0c6 | 256 MiB nodes, filled until stores were refused | 226,951 | 0, but not healthy for 120 s while full, so three faults did not run |
+| 12b99a5 | The same | 191,749 | 0 |
+
+In the fourth run the status was not recorded in enough detail to tell low space, which counts as degraded,
+from a repair backlog. It was healthy after the deletes and the recovery. A history cannot show Unlinkable, erasure
+or tail latency, and SIGKILL does not test fsync.
+
+### Second reading of changes to tests since 0150e2a
+
+| Change | Verdict |
+| --- | --- |
+| The `WRITE_ORDER_SWEEP` control moved to overwritten pages | As strict for the product: the old row and limit stay, and a row is added. But the popular-records test has lost its only control, and the new limit was calibrated on results. |
+| Popular records, trained on a random half, without a limit | An addition. It scores 0.386 (chance 0.316) at 100 operations per round, above the 0.35 that the original test must meet, and the original scores below chance. That limit says little. |
+| Write-once and read-once are checked for each label | Stricter: a fault no longer waives a run, and read-once has a control. Late copies of a put are allowed, but the ground truth must show one sending round. |
+| Backup labels and round type have limits; classifiers get item sizes | Stricter |
+| `FaultChecks` counts a hedge from `data_pieces` copies; `MarkerExperiment` skips a piece's row byte | Unchanged for copies, and right for pieces |
+| `DirectoryChecker` uses the quorum k + 1, and checks early pages | Unchanged for slots; stricter, since all four shares of an early page are checked. Mutation 8 is caught. |
+| `TrafficChecker` compared a round's label lists instead of its requests | Looser: two replicas could get different bytes. It compares the shares again, except under erasure coding. |
+| `RecoveryChecker` counts unwritten stores | As strict |
+| Seeds draw forwarding and erasure coding | Wider, but only 4 seeds in 9 now use the default. |
+| `FaultyCluster.endAllFaults` killed each gateway whose disk was full | Looser: it hid a gateway that neither halts nor recovers. Only mixed does so now, and full-gateway-disks is as before. |
+| The proxy looks up a connection's owner only if its server is partitioned, in shared scans | As strict: the same directions are blocked. |
+| The stored-data fixture was regenerated; `LayeringTest` has the module `network` | As strict; nothing was released. |
