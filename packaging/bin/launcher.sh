@@ -40,8 +40,8 @@ run_jar() {
       read -ra extra_options <<<"${VADELMA_PROVIDER_OPTS:-}"
       ;;
     bench)
-      # A pause of the generator would count as latency.
-      options=(-XX:+UseZGC -XX:-ZUncommit -Xms2g -XX:+AlwaysPreTouch)
+      # A pause of the generator would count as latency, and so would the faults of a growing heap.
+      options=(-XX:+UseZGC -XX:-ZUncommit -Xms2g -XX:SoftMaxHeapSize=2g -XX:+AlwaysPreTouch)
       read -ra extra_options <<<"${VADELMA_OPTS:-}"
       ;;
     import | export | verify | recover | audit)
