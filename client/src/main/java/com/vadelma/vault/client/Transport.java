@@ -123,6 +123,9 @@ final class Transport implements AutoCloseable {
   public void close() {
     if (!isClosed()) {
       forEachPool(ConnectionPool::close);
+      for (ConnectionPool pool : probePools) {
+        eventLoops.getFirst().execute(pool::close);
+      }
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
   }

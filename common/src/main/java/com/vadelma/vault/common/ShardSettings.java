@@ -77,7 +77,7 @@ public record ShardSettings(
     }
   }
 
-  /** Creates settings with full-length shares. */
+  /** Creates settings with the defaults of {@code padSeedBytes} and the components after it. */
   public ShardSettings(
       int pageBytes,
       double spaceFactor,

@@ -67,7 +67,7 @@ abstract class Link extends ByteToMessageDecoder {
   private static final int MAX_UNSENT_BYTES = 16 << 20;
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Counting intervals, not time, keeps a pause of this process from condemning its peers. */
+  /** Counting intervals, not time, keeps a pause of this process from timing out its peers. */
   private static final int MAX_SILENT_INTERVALS = 11;
 
   /** The heartbeat period of an idle link grows by one interval for this many gateways. */
