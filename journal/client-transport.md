@@ -15,7 +15,8 @@ Export streams use blocking JDK sockets, which give backpressure without more co
 
 **Routing.** Clients have no keys, so they cannot compute shards. A map from id to shard would keep
 ids in memory and allocate for each request. A direct-mapped `int[]` of hash fingerprints does
-neither, and a collision costs one forwarding hop. `import` sees each id once and turns it off.
+neither, and a collision costs one forwarding hop. `import` sees each id once and turns it off. Clients
+that may read all ids later got a [routing key](scaling.md#a-routing-key-for-clients).
 
 **Refused or unknown.** The tempting rule, to report the last attempt's status, is wrong: after a
 timeout, a later 503 says nothing about the first attempt. Unknown therefore persists until the shard

@@ -43,6 +43,7 @@ public final class Benchmark {
   private final CheckedOperations operations;
   private final SplittableRandom seeds;
   private final Queue<Integer> deletedIndexes = new ConcurrentLinkedQueue<>();
+  private final Queue<Integer> deferredIndexes = new ConcurrentLinkedQueue<>();
   private final AtomicInteger createdCount = new AtomicInteger();
   private final List<RunReport> runs = new ArrayList<>();
 
@@ -109,6 +110,7 @@ public final class Benchmark {
     if (!options.loadOnly) {
       measureRuns();
     }
+    deletedIndexes.addAll(deferredIndexes);
     List<Integer> deleted = List.copyOf(deletedIndexes);
     runBulkPhase(
         "restore", deleted.size(), (arrival, task) -> storeRecord(arrival, deleted.get(task)));
@@ -328,7 +330,11 @@ public final class Benchmark {
       return arrival -> operations.storeRecord(arrival, createdCount.getAndIncrement());
     }
     return new MixedTraffic(
-        operations, new KeyChooser(options, random), !options.unconditional, deletedIndexes);
+        operations,
+        new KeyChooser(options, random),
+        !options.unconditional,
+        deletedIndexes,
+        deferredIndexes);
   }
 
   private CompletableFuture<Boolean> storeRecord(Arrival arrival, int recordIndex) {

@@ -21,18 +21,27 @@ public final class MixedTraffic implements Traffic {
   private final KeyChooser keys;
   private final boolean conditional;
   private final Queue<Integer> deletedIndexes;
+  private final Queue<Integer> deferredIndexes;
   private final AtomicReference<@Nullable Observation> latestFetch = new AtomicReference<>();
 
-  /** {@code deletedIndexes}, shared by all threads, holds the records to be created again. */
+  /**
+   * Both queues are shared by all threads.
+   *
+   * @param deletedIndexes the records to be created again by the next stores
+   * @param deferredIndexes receives those whose creation failed. Trying them again would direct
+   *     ever more of the stores at one overloaded shard.
+   */
   MixedTraffic(
       CheckedOperations operations,
       KeyChooser keys,
       boolean conditional,
-      Queue<Integer> deletedIndexes) {
+      Queue<Integer> deletedIndexes,
+      Queue<Integer> deferredIndexes) {
     this.operations = operations;
     this.keys = keys;
     this.conditional = conditional;
     this.deletedIndexes = deletedIndexes;
+    this.deferredIndexes = deferredIndexes;
   }
 
   @Override
@@ -52,7 +61,8 @@ public final class MixedTraffic implements Traffic {
     if (draw < FETCH_SHARE + DELETE_SHARE) {
       return operations
           .deleteRecord(arrival, recordIndex)
-          .thenAccept(outcome -> markDeletedIf(outcome != WriteState.REFUSED, recordIndex));
+          .thenAccept(
+              outcome -> enqueueIf(outcome != WriteState.REFUSED, deletedIndexes, recordIndex));
     }
     if (conditional && draw < FETCH_SHARE + DELETE_SHARE + CONDITIONAL_STORE_SHARE) {
       Observation seen = latestFetch.getAndSet(null);
@@ -64,14 +74,15 @@ public final class MixedTraffic implements Traffic {
     if (deletedIndex != null) {
       return operations
           .storeRecord(arrival, deletedIndex)
-          .thenAccept(outcome -> markDeletedIf(outcome != WriteState.APPLIED, deletedIndex));
+          .thenAccept(
+              outcome -> enqueueIf(outcome != WriteState.APPLIED, deferredIndexes, deletedIndex));
     }
     return operations.storeRecord(arrival, recordIndex);
   }
 
-  private void markDeletedIf(boolean possiblyAbsent, int recordIndex) {
+  private static void enqueueIf(boolean possiblyAbsent, Queue<Integer> queue, int recordIndex) {
     if (possiblyAbsent) {
-      deletedIndexes.add(recordIndex);
+      queue.add(recordIndex);
     }
   }
 }
