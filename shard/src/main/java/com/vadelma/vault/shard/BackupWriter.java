@@ -32,6 +32,9 @@ final class BackupWriter {
   /** Stores wait for a backup that is older than this, which bounds the loss window. */
   private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(900);
 
+  /** The time that {@link #canAnswerNewStore} allows for a log entry to commit. */
+  private static final long COMMIT_MARGIN_NANOS = MILLISECONDS.toNanos(300);
+
   private static final int TARGET_BATCH_BYTES = 512 << 10;
   private static final int MAX_IDLE_ENTRY_COUNT = 256;
 
@@ -124,6 +127,11 @@ final class BackupWriter {
     } else {
       awaitBackup(action);
     }
+  }
+
+  /** Returns whether a store proposed now would be answered even if the backup did not advance. */
+  boolean canAnswerNewStore() {
+    return context.nanoTime() - completeNanos < MAX_LAG_NANOS - COMMIT_MARGIN_NANOS;
   }
 
   /** Returns whether the backup can continue only with a checkpoint, as after a recovery. */

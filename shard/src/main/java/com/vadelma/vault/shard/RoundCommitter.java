@@ -60,14 +60,23 @@ final class RoundCommitter {
     return round;
   }
 
-  /** The barrier stands in for the late provider's reply, which a store must wait for. */
-  void proposePagesOfLateRounds() {
+  /**
+   * The barrier stands in for the late provider's reply, which a store must wait for. That provider
+   * also stalls {@code backup}. Once stores would wait for it they stay unproposed, so that a
+   * timeout refuses them instead of leaving their outcome unknown.
+   */
+  void proposePagesOfLateRounds(BackupWriter backup) {
     while (!timelyRounds.isEmpty()
         && (timelyRounds.element().finished
             || context.nanoTime() - timelyRounds.element().startNanos > lateDelay.getNanos())) {
       PendingRound round = timelyRounds.remove();
       if (!round.finished) {
-        context.barrier.await(round::proposeDurablePages);
+        context.barrier.await(
+            () -> {
+              if (backup.canAnswerNewStore()) {
+                round.proposeDurablePages();
+              }
+            });
       }
     }
   }

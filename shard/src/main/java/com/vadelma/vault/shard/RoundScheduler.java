@@ -73,7 +73,7 @@ final class RoundScheduler {
     long allowedPages = parts.sweeper.getAllowedPages();
     parts.padPool.updateTargetSize(allowedPages);
     parts.allocator.openExtents(allowedPages);
-    parts.committer.proposePagesOfLateRounds();
+    parts.committer.proposePagesOfLateRounds(parts.backup);
     while (parts.nodes.getUnreachableProviders().isEmpty() && hasDataWork(writable)) {
       boolean full = isFull();
       if (!full && nextDataRoundNanos - now > 0) {
