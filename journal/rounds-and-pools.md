@@ -47,7 +47,7 @@ a page behind it, and that page would pin its extent for ever. Entering only fen
 cursor in the directory at all.
 
 **A store waits for all four providers.** With durable pads it could wait for its closing provider
-alone, but a round would then need up to four log entries. That variant was not built.
+alone, but a round would then need up to four log entries. It does so only when a provider is [late](late-providers.md).
 
 **The barrier is a ticket counter.** Any log entry and any provider request sent after a request
 arrived vouches for it. A fetch therefore waits for a read and a commit in parallel, never for an

@@ -33,8 +33,7 @@ At a fixed 0.73 GB/s, direct had p99 1.2 ms and buffered 1.0 ms.
 | Direct | 56,000 | 31 |
 | Direct, beside saturating writes (which fell to 1,268 MB/s) | 31,000 | 23 |
 
-RocksDB was not measured. On paper it writes each share at least twice, to its WAL and to a table or
-blob file, which exceeds the limit by itself.
+[throughput.md](throughput.md) compares RocksDB and direct I/O in a whole cluster.
 
 ## Decisions
 

@@ -1,6 +1,6 @@
 # Finding the bottleneck on one machine
 
-All runs here are tuning runs on an otherwise idle 32-vCPU virtual machine: `hospital`, 100,000
+These are tuning runs on an otherwise idle 32-vCPU virtual machine. Unless stated: `hospital`, 100,000
 records, 8 to 10 s per rate, one run each, with caches somewhat above the 5% budget. They choose
 between options. [docs/performance.md](../docs/performance.md) has the figures by the rules.
 
@@ -82,12 +82,88 @@ for 6 s over 3 GB, at 1,625 to 1,907 MB/s. For 40 s over 25 GB it gives 677 MB/s
 host cache no longer absorbs the writes. So the cluster saturates at the disk's sustained rate, the
 tuning runs were flattered, and only fewer bytes can raise it.
 
-Still open: at 22,000 operations/s, well below saturation, the store p99 over 120 s was 47 ms. The
-disk's own p99 at its limit was 11 ms. Whether the rest comes from the disk, from checkpoints or from
-unlinking segment files on a file system mounted with `discard` is not known.
+### The disk has a 12 GB write cache and then gives 500 MB/s
 
-## Not built
+At 22,000 operations/s, well below saturation, the store p99 over 120 s was still 47 ms. The guesses
+were checkpoints and the unlinking of segment files. Both were wrong. Per-second series showed two
+regimes that alternate every 10 s or so, with a sync p99 of 3 ms in one and 50 ms in the other, and
+`fio` shows the same without the product (12 writers, direct, 152 KiB and a sync each):
 
-Erasure coding inside a provider, forwarding inside a provider, separate hot and cold sweep
-generations, a RocksDB engine, io_uring and the JDK's TLS. On paper a (2, 2) code over four nodes writes two thirds of the
-bytes, the largest gain in sight, but it needs a fourth node per provider and a repair that decodes.
+| Footprint | Offered MB/s | Result |
+| --- | --- | --- |
+| 2.4 GB | unlimited | 1,833 MB/s for all 30 s |
+| 25 GB | unlimited | 1,330 to 1,880 for 10 s, and 450 to 850 for the other 40 s |
+| 25 GB | 785 | held for 20 s, then about 505 |
+| 25 GB | 569 | held for 24 s, then about 525 |
+
+The host probably throttles writers once its page cache holds about 12 GB of dirty data. Hosts differ:
+another machine sustained 1,750 MB/s over 25 GB, and 1,270 two hours later. There the first buffered
+pass ran at half speed, while the guest's page cache touched new memory.
+
+So the later tuning runs use 30,000 or 40,000 records, which fit in that cache. Most still have a stall
+of 2 to 5 s about 30 s after the first write, so the tables give the median of the per-second p99.
+
+## Wake-ups and garbage collection
+
+`hospital` at 60,000/s on 40,000 records, one run of 12 s each. CPU is µs per operation.
+
+| Option | Gateway CPU | Store p50 ms | Kept |
+| --- | --- | --- | --- |
+| ZGC, 4 HTTP and 4 storage threads, flushes paced by timers | 174 | 20 | |
+| Generational Shenandoah with huge pages | 171 | 20 | no |
+| G1 with huge pages: the reference for the rows below | 159 | 16.8 | no |
+| HTTP threads poll once a millisecond under load | 138 | 15.0 | yes |
+| 2 HTTP and 2 storage threads (and the serial collector in providers) | 132 | 13.3 | 2 storage threads |
+
+Pacing halved the HTTP threads' context switches, from 28,000 to 13,000 a second. Four HTTP threads
+stay for reconnect storms: a handshake costs a gateway about 2 ms.
+
+G1 looked like a gain until its log was read. With a goal of 10 ms it shrank the young generation and
+paused each gateway for 10 to 14 ms, 0.5 to 2.5 times a second, which sets the p99. The generator's own
+G1 paused 9 ms, 0.75 times a second, and that counted as latency. With ZGC in both, the median
+per-second p99 at 50,000/s was 19 to 23 ms in seven of nine runs; the other two lost 1.6 and 3 cores to
+the hypervisor. Gateway heaps of 2 and 4 GiB did not differ. Without a soft limit the generator's ZGC
+heap grew, and it stalled for 4 to 7 s; the stalls ended with the limit.
+
+**Three-page records set the store p99.** They are 1.1% of the records, and a round of under 24 pages
+could not take all three fragments. Rounds now draw ready relocations forward to make room. Since
+then, stores of one, two and more pages have a p50 within 1.1 ms of each other at the shard.
+
+## Trade-offs, one at a time
+
+`hospital` at 45,000/s on 30,000 records, a new cluster and one run of 12 s for each row, in the order
+shown, over 20 minutes. The compilers were still busy, so CPU is about 30 µs above that
+of a long run. Steal is the cores that the hypervisor withheld; latency follows it more than any
+option, so only large differences mean anything. Rows marked † are switches in commit 2139676.
+
+| Option | Gateway, provider CPU µs | Disk KB/op | Median per-second p99 ms | Steal |
+| --- | --- | --- | --- | --- |
+| defaults | 203, 99 | 11.8 | 48 | 3.8 |
+| `SCHED_BATCH` | 186, 99 | 12.4 | 27 | 0.3 |
+| io_uring instead of epoll † | 207, 87 | 11.6 | 55 | 5.1 |
+| the JDK's TLS instead of BoringSSL † | 202, 102 | 12.2 | 34 | 1.0 |
+| direct reads and writes † | 153, 102 | 11.5, and 8.6 read | 55 | 0.0 |
+| direct writes only † | 177, 98 | 11.7, and 9.4 read | 38 | 0.4 |
+| RocksDB with blob files † | 175, 151 | 23.2 | 128 | 2.1 |
+| defaults | 190, 91 | 12.1 | 34 | 2.4 |
+| `SCHED_BATCH` | 190, 92 | 12.4 | 32 | 1.3 |
+| the barrier's log entry proposed when the round leaves | 167, 86 | 13.2 | 21 | 0.0 |
+| `forward_writes=1` | 158, 117 | 12.6 | 23 | 0.0 |
+| `data_pieces=2`, 16 provider nodes | 177, 109 | 9.1 | 36 | 0.0 |
+| `data_pieces=4`, 24 provider nodes | 187, 151 | 7.2 | 27 | 0.1 |
+| `pad_seed_bytes=32` | 157, 77 | 4.4 | 20 | 0.2 |
+| round delay 10 ms | 172, 77 | 12.0 | 29 | 0.3 |
+| defaults | 174, 89 | 12.8 | 23 | 0.0 |
+| `SCHED_BATCH` | 179, 90 | 12.6 | 24 | 0.5 |
+| round delay 2 ms, which adapts up to 4 | 197, 108 | 14.0 | 35 | 0.9 |
+
+- **RocksDB** writes every share twice, and **direct I/O** turns every read into disk traffic. Both lose.
+- **io_uring** and **`SCHED_BATCH`** are within the noise. **The JDK's TLS** costs about a tenth more CPU.
+- **Proposing early** took 0.9 ms off the fetch p50 and nothing off the p99s, and stores set the limit.
+- **Forwarding** moves CPU from gateways to providers and saves no disk bytes.
+- **Erasure coding** is the largest cut in bytes that keeps full-length shares. It needs more nodes and
+  CPU, and the benchmark's rules ask for three copies, so it is an option.
+
+The † options change nothing that a gateway sends, so the leakage suite was not run with them or with
+the early log entry. [unlinkability.md](unlinkability.md), [pages-per-operation.md](pages-per-operation.md),
+[erasure-coding.md](erasure-coding.md) and [write-forwarding.md](write-forwarding.md) have the others' effects.
