@@ -1,10 +1,17 @@
 # Scaling out
 
 [docs/scaling.md](../docs/scaling.md) has the machines and the main figures. This page has what
-changed because of them, the other runs, and what was not run. All timing on separate machines fitted
-into 17 minutes, so every figure is one run, and most are short.
+changed because of them, the other runs, and what was not run. Every figure is one run, and most are
+20 to 30 s long. Latencies are the fetch / store p99 in ms.
 
-## The round floor filled the gateways' links
+## First attempt: 12 million records
+
+With 8-core gateways and 2-core providers, `hospital` saturated at 14,099, 24,869, 49,550 and 117,307
+operations/s on 48, 96, 192 and 384 cores. The largest served 64,000/s at 117 / 139, and no run with a
+3 ms round trip met 50 ms. The two single-threaded processes that carry a virtual machine's network
+were at 60 to 87% on the gateways, so the guess was that bytes were the limit.
+
+### The round floor filled the gateways' links
 
 The first run, with 2 shards per gateway and 4 ms rounds, wrote 0.91 pages per operation and read
 0.58 as cover, even at saturation. The floor alone is 110 MB/s per shard at that delay, and each
@@ -25,7 +32,7 @@ per gateway and 6 ms. Eight clusters of 48 cores then ran side by side, for 12 s
 The delay did better at 2,500 clients and worse at 400, and saved no pages. The clusters' heaps were
 probably at different stages of growth (see below), so the rates prove little. It was dropped.
 
-## Random placement multiplies requests
+### Random placement multiplies requests
 
 Each extent used to get three random nodes of a provider. A round of 16 reads then needs 4 `Get`
 requests with 3 nodes per provider, 14 with 6, 26 with 12 and 39 with 24. With each shard on its own
@@ -36,46 +43,15 @@ by size used the ring. Disk use at 12 million records was 8.1 to 9.3 GiB per nod
 The cost: a shard's arc is at the same position in every provider, so two providers that collude
 can match their shards. The times of the rounds already tell them that.
 
-## Heap growth took most of the shard thread
+### Heap growth took most of the shard thread
 
 While loading, a shard thread spent 5.2 of 7.4 CPU seconds in the kernel, with 233,000 page faults,
 or 22 µs each. ZGC grew the heap to its 19 GB limit over about three minutes, and whichever thread
 first touched a page paid for it. The runs at 48, 96 and 192 cores were all in that period, which is
 probably why the later run with a 10 ms round trip had a lower p99 than the first with 3 ms. The
-deployment guide now recommends a fixed, pre-touched heap. Only the fault run used one.
+package now fixes and touches each node's heap at start.
 
-## What limits the largest cluster
-
-At 64,000 operations/s, a gateway's shard thread was 30 to 45% busy and no HTTP thread was over 20%.
-The two single-threaded processes that carry the virtual machine's network were at 60 to 87%, and
-steal time was up to a core. Every client waits for the slowest of 24 such gateways. The test network
-is therefore the likely limit, but no run on a real network has confirmed that.
-
-## Open-loop runs with a 3 ms round trip
-
-`hospital`; 20 s each, and 12 s at 384 cores, with 10,000 connections. None met 50 ms.
-
-| Cores | Offered | Served | Fetch / store p99 ms | Failed |
-| --- | --- | --- | --- | --- |
-| 48 | 10,000 | 9,943 | 59 / 80 | 0 |
-| 48 | 14,000 | 13,926 | 233 / 272 | 0 |
-| 48 | 18,000 | 17,955 | 420 / 481 | 0 |
-| 96 | 20,000 | 19,527 | 170 / 202 | 0 |
-| 96 | 28,000 | 27,908 | 141 / 155 | 0 |
-| 96 | 36,000 | 33,704 | 2,447 / 2,507 | 0 |
-| 192 | 40,000 | 39,525 | 364 / 411 | 0 |
-| 192 | 56,000 | 55,237 | 266 / 277 | 0 |
-| 192 | 72,000 | 57,333 | infinite | 33,539 |
-| 384 | 56,000 | 55,624 | 1,818 / 1,825 | 6 |
-| 384 | 80,000 | 76,682 | 4,956 / 4,973 | 0 |
-| 384 | 105,600 | 89,473 | infinite | 7,759 |
-| 384 | 136,000 | 103,007 | infinite | 16,291 |
-
-The rows at 384 cores came right after the load phase, which stored 12 million records at 61,000/s.
-One shard changed its leader during the first of them, without any injected fault. The 120 s run at
-64,000/s followed.
-
-## 9 gateways and 108 provider nodes
+### 9 gateways and 108 provider nodes
 
 A functional run put 3 gateways on each of 3 machines and 9 nodes on each of 12 machines with 2 vCPUs.
 The cluster was healthy after 86 s, and the history check passed on 35,028 calls. The four exact
@@ -85,11 +61,144 @@ of leader, timeouts and lagging nodes, and the checker has since learned to tell
 reads, but the repeats were not traced to these causes. A later run without faults, on 3 gateways and
 12 nodes, had no repeat in 1.2 million written and 901,000 read labels.
 
+## Second attempt: wake-ups, not bytes
+
+The guess was wrong. A 4-core machine sent 640 MB/s to 12 peers, and a message cost it about 200 µs
+whether it had 100 bytes or 74 KB. A 4-core gateway at 3,300 operations/s made 28,000 context switches
+a second, and its threads waited in the run queue twice as long as they ran. It was 60% busy at 1,700
+operations/s and 71% at 5,900. So the fixed cost of a round dominates, and Raft's threads alone took a
+quarter of the JVM's time.
+
+The disks were not the limit. A synced 64 KiB write took 0.55 ms when appending and 0.17 ms when
+overwriting, and an uncached read 0.1 ms.
+
+### Machine shapes
+
+24 gateway cores, 24 providers of 1 core, 600,000 records, 2,000 clients:
+
+| Gateways | Operations/s | Pages written per operation | Limit |
+| --- | --- | --- | --- |
+| 12 × 2 cores | 13,368 | 0.89 | CPU, and the cover traffic of 12 shards |
+| 6 × 4 cores | 35,386 | 0.39 | Run queues: 78 / 102 at 16,000/s with 14 ms rounds |
+| 3 × 8 cores | 14,805, with 46% steal time on one | 0.41 | The tunnel: 44 / 63 at 16,000/s, but 85% busy at 22,000/s |
+
+All later runs used 6 cores. Two shards per gateway were not tried again, since they double the rounds.
+
+### Options
+
+Five clusters of 3 gateways and 20 providers ran side by side, at 16,000 operations/s over HTTP/2.
+Steal time moved the latency more than most options did, so it is listed, for the worst gateway. CPU is
+µs per operation on the whole machines.
+
+| Option | Steal | Gateway CPU | Provider CPU | Latency | Kept |
+| --- | --- | --- | --- | --- | --- |
+| 6 ms rounds | 14% | 556 | 483 | 43 / 59 | as the minimum |
+| 10 ms rounds: the reference for the next five rows | 9%, generator 40% | 486 | 467 | 69 / 89 | |
+| HTTP/1.1 | 8% | 552 | 503 | 68 / 90 | both work |
+| One HTTP and one storage thread | 6% | 485 | 517 | 39 / 57 | no |
+| G1 | 37% | 533 | 481 | 185 / 250 | no |
+| `forward_writes = 1` | 3% | 428 | 620 | 31 / 60 | no |
+| `SCHED_BATCH` | 4% | 502 | 463 | 29 / 41 | yes |
+| Routing key, `SCHED_BATCH`, 10 ms rounds, on a later build | 10% | 518 | 534 | 42 / 64 | yes |
+| Then adaptive delay and early relocation, two clusters | 13%, 5% | 472, 488 | 483, 499 | 35 / 51, 28 / 39 | yes |
+| Then G1 | 4% | 475 | 493 | 33 / 45 | no |
+| Then G1 and `data_pieces = 2` | 4% | 538 | 456 | 40 / 54 | no |
+
+- **`SCHED_BATCH`** was also switched on and off in six running gateways. Stores over 50 ms went from
+  3.5% to 2.1% and back to 4.4%, and each gateway was at its lowest with it.
+- **G1** saved no CPU here. With 5 million directory entries it paused 10 to 20 ms every second.
+- **The round delay** follows the commit time up to twice the setting, and settled at 8 to 12 ms.
+- **Early relocation.** The store p99 was 12 to 20 ms above the fetch p99. About 1% of records have
+  three or more fragments, and a round under 16 pages takes one of each. A busy round now grows with
+  relocations that would be written a little later anyway, so a record still supplies at most an eighth.
+  That costs 5% more pages at 3,300 operations/s per shard (0.360 to 0.379, in virtual time). It was not
+  timed apart from the adaptive delay, and a gap of 11 to 16 ms remains.
+
+### A routing key for clients
+
+A client learned an id's shard only from an earlier response, so with 32 gateways 97% of first requests
+were forwarded. An unkeyed hash would tell providers which shard holds an id. So the tag's 32 shard bits
+now have their own key, which goes only to credentials that could learn any id's shard by fetching it.
+The other 64 bits stay secret. Three gateways could not show its gain, and no larger cluster ran without it.
+
+### Background traffic
+
+Each gateway sent 10 heartbeats a second on 6 links to every other one and polled each 10 times. Each
+shard listed all nodes at once every 2 s, probed them every second, and counted nodes × extents five
+times a second for its status. These are now spread out and bounded. The build with that change also
+had the generator on ZGC, so the gain below belongs to both.
+
+| Cores | Saturation before, after | Offered/s | Latency before, after |
+| --- | --- | --- | --- |
+| 48 | 40,269, 41,490 | 13,126 | 58 / 99, 40 / 55 |
+| 96 | 85,079, 84,273 | 26,252 | 45 / 65, 36 / 51 |
+| 192 | 149,796, 158,226 | 52,504 | 45 / 66, 43 / 56 |
+
+### Fan-out against forwarding
+
+| Cores | Design | Saturation | Gateway CPU | Provider CPU | Latency at the rate above |
+| --- | --- | --- | --- | --- | --- |
+| 96 | Fan-out | 84,273 | 338 | 346 | 36 / 51 |
+| 96 | Forwarding | 68,921 | 370 | 472 | 41 / 68 |
+| 192 | Fan-out | 158,226 | 346 | 371 | 43 / 56 |
+| 192 | Forwarding | 133,862 | 399 | 480 | 48 / 87 |
+
+Forwarding cut a gateway's bytes from 23 to 9 KB per operation, but not its messages, and it nearly
+doubled the providers'. Fan-out stays the default.
+
+### Leakage checks on a cluster's logs
+
+The first check of a 48-core run's logs failed: 21 labels were "written in different requests". The copy
+had dropped each log's last line, and all 21 were in the three requests that it had cut. With each log's
+last request removed whole, all six checks passed.
+
+## The rehearsal and its prediction
+
+One eighth of the full cluster held 7.5 million records, so each machine had its full volume. Uncached
+reads cost the providers 10 to 20% more CPU. It loaded 29,895 records/s and saturated at 42,578
+`hospital` and 14,061 `uniform` operations/s. Times eight, it predicted:
+
+| Measure | Predicted | Measured |
+| --- | --- | --- |
+| Load | 239,000/s | about 130,000/s, until some generators had finished |
+| `hospital` at 105,000/s | 46 / 59 to 58 / 87 | 56 / 81 |
+| `hospital` at 210,000/s | 71 / 96, no error | 205,411/s served, 0.7% failed |
+| Loss of a gateway | requests wait up to 6 s | about 3 s, then its successor was overloaded |
+
+So the 50 ms limit was not expected to hold. The rehearsal missed that the slowest of 32 hosts is much
+slower than the slowest of 4. It also showed repair saturating a lost node's four ring neighbors, with
+only five possible targets. A shard now runs two repairs at most from the same sources; that limit was
+not timed against the old code. Wider placement would spread repair, at more requests per round.
+
+## What went wrong at full size
+
+- **The load phase made a retry storm.** 20,000 closed-loop clients all ended up at the slowest shard,
+  which got 75,000 requests/s and stored 2,800. With the client's own retries it was worse: 700 per shard.
+  Refused bodies filled the tunnel that the providers' replies also use. The load phase now backs off.
+  The gateway still reads every body that it refuses, so a storm like that still lowers its throughput.
+- **The mixed workloads made another.** A refused creation of a deleted record went back into the queue
+  that each store polls first. After a gateway machine was lost, its successor got 3,800 stores/s instead
+  of 1,400, and 3% of all requests were refused in two later runs at 105,000/s. Those runs were stopped
+  for the fix, so that series has no final report or count of wrong answers. At 40,000/s one generator had 45 / 67.
+- **Four runs are void.** A script left an earlier generator running on one partition. The two reported
+  each other's writes as 12,956 wrong answers; the other 18 generators whose reports were collected had none.
+- **The `uniform` runs reported 9 absent records**, which by the rules voids them too. They followed
+  killed generators without `--allow-missing`. The directory then had 69 records fewer than 60 million,
+  of which those runs were expected to meet 6.
+- **Machines were lost without any injected fault**: four provider nodes, a gateway and a generator.
+  The first three nodes were repaired 8 minutes after the third was lost. The gateway came back on
+  an empty disk, as did three that were replaced for their steal time.
+
+## Records shrink under the benchmark
+
+The mean record size of a 600,000-record store fell by 9% in ten minutes, which looked like an error in
+the directory's accounting. On a local cluster of 40,000 records it went from 2,041 to 1,797 bytes in 45 s,
+and back to 2,116 with `--no-conditional`. A conditional store replaces the record of the latest fetch,
+and large records probably finish last. This is not fixed. At 60 million records the mean stayed above 2,060.
+
 ## Not run
 
-- 60 million records, which need about 6.5 TB; the 96 provider machines had 2.3 TB free.
-- Any rate of 210,000/s, and the faults at 105,000/s; they ran at 32,000/s.
-- Pauses of 200 ms on every provider node.
-- Three runs of 120 s in steady state at any size, and the sizes with pre-touched heaps.
-- Forwarding inside a provider instead of the gateway's fan-out; it is not built.
+- Three runs of 120 s without a fault at one rate, and any `uniform` run of 120 s.
+- `hospital` in a closed loop at full size, and rates between 105,000 and 210,000/s.
 - Leakage checks, and with them the check for label collisions, on the logs of the largest cluster.
+- Any run on dedicated machines or a real network.
