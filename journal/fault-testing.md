@@ -128,6 +128,12 @@ an old version after the recovery.
 | 1bdd0c6 | `data_pieces=2` | 159,173 | 0 |
 | 1bdd0c6 | 256 MiB nodes, filled until stores were refused | 226,951 | 0, but not healthy for 120 s while full, so three faults did not run |
 | 12b99a5 | The same | 191,749 | 0 |
+| 2b2b632 | Default; each fault twice | 306,682 | 0 of 21,495 |
+
+The last run follows both fixes and a3f0efe. On that commit, simulation seeds 810,000 to 810,999 all passed.
+Two of its fetches got `page_unreadable` while nodes restarted after a rollback, probably because the old copy
+answered before the other two were up. Both records were intact at their next fetch, but the log had already
+told the operator to restore the provider's disks. That message was not changed.
 
 In the fourth run the status was not recorded in enough detail to tell low space, which counts as degraded,
 from a repair backlog. It was healthy after the deletes and the recovery. A history cannot show Unlinkable, erasure
