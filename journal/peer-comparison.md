@@ -40,6 +40,19 @@ records/s.
 The highest rate within the limit lies between 2,500 and 3,900 operations/s for `hospital`, and
 between 2,600 and 3,400 for `uniform`. The peer saturates at about 34,000 and 26,000.
 
+## On the same machine as the vault
+
+Directly after the vault's sustained runs, with 3,072 MB of WAL per primary, a new cluster and one run of
+70 s each. The rates were a fifth of 26,000 and half of 5,000. The cluster took 22 GB, so more WAL would
+have fitted.
+
+| Workload | Operations/s | Fetch p50 / p99 ms | Store p50 / p99 ms | Within 25 ms |
+| --- | --- | --- | --- | --- |
+| `hospital` | 5,199 | 1.2 / 4.5 | 4.3 / 27 | no, narrowly |
+| `uniform` | 2,504 | 1.1 / 2.3 | 3.4 / 56 | no, through one stall of half a second |
+
+With this much WAL the peer's limit for `hospital` is probably near 5,000, and the `uniform` run proves little.
+
 ## Limits of these figures
 
 - Each row is one run, and shorter than the 120 s that a headline figure needs. Treat the rates

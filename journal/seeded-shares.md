@@ -15,4 +15,5 @@ The guess was a fourfold cut; it is threefold, since the backup, the Raft log an
 not shrink. At 80,000 operations/s it had no errors and a p99 of 128 ms.
 
 It stays off. Items have two sizes, which breaks invariant 6: a provider knows which items are closing
-shares, and so the round in which their pages were written. The leakage suite was not run with it.
+shares, and so the round in which their pages were written. It exceeds three leakage limits; see
+[unlinkability.md](unlinkability.md#the-effect-of-each-setting).
