@@ -167,3 +167,10 @@ option, so only large differences mean anything. Rows marked † are switches in
 The † options change nothing that a gateway sends, so the leakage suite was not run with them or with
 the early log entry. [unlinkability.md](unlinkability.md), [pages-per-operation.md](pages-per-operation.md),
 [erasure-coding.md](erasure-coding.md) and [write-forwarding.md](write-forwarding.md) have the others' effects.
+
+## Open
+
+Right after saturating `uniform`, `hospital` at 10,000 and 20,000/s wrote 44 and 26 KB per operation, more
+than the network carried, and missed the latency limit. The store shrank from 68 to 55 times its live
+bytes meanwhile, so the likely cause is the zeroing of surplus segment files, which is paced for each
+node and not for a disk that twelve nodes share.
