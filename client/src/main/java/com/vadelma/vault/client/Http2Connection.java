@@ -1,5 +1,6 @@
 package com.vadelma.vault.client;
 
+import com.vadelma.vault.network.CoalescedTask;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -32,11 +33,12 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
   private int capacity;
   private boolean retired;
-  private boolean flushScheduled;
+  private final CoalescedTask flushTask;
 
   private Http2Connection(ConnectionPool pool, Channel channel) {
     this.pool = pool;
     this.channel = channel;
+    flushTask = new CoalescedTask(channel.eventLoop(), channel::flush);
     handler =
         new Http2ConnectionHandlerBuilder()
             .server(false)
@@ -52,7 +54,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   /** Starts HTTP/2. The connection joins {@code pool} when the gateway's settings arrive. */
   static void install(ConnectionPool pool, Channel channel) {
-    new Http2Connection(pool, channel).scheduleFlush();
+    new Http2Connection(pool, channel).flushTask.requestRun();
   }
 
   @Override
@@ -87,7 +89,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     exchange.abortAction =
         () -> {
           handler.resetStream(context, streamId, Http2Error.CANCEL.code(), context.newPromise());
-          scheduleFlush();
+          flushTask.requestRun();
           // The connection itself may be dead.
           retire();
         };
@@ -109,20 +111,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
       ByteBuf body = Unpooled.wrappedBuffer(request.body());
       handler.encoder().writeData(context, streamId, body, 0, true, context.newPromise());
     }
-    scheduleFlush();
-  }
-
-  private void scheduleFlush() {
-    if (!flushScheduled) {
-      flushScheduled = true;
-      channel
-          .eventLoop()
-          .execute(
-              () -> {
-                flushScheduled = false;
-                channel.flush();
-              });
-    }
+    flushTask.requestRun();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.http;
 
+import com.vadelma.vault.network.CoalescedTask;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -42,12 +43,13 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
   private final Http2ConnectionHandler handler;
   private final ChannelHandlerContext handlerContext;
   private final Map<Integer, StreamResponder> streams = new HashMap<>();
-  private boolean flushScheduled;
+  private final CoalescedTask flushTask;
   private int idleSeconds;
 
   @SuppressWarnings("this-escape") // Frames arrive only after the constructor has returned.
   Http2Session(Channel channel, LoopContext context) throws Http2Exception {
     this.context = context;
+    flushTask = new CoalescedTask(context.getLoop(), channel::flush);
     quota = new ConnectionQuota(context.getBudget());
     handler =
         new Http2ConnectionHandlerBuilder()
@@ -68,7 +70,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
         .decoder()
         .flowController()
         .incrementWindowSize(handler.connection().connectionStream(), CONNECTION_WINDOW_BYTES);
-    scheduleFlush();
+    flushTask.requestRun();
   }
 
   @Override
@@ -157,20 +159,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
         Http2Error.NO_ERROR.code(),
         Unpooled.EMPTY_BUFFER,
         handlerContext.newPromise());
-    scheduleFlush();
-  }
-
-  private void scheduleFlush() {
-    if (!flushScheduled) {
-      flushScheduled = true;
-      context
-          .getLoop()
-          .execute(
-              () -> {
-                flushScheduled = false;
-                handlerContext.channel().flush();
-              });
-    }
+    flushTask.requestRun();
   }
 
   private final class StreamResponder implements Responder {
@@ -214,7 +203,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
       if (isClosed()) {
         return handlerContext.newFailedFuture(new ClosedChannelException());
       }
-      scheduleFlush();
+      flushTask.requestRun();
       return handler
           .encoder()
           .writeHeaders(handlerContext, streamId, headers, 0, last, handlerContext.newPromise());
@@ -226,7 +215,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
         content.release();
         return handlerContext.newFailedFuture(new ClosedChannelException());
       }
-      scheduleFlush();
+      flushTask.requestRun();
       return handler
           .encoder()
           .writeData(handlerContext, streamId, content, 0, last, handlerContext.newPromise());
@@ -243,7 +232,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
       if (handlerContext.channel().isWritable()) {
         Http2Error error = responseComplete ? Http2Error.NO_ERROR : Http2Error.CANCEL;
         handler.resetStream(handlerContext, streamId, error.code(), handlerContext.newPromise());
-        scheduleFlush();
+        flushTask.requestRun();
       } else {
         // A client that does not read its socket would not see the reset either.
         handlerContext.close();

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.network.CoalescedTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.network.CoalescedTask;
 import com.vadelma.vault.shard.Operation;
 import io.github.bucket4j.Bucket;
 import io.netty.buffer.ByteBuf;

@@ -1,4 +1,4 @@
-package com.vadelma.vault.gateway.routing;
+package com.vadelma.vault.network;
 
 import java.util.concurrent.Executor;
 
@@ -6,17 +6,17 @@ import java.util.concurrent.Executor;
  * Coalesces requests to run a flush. It runs once, after the tasks that its thread has queued, so
  * one system call or hand-off serves all of them. Confined to the executor's thread.
  */
-final class CoalescedTask {
+public final class CoalescedTask {
   private final Executor executor;
   private final Runnable flush;
   private boolean scheduled;
 
-  CoalescedTask(Executor executor, Runnable flush) {
+  public CoalescedTask(Executor executor, Runnable flush) {
     this.executor = executor;
     this.flush = flush;
   }
 
-  void requestRun() {
+  public void requestRun() {
     if (!scheduled) {
       scheduled = true;
       executor.execute(this::runFlush);
