@@ -26,9 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @ExtendWith(SharedCluster.class)
 class ImportRoundTripTest {
-  /** Synthea records, which are not part of the repository. */
-  private static final Path FHIR_DIRECTORY =
-      Path.of(System.getenv().getOrDefault("VADELMA_FHIR_DIRECTORY", "../shared/data/fhir"));
+  /** May name a directory of FHIR {@code .ndjson.gz} files that replace the generated records. */
+  private static final String FHIR_DIRECTORY_VARIABLE = "VADELMA_FHIR_DIRECTORY";
 
   /** {@code get} reads every record in this JVM, and this many in a process of its own. */
   private static final int CLI_SAMPLE_COUNT = 4;
@@ -44,10 +43,11 @@ class ImportRoundTripTest {
 
   @Test
   void importedRecordsReturnByteForByteAlsoAfterEveryProcessIsKilled() throws IOException {
+    String fhirDirectory = System.getenv(FHIR_DIRECTORY_VARIABLE);
     List<Path> files =
-        Files.isDirectory(FHIR_DIRECTORY)
-            ? listFiles(FHIR_DIRECTORY, ".ndjson.gz")
-            : List.of(generateSamples());
+        fhirDirectory == null
+            ? List.of(generateSamples())
+            : listFiles(Path.of(fhirDirectory), ".ndjson.gz");
     Map<String, byte[]> expected = readResources(files);
     System.out.println(
         "importing " + expected.size() + " records from " + files.getFirst().getParent());
