@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -45,16 +46,40 @@ class BenchTest {
   }
 
   @Test
-  void laterRunReusesRecordsAndDetectsLostAndForeignOnes() throws IOException {
+  void laterRunReusesRecordsAndDetectsLostForeignAndStaleOnes() throws IOException {
     String options = "--dataset reused --records 200 --partition-count 2 --partition 1 ";
+    runBench(0, options + "--load-only");
+    byte[] staleBody = cluster.client.get("bench/reused/7").orElseThrow().body();
     runBench(0, options + "--workload uniform --clients 8 --no-conditional");
-    runBench(0, options + "--reuse --load-only");
 
     cluster.client.delete("bench/reused/1");
     cluster.storeRecords(
-        Map.of("bench/reused/3", cluster.client.get("bench/reused/5").orElseThrow().body()));
+        Map.of(
+            "bench/reused/3",
+            cluster.client.get("bench/reused/5").orElseThrow().body(),
+            "bench/reused/7",
+            staleBody));
     assertThat(runBench(1, options + "--reuse --load-only").path("wrong_answers").asInt())
-        .isEqualTo(2);
+        .isEqualTo(3);
+  }
+
+  @Test
+  void runningGeneratorExcludesAnotherAndSavesItsStateOnSigterm() throws IOException {
+    String options = "--dataset stopped --records 100 ";
+    String command =
+        "bench --rate 100 --warmup 0 " + options + "--cluster " + cluster.nodes.getClusterFile();
+    Process generator = TestCluster.buildCommand(List.of(command.split(" "))).start();
+    try {
+      assertThat(generator.errorReader().lines().anyMatch(line -> line.startsWith("load:")))
+          .isTrue();
+      assertThat(cluster.runCli(("bench " + options).split(" ")).errorText())
+          .contains("another generator has locked");
+      generator.toHandle().destroy();
+      assertThat(generator.inputReader().readLine()).contains("\"interrupted\":true");
+    } finally {
+      generator.destroyForcibly();
+    }
+    assertThat(runBench(0, options + "--reuse --load-only").path("load").isNull()).isTrue();
   }
 
   private JsonNode runBench(int expectedExitCode, String options) throws IOException {

@@ -95,6 +95,10 @@ final class TestCluster implements AutoCloseable {
 
   /** Runs the command with exactly {@code arguments}. */
   static CommandResult runVadelma(byte[] input, List<String> arguments) throws IOException {
+    return CommandResult.run(buildCommand(arguments), input);
+  }
+
+  static ProcessBuilder buildCommand(List<String> arguments) {
     var command =
         new ArrayList<>(
             List.of(
@@ -105,7 +109,7 @@ final class TestCluster implements AutoCloseable {
     command.addAll(arguments);
     var builder = new ProcessBuilder(command);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    return CommandResult.run(builder, input);
+    return builder;
   }
 
   /** Runs curl with the cluster's CA and token. */

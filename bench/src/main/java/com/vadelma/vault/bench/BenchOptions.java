@@ -1,6 +1,7 @@
 package com.vadelma.vault.bench;
 
 import com.vadelma.vault.client.RecordLimits;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -77,13 +78,17 @@ public final class BenchOptions {
 
   @Option(
       names = "--reuse",
-      description = "Skip the load phase: an earlier run has loaded --dataset.")
+      description =
+          "Continue with the records of earlier runs, and expect the versions that they left.")
   boolean reuse;
 
   @Option(
-      names = "--allow-missing",
-      description = "With --reuse, accept records that an interrupted run left deleted.")
-  boolean allowMissing;
+      names = "--state-dir",
+      paramLabel = "DIR",
+      description =
+          "Where the expected versions are saved for --reuse (default: the directory of --cluster,"
+              + " or of --token-file with --urls).")
+  @Nullable Path stateDirectory;
 
   @Option(
       names = "--load-only",
@@ -116,7 +121,7 @@ public final class BenchOptions {
       names = "--seed",
       paramLabel = "N",
       description =
-          "Seed of bodies and traffic; must differ between runs on one dataset (default: random).")
+          "Seed of traffic and bodies; must differ between loads of one dataset (default: random).")
   long seed = new SecureRandom().nextLong() >>> 16;
 
   @Option(

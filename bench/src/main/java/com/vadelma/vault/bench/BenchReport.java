@@ -17,6 +17,8 @@ public record BenchReport(
     Hardware hardware,
     @Nullable BulkReport load,
     @Nullable BulkReport readBack,
+    ExpectedRecords expectedRecords,
+    boolean interrupted,
     long highestRateWithinLimit,
     long wrongAnswers,
     List<String> wrongAnswerExamples,
@@ -25,6 +27,22 @@ public record BenchReport(
 
   /** A phase that visits a fixed number of records; failed attempts are repeated. */
   record BulkReport(int records, long recordsPerSecond, long failedAttempts) {}
+
+  /** How many records must have one exact version, must be absent, or have several valid states. */
+  record ExpectedRecords(int present, int absent, int ambiguous) {
+    static ExpectedRecords countRecords(FreshnessChecker checker, int recordCount) {
+      int absent = 0;
+      int ambiguous = 0;
+      for (int index = 0; index < recordCount; index++) {
+        if (checker.isAmbiguous(index)) {
+          ambiguous++;
+        } else if (checker.isAbsencePossible(index, checker.getFloor(index))) {
+          absent++;
+        }
+      }
+      return new ExpectedRecords(recordCount - absent - ambiguous, absent, ambiguous);
+    }
+  }
 
   /** The generator's machine. */
   record Hardware(int cores, long memoryMib, String system, String javaVersion) {

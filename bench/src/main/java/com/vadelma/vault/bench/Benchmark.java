@@ -23,10 +23,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the phases of a benchmark: load, reach steady state, measure, restore and read back. */
+/** Runs the phases of a benchmark: load, reach steady state, measure, read back and restore. */
 public final class Benchmark {
   private static final int DEFAULT_MAX_CONNECTIONS = 4096;
   private static final int MAX_ROUTE_CACHE_SIZE = 1 << 26;
@@ -40,10 +43,11 @@ public final class Benchmark {
   private final VaultClient monitoringClient;
   private final ResourceMonitor resources;
   private final PrintStream progress;
+  private final BooleanSupplier stopRequested;
+  private final FreshnessChecker checker;
   private final CheckedOperations operations;
   private final SplittableRandom seeds;
   private final Queue<Integer> deletedIndexes = new ConcurrentLinkedQueue<>();
-  private final Queue<Integer> deferredIndexes = new ConcurrentLinkedQueue<>();
   private final AtomicInteger createdCount = new AtomicInteger();
   private final List<RunReport> runs = new ArrayList<>();
 
@@ -52,13 +56,17 @@ public final class Benchmark {
       VaultClient client,
       VaultClient monitoringClient,
       ResourceMonitor resources,
-      PrintStream progress) {
+      Partition partition,
+      PrintStream progress,
+      BooleanSupplier stopRequested) {
     this.options = options;
     this.client = client;
     this.monitoringClient = monitoringClient;
     this.resources = resources;
     this.progress = progress;
-    operations = new CheckedOperations(client, options);
+    this.stopRequested = stopRequested;
+    checker = partition.checker();
+    operations = new CheckedOperations(RecordClient.wrapClient(client), options, partition);
     seeds = new SplittableRandom(options.seed + options.partitionIndex);
   }
 
@@ -66,17 +74,36 @@ public final class Benchmark {
    * Runs a benchmark against the gateways of {@code config}, whose other settings it overwrites.
    *
    * @param clusterFile names the local processes whose resources are reported, or null
-   * @throws IOException if the cluster serves nothing for 30 s while records are loaded
+   * @param defaultStateDirectory is used if {@code options} name none
+   * @param stopRequested ends the benchmark early, with its state saved and a report
+   * @throws IOException if the records are in use or cannot be reused, or if the cluster serves
+   *     nothing for 30 s while they are loaded
    */
   public static BenchReport run(
-      BenchOptions options, ClientConfig config, @Nullable Path clusterFile, PrintStream progress)
+      BenchOptions options,
+      ClientConfig config,
+      @Nullable Path clusterFile,
+      Path defaultStateDirectory,
+      PrintStream progress,
+      BooleanSupplier stopRequested)
       throws IOException, InterruptedException {
     options.validate();
     // A client of its own, so that monitoring does not queue behind the load.
     try (var monitoringClient = new VaultClient(config.setThreadCount(1).setRouteCacheSize(0));
+        var partition =
+            Partition.acquirePartition(
+                options,
+                Objects.requireNonNullElse(options.stateDirectory, defaultStateDirectory),
+                RecordClient.wrapClient(monitoringClient));
         var client = new VaultClient(configureClient(options, config))) {
       return new Benchmark(
-              options, client, monitoringClient, new ResourceMonitor(clusterFile), progress)
+              options,
+              client,
+              monitoringClient,
+              new ResourceMonitor(clusterFile),
+              partition,
+              progress,
+              stopRequested)
           .runPhases();
     }
   }
@@ -100,21 +127,15 @@ public final class Benchmark {
     if (options.connectionCount != null) {
       client.reopenConnections();
     }
-    BulkReport load =
-        createsOnly || options.reuse
-            ? null
-            : runBulkPhase("load", options.getOwnedRecordCount(), this::storeRecord);
+    BulkReport load = storeRecords("load", index -> checker.getFloor(index) == 0);
     if (options.steadyTimeoutSeconds > 0) {
       saturateUntilSteady();
     }
     if (!options.loadOnly) {
       measureRuns();
     }
-    deletedIndexes.addAll(deferredIndexes);
-    List<Integer> deleted = List.copyOf(deletedIndexes);
-    runBulkPhase(
-        "restore", deleted.size(), (arrival, task) -> storeRecord(arrival, deleted.get(task)));
     int recordCount = createsOnly ? createdCount.get() : options.getOwnedRecordCount();
+    var expectedRecords = BenchReport.ExpectedRecords.countRecords(checker, recordCount);
     int readBackCount = Math.min(options.readBackCount, recordCount);
     BulkReport readBack =
         runBulkPhase(
@@ -124,6 +145,11 @@ public final class Benchmark {
                 operations
                     .fetchRecord(arrival, (int) ((long) task * recordCount / readBackCount))
                     .thenApply(FetchResult::answered));
+    storeRecords(
+        "restore",
+        index ->
+            !MixedTraffic.isDeleteRetained(index)
+                && checker.isAbsencePossible(index, checker.getFloor(index)));
     long highestRate =
         runs.stream()
             .filter(run -> run.kind().equals("run") && run.withinLimit())
@@ -139,6 +165,8 @@ public final class Benchmark {
         BenchReport.Hardware.detect(),
         load,
         readBack,
+        expectedRecords,
+        stopRequested.getAsBoolean(),
         operations.getWrongAnswerCount() == 0 ? highestRate : 0,
         operations.getWrongAnswerCount(),
         operations.getWrongAnswerExamples(),
@@ -174,6 +202,9 @@ public final class Benchmark {
   /** Adds a report to {@link #runs}, and returns whether the run was within the limit. */
   private boolean measureRun(String kind, Load load, int warmupSeconds, int seconds)
       throws InterruptedException {
+    if (stopRequested.getAsBoolean()) {
+      return false;
+    }
     Driver driver = new Driver(client.getIoExecutors(), seeds, load, this::createTraffic);
     observeSeconds(
         "warm-up at " + load.describe(), driver.getMeasurement(), warmupSeconds, List.of());
@@ -184,6 +215,7 @@ public final class Benchmark {
     long startNanos = System.nanoTime();
     observeSeconds(kind + " at " + load.describe(), measurement, seconds, options.reconnectSeconds);
     long endNanos = System.nanoTime();
+    int completedSeconds = measurement.getSeries().size();
     driver.stopAndDrain();
     // An overloaded cluster answers long after the last send, which must not count as throughput.
     double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
@@ -194,10 +226,10 @@ public final class Benchmark {
     long storedBytes = resources.measureStoredBytes();
     var report =
         new RunReport(
-            kind,
+            completedSeconds < seconds ? "interrupted" : kind,
             load.rate(),
             load.clientCount(),
-            seconds,
+            completedSeconds,
             startUnixMillis,
             Math.round(measurement.getSuccessCount() / elapsedSeconds),
             measurement.isWithinLimit(options.limitMillis) && operations.getWrongAnswerCount() == 0,
@@ -232,7 +264,7 @@ public final class Benchmark {
     ClusterCounters previous = ClusterCounters.read(monitoringClient);
     boolean steady = false;
     for (int elapsed = 0;
-        !steady && elapsed < options.steadyTimeoutSeconds;
+        !steady && elapsed < options.steadyTimeoutSeconds && !stopRequested.getAsBoolean();
         elapsed += STEADY_WINDOW_SECONDS) {
       observeSeconds(
           "saturation, " + previous.storedSlots() + " pages stored",
@@ -251,7 +283,7 @@ public final class Benchmark {
   private @Nullable BulkReport runBulkPhase(
       String name, int taskCount, BiFunction<Arrival, Integer, CompletableFuture<Boolean>> task)
       throws IOException, InterruptedException {
-    if (taskCount == 0) {
+    if (taskCount == 0 || stopRequested.getAsBoolean()) {
       return null;
     }
     var traffic = new BulkTraffic(taskCount, task);
@@ -265,7 +297,9 @@ public final class Benchmark {
     Measurement measurement = driver.getMeasurement();
     int stalledSeconds = 0;
     for (int tick = 1;
-        traffic.getRemainingCount() > 0 && stalledSeconds < STALL_TIMEOUT_SECONDS;
+        traffic.getRemainingCount() > 0
+            && stalledSeconds < STALL_TIMEOUT_SECONDS
+            && !stopRequested.getAsBoolean();
         tick++) {
       Thread.sleep(Duration.ofMillis(20));
       if (tick % 50 == 0) {
@@ -276,7 +310,8 @@ public final class Benchmark {
       }
     }
     driver.stopAndDrain();
-    if (traffic.getRemainingCount() > 0) {
+    int completedCount = taskCount - traffic.getRemainingCount();
+    if (completedCount < taskCount && !stopRequested.getAsBoolean()) {
       throw new IOException(
           "no operation of the "
               + name
@@ -287,11 +322,11 @@ public final class Benchmark {
     }
     var report =
         new BulkReport(
-            taskCount,
-            Math.round(taskCount * 1e9 / (System.nanoTime() - startNanos)),
+            completedCount,
+            Math.round(completedCount * 1e9 / (System.nanoTime() - startNanos)),
             measurement.getErrorCount());
     progress.printf(
-        Locale.ROOT, "%s: %,d records at %,d/s%n", name, taskCount, report.recordsPerSecond());
+        Locale.ROOT, "%s: %,d records at %,d/s%n", name, completedCount, report.recordsPerSecond());
     return report;
   }
 
@@ -299,7 +334,7 @@ public final class Benchmark {
       String phase, Measurement measurement, int seconds, List<Integer> reconnectSeconds)
       throws InterruptedException {
     long startNanos = System.nanoTime();
-    for (int elapsed = 0; elapsed < seconds; elapsed++) {
+    for (int elapsed = 0; elapsed < seconds && !stopRequested.getAsBoolean(); elapsed++) {
       if (reconnectSeconds.contains(elapsed)) {
         client.reopenConnections();
       }
@@ -330,16 +365,20 @@ public final class Benchmark {
       return arrival -> operations.storeRecord(arrival, createdCount.getAndIncrement());
     }
     return new MixedTraffic(
-        operations,
-        new KeyChooser(options, random),
-        !options.unconditional,
-        deletedIndexes,
-        deferredIndexes);
+        operations, new KeyChooser(options, random), !options.unconditional, deletedIndexes);
   }
 
-  private CompletableFuture<Boolean> storeRecord(Arrival arrival, int recordIndex) {
-    return operations
-        .storeRecord(arrival, recordIndex)
-        .thenApply(outcome -> outcome == WriteState.APPLIED);
+  /** Stores the records of the dataset that {@code filter} selects. */
+  private @Nullable BulkReport storeRecords(String phase, IntPredicate filter)
+      throws IOException, InterruptedException {
+    int recordCount = options.workload == Workload.LOAD ? 0 : options.getOwnedRecordCount();
+    int[] indexes = IntStream.range(0, recordCount).filter(filter).toArray();
+    return runBulkPhase(
+        phase,
+        indexes.length,
+        (arrival, task) ->
+            operations
+                .storeRecord(arrival, indexes[task])
+                .thenApply(outcome -> outcome == WriteState.APPLIED));
   }
 }

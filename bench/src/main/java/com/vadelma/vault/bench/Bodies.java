@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Generates incompressible bodies that can be checked without being kept.
  *
  * <pre>
- * u64 seed of the run | u32 version | SplitMix64 stream of (seed, record number, version, length)
+ * u64 seed of the load | u32 version | SplitMix64 stream of (seed, record number, version, length)
  * </pre>
  *
  * <p>A body shorter than {@link #MIN_VERSIONED_BYTES} has no header and depends only on the record
@@ -23,8 +23,8 @@ public final class Bodies {
   /** The body is intact, but too short to name a version. */
   static final int UNVERSIONED = -2;
 
-  /** The version of every body that an earlier run wrote. */
-  static final int EARLIER_RUN = 0;
+  /** The version of every body from before the latest load phase. */
+  static final int EARLIER_LOAD = 0;
 
   private static final int HEADER_BYTES = 12;
   private static final int MIN_VERSIONED_BYTES = HEADER_BYTES + Long.BYTES;
@@ -92,7 +92,7 @@ public final class Bodies {
         body, HEADER_BYTES, deriveState(writerSeed, recordNumber, version, body.length))) {
       return CORRUPT;
     }
-    return writerSeed == seed ? version : EARLIER_RUN;
+    return writerSeed == seed ? version : EARLIER_LOAD;
   }
 
   private static boolean matchesStream(byte[] body, int startOffset, long state) {

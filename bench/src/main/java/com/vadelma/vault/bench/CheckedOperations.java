@@ -5,7 +5,6 @@ import com.vadelma.vault.bench.FreshnessChecker.WriteState;
 import com.vadelma.vault.client.PreconditionFailedException;
 import com.vadelma.vault.client.RefusedException;
 import com.vadelma.vault.client.StoredRecord;
-import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckedOperations {
   private static final int MAX_EXAMPLES = 10;
 
-  private final VaultClient client;
+  private final RecordClient client;
   private final BenchOptions options;
   private final String idPrefix;
   private final Bodies bodies;
@@ -40,19 +39,18 @@ final class CheckedOperations {
   /** A fetch's result. {@code observation} is null if the record was absent or the fetch failed. */
   record FetchResult(boolean answered, @Nullable Observation observation) {}
 
-  CheckedOperations(VaultClient client, BenchOptions options) {
+  CheckedOperations(RecordClient client, BenchOptions options, Partition partition) {
     this.client = client;
     this.options = options;
-    boolean createsOnly = options.workload == Workload.LOAD;
-    idPrefix = "bench/" + (createsOnly ? "load-" + options.seed : options.dataset) + "/";
-    bodies = new Bodies(options.seed, options.recordBytes);
-    checker = new FreshnessChecker(createsOnly || !options.reuse || options.allowMissing);
+    idPrefix = partition.idPrefix();
+    bodies = new Bodies(partition.bodySeed(), options.recordBytes);
+    checker = partition.checker();
   }
 
   CompletableFuture<FetchResult> fetchRecord(Arrival arrival, int recordIndex) {
     int floor = checker.getFloor(recordIndex);
     return client
-        .getAsync(formatId(recordIndex))
+        .fetchRecord(formatId(recordIndex))
         .handle(
             (record, failure) -> {
               recordResult(arrival, OperationType.FETCH, failure);
@@ -67,11 +65,7 @@ final class CheckedOperations {
     if (record.isEmpty()) {
       arrival.measurement().notFoundCount.increment();
       if (!checker.isAbsencePossible(recordIndex, floor)) {
-        reportWrongAnswer(
-            recordIndex,
-            floor == 0
-                ? "is absent; if an earlier run was interrupted, add --allow-missing"
-                : "is absent after version " + floor + " was stored");
+        reportWrongAnswer(recordIndex, "is absent after version " + floor + " was stored");
       }
       return null;
     }
@@ -126,7 +120,7 @@ final class CheckedOperations {
   CompletableFuture<WriteState> deleteRecord(Arrival arrival, int recordIndex) {
     Write write = checker.beginWrite(recordIndex, true);
     return client
-        .deleteAsync(formatId(recordIndex))
+        .deleteRecord(formatId(recordIndex))
         .handle((_, failure) -> endWrite(arrival, OperationType.DELETE, write, failure));
   }
 
@@ -142,7 +136,7 @@ final class CheckedOperations {
     byte[] body =
         bodies.generateBody(
             toRecordNumber(write.recordIndex), write.version, bodies.drawLength(arrival.random()));
-    return client.putAsync(formatId(write.recordIndex), body, condition);
+    return client.storeRecord(formatId(write.recordIndex), body, condition);
   }
 
   private WriteState endWrite(

@@ -1,5 +1,8 @@
 package com.vadelma.vault.bench;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,7 +33,6 @@ final class FreshnessChecker {
   private static final int MAX_TRACKED_WRITES = 256;
 
   private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
-  private final boolean initiallyAbsent;
 
   /** What the client knows about a write. */
   enum WriteState {
@@ -81,7 +83,10 @@ final class FreshnessChecker {
     }
 
     void raise(int recordIndex, int field, int value) {
-      int offset = recordIndex / STRIPE_COUNT * FIELD_COUNT + field;
+      raiseAt(recordIndex / STRIPE_COUNT * FIELD_COUNT + field, value);
+    }
+
+    void raiseAt(int offset, int value) {
       if (offset >= fields.length) {
         fields = Arrays.copyOf(fields, offset + offset / 8 + FIELD_COUNT);
       }
@@ -93,10 +98,56 @@ final class FreshnessChecker {
     }
   }
 
-  /** With {@code initiallyAbsent}, a record may be absent until a write to it has applied. */
-  FreshnessChecker(boolean initiallyAbsent) {
-    this.initiallyAbsent = initiallyAbsent;
+  /** A record may be absent until a write to it has applied. */
+  FreshnessChecker() {
     Arrays.setAll(stripes, _ -> new Stripe());
+  }
+
+  /**
+   * Writes each stripe as follows. A write that is still in flight has an unknown outcome.
+   *
+   * <pre>
+   * u32 count | u32 field ... | u32 count | (u32 record | u32 version | u8 delete | u8 refused) ...
+   * </pre>
+   */
+  void writeTo(DataOutput output) throws IOException {
+    for (Stripe stripe : stripes) {
+      synchronized (stripe) {
+        // Without the spare capacity, which would otherwise grow with each run.
+        int fieldCount = stripe.fields.length;
+        while (fieldCount > 0 && stripe.fields[fieldCount - 1] == 0) {
+          fieldCount--;
+        }
+        output.writeInt(fieldCount);
+        for (int offset = 0; offset < fieldCount; offset++) {
+          output.writeInt(stripe.fields[offset]);
+        }
+        List<Write> writes = stripe.openWrites.values().stream().flatMap(List::stream).toList();
+        output.writeInt(writes.size());
+        for (Write write : writes) {
+          output.writeInt(write.recordIndex);
+          output.writeInt(write.version);
+          output.writeBoolean(write.delete);
+          output.writeBoolean(write.state == WriteState.REFUSED);
+        }
+      }
+    }
+  }
+
+  static FreshnessChecker readFrom(DataInput input) throws IOException {
+    var checker = new FreshnessChecker();
+    for (Stripe stripe : checker.stripes) {
+      int fieldCount = input.readInt();
+      for (int offset = 0; offset < fieldCount; offset++) {
+        stripe.raiseAt(offset, input.readInt());
+      }
+      for (int remaining = input.readInt(); remaining > 0; remaining--) {
+        var write = new Write(input.readInt(), input.readInt(), 0, input.readBoolean(), 0);
+        write.state = input.readBoolean() ? WriteState.REFUSED : WriteState.UNKNOWN;
+        stripe.openWrites.computeIfAbsent(write.recordIndex, _ -> new ArrayList<>(2)).add(write);
+      }
+    }
+    return checker;
   }
 
   /** Returns the floor to pass to the checks of a fetch that is sent next. */
@@ -166,10 +217,28 @@ final class FreshnessChecker {
   boolean isAbsencePossible(int recordIndex, int startFloor) {
     Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
     synchronized (stripe) {
-      int lastDelete = stripe.get(recordIndex, LAST_DELETE);
-      return (lastDelete >= startFloor && (lastDelete > 0 || initiallyAbsent))
+      return stripe.get(recordIndex, LAST_DELETE) >= startFloor
           || stripe.getOpenWrites(recordIndex).stream()
               .anyMatch(write -> write.delete && write.state != WriteState.REFUSED);
+    }
+  }
+
+  /**
+   * Returns whether more than one write may be a record's last, because of overlapping writes or an
+   * unknown outcome.
+   */
+  boolean isAmbiguous(int recordIndex) {
+    Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
+    synchronized (stripe) {
+      int floor = stripe.get(recordIndex, FLOOR);
+      int candidateCount = stripe.get(recordIndex, LAST_SENT) - floor + 1;
+      for (Write write : stripe.getOpenWrites(recordIndex)) {
+        if (write.state != WriteState.REFUSED) {
+          return true;
+        }
+        candidateCount -= write.version >= floor ? 1 : 0;
+      }
+      return candidateCount > 1;
     }
   }
 

@@ -5,43 +5,46 @@ import com.vadelma.vault.bench.CheckedOperations.Observation;
 import com.vadelma.vault.bench.FreshnessChecker.WriteState;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The operation mix of the hospital and uniform workloads. A conditional store is the second half
- * of a read-modify-write: it names the record and ETag of this thread's latest fetch.
+ * of a read-modify-write: it names the record and ETag of one of this thread's recent fetches.
  */
 public final class MixedTraffic implements Traffic {
   public static final double FETCH_SHARE = 0.76;
   public static final double DELETE_SHARE = 0.01;
   public static final double CONDITIONAL_STORE_SHARE = 0.23 / 5;
 
+  private static final int RETAINED_DELETE_INTERVAL = 32;
+
   private final CheckedOperations operations;
   private final KeyChooser keys;
   private final boolean conditional;
   private final Queue<Integer> deletedIndexes;
-  private final Queue<Integer> deferredIndexes;
-  private final AtomicReference<@Nullable Observation> latestFetch = new AtomicReference<>();
+  private final ObservationQueue observations = new ObservationQueue();
 
   /**
-   * Both queues are shared by all threads.
-   *
-   * @param deletedIndexes the records to be created again by the next stores
-   * @param deferredIndexes receives those whose creation failed. Trying them again would direct
-   *     ever more of the stores at one overloaded shard.
+   * {@code deletedIndexes}, shared by all threads, has the records that the next stores create
+   * again. A failed creation is left to the restore phase, because repeating it would direct ever
+   * more of the stores at one overloaded shard.
    */
   MixedTraffic(
       CheckedOperations operations,
       KeyChooser keys,
       boolean conditional,
-      Queue<Integer> deletedIndexes,
-      Queue<Integer> deferredIndexes) {
+      Queue<Integer> deletedIndexes) {
     this.operations = operations;
     this.keys = keys;
     this.conditional = conditional;
     this.deletedIndexes = deletedIndexes;
-    this.deferredIndexes = deferredIndexes;
+  }
+
+  /**
+   * Returns whether a record stays deleted until a store draws it, so that a read-back has deletes
+   * to check. About one in 23 of these records is absent at any time.
+   */
+  static boolean isDeleteRetained(int recordIndex) {
+    return recordIndex % RETAINED_DELETE_INTERVAL == RETAINED_DELETE_INTERVAL - 1;
   }
 
   @Override
@@ -49,40 +52,28 @@ public final class MixedTraffic implements Traffic {
     double draw = arrival.random().nextDouble();
     int recordIndex = keys.drawIndex(arrival.intendedNanos());
     if (draw < FETCH_SHARE) {
-      return operations
-          .fetchRecord(arrival, recordIndex)
-          .thenAccept(
-              result -> {
-                if (result.observation() != null) {
-                  latestFetch.set(result.observation());
-                }
-              });
+      var fetch = operations.fetchRecord(arrival, recordIndex);
+      return observations.selectFetch()
+          ? fetch.thenAccept(result -> observations.addResult(result.observation()))
+          : fetch;
     }
     if (draw < FETCH_SHARE + DELETE_SHARE) {
       return operations
           .deleteRecord(arrival, recordIndex)
           .thenAccept(
-              outcome -> enqueueIf(outcome != WriteState.REFUSED, deletedIndexes, recordIndex));
+              outcome -> {
+                if (outcome != WriteState.REFUSED && !isDeleteRetained(recordIndex)) {
+                  deletedIndexes.add(recordIndex);
+                }
+              });
     }
     if (conditional && draw < FETCH_SHARE + DELETE_SHARE + CONDITIONAL_STORE_SHARE) {
-      Observation seen = latestFetch.getAndSet(null);
+      Observation seen = observations.pollObservation();
       if (seen != null) {
         return operations.replaceRecord(arrival, seen);
       }
     }
     Integer deletedIndex = deletedIndexes.poll();
-    if (deletedIndex != null) {
-      return operations
-          .storeRecord(arrival, deletedIndex)
-          .thenAccept(
-              outcome -> enqueueIf(outcome != WriteState.APPLIED, deferredIndexes, deletedIndex));
-    }
-    return operations.storeRecord(arrival, recordIndex);
-  }
-
-  private static void enqueueIf(boolean possiblyAbsent, Queue<Integer> queue, int recordIndex) {
-    if (possiblyAbsent) {
-      queue.add(recordIndex);
-    }
+    return operations.storeRecord(arrival, deletedIndex != null ? deletedIndex : recordIndex);
   }
 }

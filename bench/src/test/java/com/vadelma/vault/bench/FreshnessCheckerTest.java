@@ -13,13 +13,13 @@ class FreshnessCheckerTest {
   private static final int RECORD = 5000;
   private static final int ABSENT = -1;
 
-  private final FreshnessChecker checker = new FreshnessChecker(false);
+  private final FreshnessChecker checker = new FreshnessChecker();
 
   @Test
   void supersededAndUnsentVersionsAreWrong() {
     int first = completeWrite(false, WriteState.APPLIED);
     int second = completeWrite(false, WriteState.APPLIED);
-    assertThat(isVersionPossible(Bodies.EARLIER_RUN)).isFalse();
+    assertThat(isVersionPossible(Bodies.EARLIER_LOAD)).isFalse();
     assertThat(isVersionPossible(first)).isFalse();
     assertThat(isVersionPossible(second)).isTrue();
     assertThat(isVersionPossible(second + 1)).isFalse();
@@ -62,7 +62,7 @@ class FreshnessCheckerTest {
     for (int seed = 0; seed < 300; seed++) {
       var random = new Random(seed);
       int recordIndex = seed;
-      int[] register = {Bodies.EARLIER_RUN};
+      int[] register = {Bodies.EARLIER_LOAD};
       List<Runnable> steps = new ArrayList<>();
       for (int count = 0; count < 400; count++) {
         if (steps.isEmpty() || random.nextInt(3) == 0) {

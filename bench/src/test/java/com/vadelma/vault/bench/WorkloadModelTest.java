@@ -20,7 +20,7 @@ class WorkloadModelTest {
     for (int version = 1; version <= 2000; version++) {
       byte[] body = bodies.generateBody(9, version, bodies.drawLength(random));
       assertThat(bodies.verifyBody(9, body)).isEqualTo(version);
-      assertThat(new Bodies(43, null).verifyBody(9, body)).isEqualTo(Bodies.EARLIER_RUN);
+      assertThat(new Bodies(43, null).verifyBody(9, body)).isEqualTo(Bodies.EARLIER_LOAD);
       assertThat(bodies.verifyBody(10, body)).isEqualTo(Bodies.CORRUPT);
       assertThat(bodies.verifyBody(9, Arrays.copyOf(body, random.nextInt(body.length))))
           .isEqualTo(Bodies.CORRUPT);

@@ -10,6 +10,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +23,7 @@ import picocli.CommandLine.Option;
     description = {
       "Generate load, check every answer and report latencies.",
       "Progress goes to standard error, and the last line of standard output is JSON. The exit code"
-          + " is 1 after a wrong answer."
+          + " is 1 after a wrong answer. SIGTERM or SIGINT ends the run early, with a report."
     })
 final class BenchCommand implements Callable<Integer> {
   @Mixin private ClusterOption cluster = new ClusterOption();
@@ -39,21 +42,45 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BenchReport report =
-        urls.isEmpty()
-            ? Benchmark.run(
-                options, cluster.readClientConfig(), cluster.getClusterFile(), System.err)
-            : Benchmark.run(options, readRemoteConfig(), null, System.err);
-    report.wrongAnswerExamples().forEach(example -> System.err.println("wrong answer: " + example));
-    System.out.println(report.formatJson());
-    return report.wrongAnswers() == 0 ? ExitCode.OK : ExitCode.FAILURE;
+    var stopRequested = new AtomicBoolean();
+    var finished = new CompletableFuture<Boolean>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  stopRequested.set(true);
+                  finished.join();
+                }));
+    try {
+      BenchReport report = runBenchmark(stopRequested::get);
+      report
+          .wrongAnswerExamples()
+          .forEach(example -> System.err.println("wrong answer: " + example));
+      System.out.println(report.formatJson());
+      return report.wrongAnswers() == 0 ? ExitCode.OK : ExitCode.FAILURE;
+    } finally {
+      finished.complete(true);
+    }
   }
 
-  private ClientConfig readRemoteConfig() throws IOException {
+  private BenchReport runBenchmark(BooleanSupplier stopRequested)
+      throws IOException, InterruptedException {
+    if (urls.isEmpty()) {
+      Path clusterFile = cluster.getClusterFile();
+      return Benchmark.run(
+          options,
+          cluster.readClientConfig(),
+          clusterFile,
+          clusterFile.resolveSibling(""),
+          System.err,
+          stopRequested);
+    }
     Path tokenFile = cluster.getTokenFile();
     if (caFile == null || tokenFile == null) {
       throw new ConfigException("--urls needs --ca-file and --token-file");
     }
-    return new ClientConfig(urls, caFile, ClientConfig.readToken(tokenFile));
+    var config = new ClientConfig(urls, caFile, ClientConfig.readToken(tokenFile));
+    return Benchmark.run(
+        options, config, null, tokenFile.resolveSibling(""), System.err, stopRequested);
   }
 }
