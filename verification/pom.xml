@@ -31,6 +31,10 @@
       <artifactId>vadelma-history</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-simulation</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.bench.KeyChooser;
 import com.vadelma.vault.bench.MixedTraffic;
-import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
@@ -16,9 +14,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.Operation;
 import com.vadelma.vault.shard.Outcome;
 import com.vadelma.vault.shard.RecordLocator;
-import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardReplica;
-import com.vadelma.vault.shard.TinyLfuCache;
 import com.vadelma.vault.simulation.PageCostMeter.Quantity;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -30,14 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one production shard in virtual time under its part of a benchmark workload. */
 final class PageCostRun {
-  private static final long COMMIT_LATENCY_NANOS = 2_000_000;
-
   /** Gives all ids one length, that of the load generator's. */
   private static final int FIRST_RECORD_NUMBER = 1_000_000_000;
 
   private final PageCostCommand options;
   private final int shard;
-  private final EventQueue events = new EventQueue();
+  private final VirtualShard host;
   private final SplittableRandom random;
   private final RecordTag[] tags;
   private final KeyChooser keys;
@@ -51,10 +45,8 @@ final class PageCostRun {
     this.options = options;
     this.shard = shard;
     random = new SplittableRandom(options.seed * options.shardCount + shard).split();
-    Keyring keyring =
-        Keyring.generate(
-            new SimulatedCluster.SeededSecureRandom(new SplittableRandom(options.seed)));
-    var locator = new RecordLocator(keyring);
+    host = new VirtualShard(options.seed, random.split());
+    RecordLocator locator = host.createLocator();
     tags = new RecordTag[options.recordCount];
     Arrays.setAll(tags, index -> locator.computeTag(formatId(index)));
     keys =
@@ -62,30 +54,18 @@ final class PageCostRun {
             options.recordCount, !options.uniform, options.hotShare, options.seed, random);
     ShardSettings settings = options.createSettings();
     meter = new PageCostMeter(this::getRecords, settings.pageBytes(), formatId(0).length);
-    Membership membership = SimulatedCluster.createMembership(3);
     replica =
-        new ShardReplica(
-            new ShardEnvironment(
-                0,
-                settings,
-                new SimulatedProcess(events, 0),
-                new SimulatedCluster.SeededSecureRandom(random.split()),
-                () -> keyring,
-                () -> membership,
-                new MemoryProviders(events),
-                new TinyLfuCache(options.computeCacheBytes()),
-                meter,
-                meter,
-                options.disabledMechanisms));
+        host.startLeader(
+            settings,
+            options.computeCacheBytes(),
+            options.disabledMechanisms,
+            meter,
+            meter,
+            transport -> transport);
   }
 
   /** Loads the records, runs until the sweep has passed twice, and counts a third pass. */
   Map<Enum<?>, Long> measureSteadyState() {
-    replica.startLeading(
-        (term, entry, _) ->
-            events.schedule(COMMIT_LATENCY_NANOS, () -> replica.applyEntry(term, entry)),
-        1);
-    events.runFor(SECONDS.toNanos(1));
     for (int index = 0; index < tags.length; index++) {
       waitForArrival();
       if (isInShard(index)) {
@@ -108,7 +88,7 @@ final class PageCostRun {
     Extent newest = replica.getDirectory().getPages().getExtents().stream().toList().getLast();
     while (newest.getState().compareTo(Extent.State.FENCED) < 0) {
       waitForArrival();
-      int index = keys.drawIndex(events.getNowNanos());
+      int index = keys.drawIndex(host.getNowNanos());
       if (isInShard(index)) {
         sendOperation(index);
       }
@@ -116,7 +96,7 @@ final class PageCostRun {
   }
 
   private void waitForArrival() {
-    events.runFor((long) (random.nextExponential() * SECONDS.toNanos(1) / options.rate));
+    host.runFor((long) (random.nextExponential() * SECONDS.toNanos(1) / options.rate));
   }
 
   private boolean isInShard(int index) {

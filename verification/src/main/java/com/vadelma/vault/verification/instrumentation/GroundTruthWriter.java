@@ -9,21 +9,25 @@ import com.vadelma.vault.shard.ShardObserver;
 import com.vadelma.vault.verification.instrumentation.TruthEvent.EventType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Writes one gateway's {@link TruthEvent}s to a new file. The file is flushed before each request
  * leaves, so it covers everything that a provider saw even if the gateway is killed. Thread-safe.
  */
-final class GroundTruthWriter implements ShardObserver {
+public final class GroundTruthWriter implements ShardObserver, Closeable {
+  private final LongSupplier clockMicros;
   private final DataOutputStream output;
 
-  GroundTruthWriter(Path directory) throws IOException {
+  public GroundTruthWriter(Path directory, LongSupplier clockMicros) throws IOException {
+    this.clockMicros = clockMicros;
     Path file = Files.createTempFile(Files.createDirectories(directory), "gateway-", ".truth");
     output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 16));
     output.writeInt(TruthEvent.FORMAT_VERSION);
@@ -31,7 +35,7 @@ final class GroundTruthWriter implements ShardObserver {
   }
 
   /** Returns a transport that records in which round each put and get leaves. */
-  StorageTransport observeRequests(StorageTransport transport) {
+  public StorageTransport observeRequests(StorageTransport transport) {
     return (node, request, timeoutNanos, callback) -> {
       if (request instanceof Request.Put put) {
         recordRequest(true, put.labels());
@@ -61,7 +65,7 @@ final class GroundTruthWriter implements ShardObserver {
 
   @Override
   public void onRoundStarted(int shard, long round) {
-    writeEvent(EventType.ROUND_STARTED, TruthEvent.getTimeMicros());
+    writeEvent(EventType.ROUND_STARTED, clockMicros.getAsLong());
   }
 
   @Override
@@ -91,9 +95,14 @@ final class GroundTruthWriter implements ShardObserver {
     writeEvent(EventType.PAGE_READ, values.toLongArray());
   }
 
+  @Override
+  public synchronized void close() throws IOException {
+    output.close();
+  }
+
   private void recordRequest(boolean isPut, List<Label> labels) {
     long fingerprint = TruthEvent.computeFingerprint(isPut, TruthEvent.truncateLabels(labels));
-    writeEvent(EventType.REQUEST_SENT, TruthEvent.getTimeMicros(), fingerprint);
+    writeEvent(EventType.REQUEST_SENT, clockMicros.getAsLong(), fingerprint);
   }
 
   private synchronized void writeEvent(EventType type, long... values) {

@@ -65,7 +65,7 @@ public record InstrumentationOptions(
     if (truthDirectory == null) {
       return new Instrumentation(ShardObserver.NONE, disabledMechanisms, delay);
     }
-    var writer = new GroundTruthWriter(truthDirectory);
+    var writer = new GroundTruthWriter(truthDirectory, TruthEvent::getTimeMicros);
     return new Instrumentation(
         writer, disabledMechanisms, transport -> writer.observeRequests(delay.apply(transport)));
   }

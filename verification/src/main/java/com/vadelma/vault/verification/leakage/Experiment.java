@@ -1,6 +1,7 @@
 package com.vadelma.vault.verification.leakage;
 
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.shard.Mechanism;
@@ -10,6 +11,7 @@ import com.vadelma.vault.verification.instrumentation.TruthEvent;
 import com.vadelma.vault.verification.leakage.GroundTruth.Access;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,14 +28,39 @@ import org.jspecify.annotations.Nullable;
 /**
  * One run on a cluster of its own: load the records, warm up for one period of the sweep, run the
  * measured operations, and then test the request logs.
+ *
+ * @param virtualLoad the operations per round of a {@link VirtualRun}, or 0 for a real cluster
  */
-record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechanisms) {
+record Experiment(
+    Workload workload, Scale scale, Set<Mechanism> disabledMechanisms, int virtualLoad) {
   private static final double DELAYED_REQUEST_FRACTION = 0.02;
   private static final String OUTAGE_NODE = "p0-n0";
   private static final Duration HANDBACK_TIMEOUT = Duration.ofSeconds(30);
 
+  /**
+   * Below this load the round floor sets the pace of the sweep, so a period has fewer operations.
+   */
+  private static final double FLOOR_OPERATIONS_PER_ROUND = 25;
+
+  /** What a run leaves for the tests, besides its ground truth. */
+  private record Recording(
+      List<ProviderLog> logs,
+      long startMicros,
+      Histogram latencies,
+      Path dataDirectory,
+      Path otherDataDirectory) {}
+
+  Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechanisms) {
+    this(workload, scale, disabledMechanisms, 0);
+  }
+
+  boolean isVirtual() {
+    return virtualLoad > 0;
+  }
+
   String getName() {
     var name = new StringBuilder(scale == Scale.SMALL ? "small-" : "").append(workload.name());
+    name.append(isVirtual() ? "-at-" + virtualLoad : "");
     disabledMechanisms.stream().sorted().forEach(off -> name.append("-without-").append(off));
     return name.toString().toLowerCase(Locale.ROOT).replace('_', '-');
   }
@@ -46,20 +73,42 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
       ClusterOverrides overrides,
       boolean usesPostgresql)
       throws IOException {
+    Path truthDirectory = directory.resolve("truth");
     String[] settings = StatementLog.createSettings(StatementLog.SHORT_PARAMETER_BYTES);
-    try (var server = usesPostgresql ? PostgresqlServer.startPrimary(settings) : null) {
-      return runTestsWith(server, directory, seed, tests, overrides);
+    try (var server =
+        usesPostgresql && !isVirtual() ? PostgresqlServer.startPrimary(settings) : null) {
+      Recording recording =
+          isVirtual()
+              ? runInVirtualTime(truthDirectory, seed, overrides)
+              : runOnCluster(server, directory, truthDirectory, seed, overrides);
+      return testRecording(
+          recording, GroundTruth.readDirectory(truthDirectory), seed, tests, overrides);
     }
   }
 
-  private RunResult runTestsWith(
+  private Recording runInVirtualTime(Path truthDirectory, long seed, ClusterOverrides overrides)
+      throws IOException {
+    ShardSettings settings = scale.createSettings(workload, overrides.getSettings()).toSettings();
+    double periodFraction = Math.min(1, virtualLoad / FLOOR_OPERATIONS_PER_ROUND);
+    try (var run = new VirtualRun(this, settings, seed, truthDirectory)) {
+      run.loadRecords();
+      run.runOperations((int) (periodFraction * scale.getPeriodOperations(workload)));
+      long startMicros = run.getTimeMicros();
+      Histogram latencies =
+          run.runOperations((int) (periodFraction * scale.getMeasuredOperations(workload)));
+      // Providers in memory have no files.
+      Path emptyDirectory = Files.createDirectory(truthDirectory.resolveSibling("data"));
+      return new Recording(run.logs, startMicros, latencies, emptyDirectory, emptyDirectory);
+    }
+  }
+
+  private Recording runOnCluster(
       @Nullable PostgresqlServer server,
       Path directory,
+      Path truthDirectory,
       long seed,
-      Collection<LinkingTest> tests,
       ClusterOverrides overrides)
       throws IOException {
-    Path truthDirectory = directory.resolve("truth");
     var cluster =
         new InstrumentedCluster(
             directory.resolve("cluster"),
@@ -89,9 +138,24 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
     if (server != null) {
       server.shutDownCleanly();
     }
-    List<ProviderLog> logs = cluster.readLogs(server);
-    GroundTruth truth = GroundTruth.readDirectory(truthDirectory);
-    int startRound = truth.countRoundsBefore(startMicros);
+    return new Recording(
+        cluster.readLogs(server),
+        startMicros,
+        latencies,
+        server == null
+            ? cluster.nodes.getDataDirectory("p0-n1")
+            : server.getDataDirectory().resolve("base"),
+        cluster.nodes.getDataDirectory("p1-n1"));
+  }
+
+  private RunResult testRecording(
+      Recording recording,
+      GroundTruth truth,
+      long seed,
+      Collection<LinkingTest> tests,
+      ClusterOverrides overrides) {
+    List<ProviderLog> logs = recording.logs();
+    int startRound = truth.countRoundsBefore(recording.startMicros());
     var view = new ProviderView(logs.get(0).batches(), truth);
     var otherView = new ProviderView(logs.get(1).batches(), truth);
     BitSet scoredRounds = selectRounds(truth, startRound);
@@ -102,10 +166,8 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
               truth,
               view,
               otherView,
-              server == null
-                  ? cluster.nodes.getDataDirectory("p0-n1")
-                  : server.getDataDirectory().resolve("base"),
-              cluster.nodes.getDataDirectory("p1-n1"),
+              recording.dataDirectory(),
+              recording.otherDataDirectory(),
               scoredRounds,
               new Random(seed));
       scores.put(test, test.function.apply(run));
@@ -115,7 +177,8 @@ record Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechani
     if (workload == Workload.FAULTY) {
       checks.addAll(FaultChecks.checkFaultTraffic(view, overrides.getDataPieces()));
     }
-    return new RunResult(scores, checks, computeCost(truth, view, startRound, latencies));
+    return new RunResult(
+        scores, checks, computeCost(truth, view, startRound, recording.latencies()));
   }
 
   /** Each stop causes two changes of leader, because the preferred leader takes over again. */

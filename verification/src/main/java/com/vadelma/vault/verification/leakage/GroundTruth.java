@@ -49,6 +49,9 @@ final class GroundTruth {
     /** The number of rounds that read the page. */
     int readCount;
 
+    /** Whether a client waited for a read of the page. */
+    boolean wasRequested;
+
     /** Whether a get of one of its labels failed since its last read began. */
     boolean hasFailedGet;
 
@@ -259,6 +262,7 @@ final class GroundTruth {
     Page page = pagesBySlot.get(values[0]);
     if (page != null) {
       page.readCount++;
+      page.wasRequested |= values.length > 2;
       page.wasRereadWithoutFault |= page.lastReadingLeader == leader && !page.hasFailedGet;
       page.lastReadingLeader = leader;
       page.hasFailedGet = false;

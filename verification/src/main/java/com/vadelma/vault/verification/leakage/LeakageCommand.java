@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -73,6 +74,14 @@ public final class LeakageCommand implements Callable<Integer> {
       description = "With --workload, switch these off, one in each run: ${COMPLETION-CANDIDATES}.")
   private List<Mechanism> mechanisms = new ArrayList<>();
 
+  @Option(
+      names = "--virtual-load",
+      split = ",",
+      paramLabel = "N",
+      description =
+          "With --workload, run without a cluster, in virtual time, at N operations per round.")
+  private List<Integer> virtualLoads = new ArrayList<>();
+
   @Mixin private ClusterOverrides overrides = new ClusterOverrides();
 
   @Option(
@@ -95,6 +104,16 @@ public final class LeakageCommand implements Callable<Integer> {
     }
     if (workloads.isEmpty() && !mechanisms.isEmpty()) {
       throw new ConfigException("--without needs --workload; add for example --workload quiet");
+    }
+    if (!virtualLoads.isEmpty()
+        && (workloads.isEmpty()
+            || workloads.stream().anyMatch(Workload::isSequential)
+            || Collections.min(virtualLoads) < 1)) {
+      throw new ConfigException(
+          "--virtual-load is "
+              + virtualLoads
+              + "; it needs values of at least 1 and a concurrent workload, such as --workload"
+              + " busy");
     }
     if (usesPostgresql && (clusterFile != null || workloads.contains(Workload.FAULTY))) {
       throw new ConfigException(
@@ -144,11 +163,13 @@ public final class LeakageCommand implements Callable<Integer> {
   private List<Experiment> listExperiments(Scale scale) {
     List<Experiment> experiments = new ArrayList<>();
     for (Workload workload : workloads) {
-      if (mechanisms.isEmpty()) {
-        experiments.add(new Experiment(workload, scale, Set.of()));
+      for (int load : virtualLoads.isEmpty() ? List.of(0) : virtualLoads) {
+        if (mechanisms.isEmpty()) {
+          experiments.add(new Experiment(workload, scale, Set.of(), load));
+        }
+        mechanisms.forEach(
+            mechanism -> experiments.add(new Experiment(workload, scale, Set.of(mechanism), load)));
       }
-      mechanisms.forEach(
-          mechanism -> experiments.add(new Experiment(workload, scale, Set.of(mechanism))));
     }
     return experiments.stream().distinct().toList();
   }

@@ -17,6 +17,8 @@ enum LinkingTest {
   TWO_TIMES("Label to record by two known times", RecordLinking::measureTwoTimes),
   TWO_TIMES_SELECTIVE(
       "Two known times, 500 best guesses", RecordLinking::measureTwoTimesSelectively),
+  TWO_TIMES_WORST_INTERVAL(
+      "Two known times, worst interval", RecordLinking::measureTwoTimesOfWorstInterval),
   ROUND_TYPE("Store or miss, by the round's requests", TimingTests::measureRoundType),
   OPERATION_TYPE("Store or miss, with the client's latency", TimingTests::measureOperationType),
   VERSIONS("Two versions of one record", PairLinking::measureVersions),
@@ -29,7 +31,9 @@ enum LinkingTest {
   LIVE_LABELS("Live labels, two logs pooled", ProviderLinking::measureLiveLabels),
   RETIRED_LABELS("Retired labels, two logs pooled", ProviderLinking::measureRetiredLabels),
   RETIRED_LABELS_TRAINED(
-      "Retired labels, with a trained classifier", ProviderLinking::measureRetiredLabelsTrained);
+      "Retired labels, with a trained classifier", ProviderLinking::measureRetiredLabelsTrained),
+  REQUESTED_LABELS(
+      "Retired labels of cache misses, trained", ProviderLinking::measureRequestedLabels);
 
   final String title;
 

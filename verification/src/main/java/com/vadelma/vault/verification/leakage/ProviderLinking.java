@@ -15,6 +15,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Tests that pair the labels of one page at two providers. */
@@ -122,6 +123,15 @@ final class ProviderLinking {
    * closing share at one provider pairs with an older pad at the other.
    */
   static Score measureRetiredLabelsTrained(Observation run) {
+    return pairWithClassifier(run, _ -> true);
+  }
+
+  /** The same, scored only on the labels of pages that a client waited for. */
+  static Score measureRequestedLabels(Observation run) {
+    return pairWithClassifier(run, item -> item.page != null && item.page.wasRequested);
+  }
+
+  private static Score pairWithClassifier(Observation run, Predicate<Item> isScored) {
     var candidates = new Candidates(run.random());
     int query = 0;
     for (int round : run.sampleRounds(1_000_000)) {
@@ -130,7 +140,7 @@ final class ProviderLinking {
       int[] positions = listPositions(run.view(), round);
       int[] otherPositions = listPositions(run.otherView(), round);
       for (int i = 0; i < items.size(); i++, query++) {
-        for (int j = 0; j < others.size(); j++) {
+        for (int j = 0; isScored.test(items.get(i)) && j < others.size(); j++) {
           long distance =
               combineFeatures(
                   computeBucket(items.get(i).putRound - others.get(j).putRound),

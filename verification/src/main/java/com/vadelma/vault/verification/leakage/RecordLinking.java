@@ -14,9 +14,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Tests in which one provider names a label of a given record. */
 final class RecordLinking {
+  private static final int QUINTILE_COUNT = 5;
+  private static final int SIMILAR_AGE_ROUNDS = 32;
+
   private RecordLinking() {}
 
   /** Finds labels of the most stored record by request count, age at read and age at deletion. */
@@ -112,28 +116,40 @@ final class RecordLinking {
 
   /** Knows the rounds of a cache miss and of the record's previous store or miss. */
   static Score measureTwoTimes(Observation run) {
-    return collectTwoTimes(run).scoreQueries();
+    return collectTwoTimes(run, 0, false).scoreQueries();
   }
 
   /** The same knowledge, but guesses only for the 500 candidates that it is most confident of. */
   static Score measureTwoTimesSelectively(Observation run) {
-    Candidates candidates = collectTwoTimes(run);
+    Candidates candidates = collectTwoTimes(run, 0, false);
     return candidates.scoreTopGuesses(candidates.computeBaseRate());
   }
 
-  /** Uses the fifth of the misses with the shortest interval since the previous request. */
-  private static Candidates collectTwoTimes(Observation run) {
+  /**
+   * The same knowledge, for the quintile of intervals in which it succeeds most often. A second
+   * classifier has finer ages, and counts the labels of similar age, which could show a decoy.
+   */
+  static Score measureTwoTimesOfWorstInterval(Observation run) {
+    return IntStream.range(0, QUINTILE_COUNT)
+        .mapToObj(quintile -> collectTwoTimes(run, quintile, true).scoreQueries())
+        .max(Comparator.comparingDouble(Score::success))
+        .orElseThrow();
+  }
+
+  /** Uses one quintile of the misses, by ascending interval since the previous request. */
+  private static Candidates collectTwoTimes(Observation run, int quintile, boolean usesWriteLag) {
     List<Access> misses = run.listAccesses(miss -> !miss.isStore() && miss.previous() != null);
-    List<Access> shortest =
+    List<Access> selected =
         misses.stream()
             .sorted(
                 Comparator.comparingInt(
                     miss -> miss.round() - requireNonNull(miss.previous()).round()))
-            .limit(misses.size() / 5)
+            .skip((long) quintile * misses.size() / QUINTILE_COUNT)
+            .limit(misses.size() / QUINTILE_COUNT)
             .toList();
     var candidates = new Candidates(run.random());
     int query = 0;
-    for (Access miss : run.sampleValues(shortest, MAX_QUERY_COUNT)) {
+    for (Access miss : run.sampleValues(selected, MAX_QUERY_COUNT)) {
       Access previous = requireNonNull(miss.previous());
       for (Read read : run.view().getReads(miss.round())) {
         boolean wasRead = read.item.reads.stream().anyMatch(old -> old.round == previous.round());
@@ -144,11 +160,26 @@ final class RecordLinking {
                 previous.isStore() ? 1 : 0,
                 wasRead ? 1 : 0,
                 run.view().computeCursorOffset(read) <= 0 ? 1 : 0);
-        candidates.addCandidate(query, read.item.holdsRecord(miss.record()), feature);
+        long[] features =
+            usesWriteLag
+                ? new long[] {feature, describeWriteLag(run.view(), read, previous)}
+                : new long[] {feature};
+        candidates.addCandidate(query, read.item.holdsRecord(miss.record()), features);
       }
       query++;
     }
     return candidates;
+  }
+
+  private static long describeWriteLag(ProviderView view, Read read, Access previous) {
+    long similarCount =
+        view.getReads(read.round).stream()
+            .filter(other -> Math.abs(other.getAge() - read.getAge()) <= SIMILAR_AGE_ROUNDS)
+            .count();
+    return combineFeatures(
+        computeBucket(read.item.putRound - previous.round(), 2),
+        previous.isStore() ? 1 : 0,
+        Math.min(2, similarCount));
   }
 
   private static int findMinAge(ProviderView view, Read read) {

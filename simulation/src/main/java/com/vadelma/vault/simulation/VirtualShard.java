@@ -1,0 +1,77 @@
+package com.vadelma.vault.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.Mechanism;
+import com.vadelma.vault.shard.RecordLocator;
+import com.vadelma.vault.shard.ShardEnvironment;
+import com.vadelma.vault.shard.ShardMetrics;
+import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.shard.ShardReplica;
+import com.vadelma.vault.shard.TinyLfuCache;
+import com.vadelma.vault.simulation.SimulatedCluster.SeededSecureRandom;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+
+/** Hosts one production shard in virtual time, with a log and providers that never fail. */
+public final class VirtualShard {
+  private static final long COMMIT_LATENCY_NANOS = 2_000_000;
+
+  private final EventQueue events = new EventQueue();
+  private final Keyring keyring;
+  private final SplittableRandom random;
+
+  /** {@code keySeed} determines the keys, and {@code random} the shard's own random choices. */
+  public VirtualShard(long keySeed, SplittableRandom random) {
+    keyring = Keyring.generate(new SeededSecureRandom(new SplittableRandom(keySeed)));
+    this.random = random;
+  }
+
+  public RecordLocator createLocator() {
+    return new RecordLocator(keyring);
+  }
+
+  public long getNowNanos() {
+    return events.getNowNanos();
+  }
+
+  public void runFor(long durationNanos) {
+    events.runFor(durationNanos);
+  }
+
+  /** Returns the leader of an empty shard, ready for operations. */
+  public ShardReplica startLeader(
+      ShardSettings settings,
+      long cacheBytes,
+      Set<Mechanism> disabledMechanisms,
+      ShardMetrics metrics,
+      ShardObserver observer,
+      UnaryOperator<StorageTransport> transportDecorator) {
+    Membership membership = SimulatedCluster.createMembership(3);
+    var replica =
+        new ShardReplica(
+            new ShardEnvironment(
+                0,
+                settings,
+                new SimulatedProcess(events, 0),
+                new SeededSecureRandom(random),
+                () -> keyring,
+                () -> membership,
+                transportDecorator.apply(new MemoryProviders(events)),
+                new TinyLfuCache(cacheBytes),
+                metrics,
+                observer,
+                disabledMechanisms));
+    replica.startLeading(
+        (term, entry, _) ->
+            events.schedule(COMMIT_LATENCY_NANOS, () -> replica.applyEntry(term, entry)),
+        1);
+    events.runFor(SECONDS.toNanos(1));
+    return replica;
+  }
+}

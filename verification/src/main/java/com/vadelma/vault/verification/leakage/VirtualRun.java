@@ -1,0 +1,154 @@
+package com.vadelma.vault.verification.leakage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.RecordLocator;
+import com.vadelma.vault.shard.ShardMetrics;
+import com.vadelma.vault.shard.ShardReplica;
+import com.vadelma.vault.simulation.VirtualShard;
+import com.vadelma.vault.verification.instrumentation.GroundTruthWriter;
+import com.vadelma.vault.verification.leakage.WorkloadGenerator.RecordRequest;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Sends a workload to the production shard code in virtual time, and logs the providers' requests.
+ * The operations per round are exact, whatever the load of the machine.
+ */
+final class VirtualRun implements Closeable {
+  private static final int LOAD_RECORDS_PER_ROUND = 50;
+  private static final int SETTLING_ROUNDS = 50;
+
+  final List<ProviderLog> logs =
+      Stream.generate(() -> new ProviderLog(new ArrayList<>(), new IntOpenHashSet()))
+          .limit(Membership.PROVIDER_COUNT)
+          .toList();
+
+  private final VirtualShard shard;
+  private final RecordLocator locator;
+  private final WorkloadGenerator generator;
+  private final GroundTruthWriter truthWriter;
+  private final ShardReplica leader;
+  private final long roundNanos;
+  private final int operationsPerRound;
+
+  VirtualRun(Experiment experiment, ShardSettings settings, long seed, Path truthDirectory)
+      throws IOException {
+    shard = new VirtualShard(seed, new SplittableRandom(seed).split());
+    locator = shard.createLocator();
+    generator = new WorkloadGenerator(experiment.workload(), experiment.scale(), seed);
+    truthWriter = new GroundTruthWriter(truthDirectory, this::getTimeMicros);
+    roundNanos = MICROSECONDS.toNanos(settings.roundDelayMicros());
+    operationsPerRound = experiment.virtualLoad();
+    leader =
+        shard.startLeader(
+            settings,
+            (long) experiment.scale().getCacheMib(experiment.workload()) << 20,
+            experiment.disabledMechanisms(),
+            ShardMetrics.NONE,
+            truthWriter,
+            transport -> truthWriter.observeRequests(logRequests(transport)));
+  }
+
+  long getTimeMicros() {
+    return NANOSECONDS.toMicros(shard.getNowNanos());
+  }
+
+  void loadRecords() {
+    List<RecordRequest> stores = generator.listInitialStores();
+    sendRequests(stores.size(), LOAD_RECORDS_PER_ROUND, stores::get);
+  }
+
+  /** Runs {@code count} operations and returns their latencies in microseconds. */
+  Histogram runOperations(int count) {
+    return sendRequests(count, operationsPerRound, _ -> generator.drawRequest());
+  }
+
+  @Override
+  public void close() throws IOException {
+    truthWriter.close();
+  }
+
+  private Histogram sendRequests(
+      int count, int countPerRound, IntFunction<RecordRequest> requests) {
+    var latencies = new Histogram(2);
+    for (int index = 0; index < count; index++) {
+      long startMicros = getTimeMicros();
+      leader.submit(
+          toOperation(requests.apply(index)),
+          outcome -> {
+            if (!(outcome instanceof Outcome.Found || outcome instanceof Outcome.Stored)) {
+              throw new IllegalStateException("an operation failed: " + outcome);
+            }
+            latencies.recordValue(getTimeMicros() - startMicros);
+          });
+      shard.runFor(roundNanos / countPerRound);
+    }
+    shard.runFor(SETTLING_ROUNDS * roundNanos);
+    return latencies;
+  }
+
+  private Operation toOperation(RecordRequest request) {
+    byte[] id = request.id().getBytes(UTF_8);
+    RecordTag tag = locator.computeTag(id);
+    return request.isStore()
+        ? new Operation.Store(tag, Precondition.NONE, null, id, new byte[request.size()])
+        : new Operation.Fetch(tag, Precondition.NONE, false);
+  }
+
+  private StorageTransport logRequests(StorageTransport transport) {
+    return (node, request, timeoutNanos, callback) -> {
+      switch (request) {
+        case Request.Put put -> {
+          int itemBytes = put.shares().length / put.labels().size();
+          logs.get(node.provider()).itemSizes().add(itemBytes);
+          logBatch(node, "put", put.extent().high(), itemBytes, put.labels());
+        }
+        case Request.Get get -> logBatch(node, "get", 0, 0, get.labels());
+        case Request.Delete delete -> logBatch(node, "delete", 0, 0, delete.extents());
+        default -> {}
+      }
+      transport.send(node, request, timeoutNanos, callback);
+    };
+  }
+
+  private void logBatch(
+      StorageMember node, String operation, long extent, int itemBytes, List<Label> labels) {
+    long[] prefixes = labels.stream().mapToLong(Label::high).toArray();
+    long[] suffixes = labels.stream().mapToLong(Label::low).toArray();
+    logs.get(node.provider())
+        .batches()
+        .add(
+            new Batch(
+                node.id(),
+                getTimeMicros(),
+                operation,
+                "",
+                "",
+                extent,
+                itemBytes,
+                prefixes,
+                suffixes,
+                new long[0]));
+  }
+}

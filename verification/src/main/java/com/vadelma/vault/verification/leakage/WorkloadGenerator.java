@@ -1,0 +1,85 @@
+package com.vadelma.vault.verification.leakage;
+
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageEntry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Draws the requests of a seeded {@link Workload}. Record 0 is the most popular one. */
+final class WorkloadGenerator {
+  private static final int ID_LENGTH = 6;
+  private static final int MEAN_RECORD_BYTES = 2048;
+  private static final double SIZE_SIGMA = 0.8;
+
+  /** An entry's header and a typical id, at the default page size. */
+  private static final int ENTRY_OVERHEAD_BYTES = 56;
+
+  /** A store or fetch of a record of {@code size} bytes. */
+  record RecordRequest(boolean isStore, String id, int size) {}
+
+  private final Workload workload;
+  private final Scale scale;
+  private final Random random;
+  private final int[] recordSizes;
+  private final double[] cumulativeWeights;
+
+  WorkloadGenerator(Workload workload, Scale scale, long seed) {
+    this.workload = workload;
+    this.scale = scale;
+    random = new Random(seed);
+    recordSizes = IntStream.range(0, scale.getRecordCount(workload)).map(this::drawSize).toArray();
+    cumulativeWeights = new double[recordSizes.length];
+    Arrays.setAll(cumulativeWeights, record -> Math.pow(record + 1.0, -workload.zipfExponent));
+    Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+  }
+
+  /** Returns the size that fills the same fraction of the suite's pages as of default pages. */
+  private int scaleRecordSize(int size) {
+    int pageBytes = scale.getPageBytes(workload);
+    int capacity = PageCipher.getCapacity(ShardSettings.DEFAULT.pageBytes());
+    int fullFragmentCount = (size - 1) / (capacity - ENTRY_OVERHEAD_BYTES);
+    int lastEntrySize =
+        size - fullFragmentCount * (capacity - ENTRY_OVERHEAD_BYTES) + ENTRY_OVERHEAD_BYTES;
+    int scaledEntrySize = lastEntrySize * PageCipher.getCapacity(pageBytes) / capacity;
+    return fullFragmentCount * PageCipher.getFragmentCapacity(pageBytes, ID_LENGTH)
+        + Math.max(1, scaledEntrySize - PageEntry.HEADER_BYTES - ID_LENGTH);
+  }
+
+  /** Returns one store of every record, in random order. */
+  List<RecordRequest> listInitialStores() {
+    List<Integer> records =
+        new ArrayList<>(IntStream.range(0, recordSizes.length).boxed().toList());
+    Collections.shuffle(records, random);
+    return records.stream().map(record -> createRequest(true, record)).toList();
+  }
+
+  private int drawSize(int record) {
+    double logMean = Math.log(MEAN_RECORD_BYTES) - SIZE_SIGMA * SIZE_SIGMA / 2;
+    int size =
+        random.nextDouble() < workload.largeFraction
+            ? workload.getLargeRecordBytes()
+            : 1 + (int) Math.exp(random.nextGaussian(logMean, SIZE_SIGMA));
+    return scaleRecordSize(record == 0 ? MEAN_RECORD_BYTES : size);
+  }
+
+  RecordRequest drawRequest() {
+    double weight = random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
+    int index = Arrays.binarySearch(cumulativeWeights, weight);
+    int record = index >= 0 ? index : -index - 1;
+    if (random.nextDouble() < Workload.STORE_FRACTION) {
+      return createRequest(true, random.nextDouble() < workload.hotStoreFraction ? 0 : record);
+    }
+    return createRequest(false, record);
+  }
+
+  private RecordRequest createRequest(boolean isStore, int record) {
+    String digits = Integer.toString(record);
+    return new RecordRequest(
+        isStore, "0".repeat(ID_LENGTH - digits.length()) + digits, recordSizes[record]);
+  }
+}
