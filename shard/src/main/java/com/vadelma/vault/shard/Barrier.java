@@ -15,6 +15,7 @@ final class Barrier {
   private final long[] contactedTickets = new long[Membership.PROVIDER_COUNT];
   private long lastTicket;
   private long roundTicket;
+  private long lastTickRoundTicket;
   private long commitDueTicket;
   private long committedTicket;
 
@@ -45,9 +46,12 @@ final class Barrier {
     roundTicket = lastTicket;
   }
 
-  /** Stops waiting for the last round's pages, which may be slow or have failed. */
+  /**
+   * Stops waiting for the pages of rounds that had left at the last call: they are slow or failed.
+   */
   void expediteCommit() {
-    commitDueTicket = roundTicket;
+    commitDueTicket = Math.max(commitDueTicket, lastTickRoundTicket);
+    lastTickRoundTicket = roundTicket;
   }
 
   /** Returns the last ticket that needs a log entry now. */

@@ -31,7 +31,8 @@ final class Proposer {
   private long nextSequence;
   private long proposedTicket;
   private long clockNanos;
-  private boolean hasUrgentCommand;
+  private boolean hasAwaitedCommand;
+  private boolean entryRequired;
 
   private record QueuedCommand(Command command, Consumer<Result> callback) {}
 
@@ -50,9 +51,15 @@ final class Proposer {
     enqueue(command, _ -> {});
   }
 
+  /** The command shares the entry that the barrier is about to need, or else causes one. */
   void enqueue(Command command, Consumer<Result> callback) {
-    hasUrgentCommand = true;
+    hasAwaitedCommand = true;
     enqueueForNextEntry(command, callback);
+  }
+
+  /** Makes the next call of {@link #proposeEntries} propose the queued commands without delay. */
+  void requireEntry() {
+    entryRequired = true;
   }
 
   /** Runs {@code action} once a new entry commits, which proves that this leader is current. */
@@ -79,7 +86,8 @@ final class Proposer {
         commands.add(queued.command());
         callbacks.add(queued.callback());
       }
-      hasUrgentCommand = !queue.isEmpty();
+      entryRequired = !queue.isEmpty();
+      hasAwaitedCommand = false;
       long now = context.nanoTime();
       int elapsedMillis =
           (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(now - clockNanos));
@@ -94,7 +102,8 @@ final class Proposer {
 
   private boolean needsEntry() {
     return nextSequence == 0
-        || hasUrgentCommand
+        || entryRequired
+        || (hasAwaitedCommand && proposedTicket == context.barrier.getLastTicket())
         || proposedTicket < context.barrier.getCommitDueTicket()
         || context.nanoTime() - clockNanos > IDLE_ENTRY_NANOS;
   }

@@ -116,6 +116,7 @@ final class RoundCommitter {
             && isPageDurable(sent.slot(), shareSlots)) {
           proposedPages.set(index);
           context.addCount(Counter.EARLY_PAGES, 1);
+          proposer.requireEntry();
           proposer.enqueue(new Command.AddPage(sent.slot(), shareSlots));
           sent.entries().forEach(entry -> entry.onPageDurable(sent.slot()));
         }
@@ -154,6 +155,7 @@ final class RoundCommitter {
     }
 
     private void proposeSlot(SentSlot sent) {
+      proposer.requireEntry();
       proposer.enqueue(
           new Command.AddSlot(sent.slot(), sent.shareSlots()),
           _ -> {
