@@ -6,6 +6,13 @@ import java.util.HexFormat;
 public record Label(long high, long low) implements Comparable<Label> {
   public static final int BYTES = 16;
 
+  /**
+   * Adds this label to the digest of a set of labels, or removes it. An empty set's digest is 0.
+   */
+  public long toggleInDigest(long digest) {
+    return digest ^ low;
+  }
+
   @Override
   public int compareTo(Label other) {
     int order = Long.compareUnsigned(high, other.high);

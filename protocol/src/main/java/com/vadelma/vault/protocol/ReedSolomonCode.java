@@ -98,8 +98,8 @@ final class ReedSolomonCode implements ShareCode {
   }
 
   @Override
-  public boolean isPieceOf(byte[] piece, byte[] share) {
-    return piece.length > 0 && Arrays.equals(piece, encodePieces(share, 1, getRow(piece)));
+  public int getRow(byte[] piece) {
+    return Byte.toUnsignedInt(piece[0]);
   }
 
   @Override
@@ -112,7 +112,7 @@ final class ReedSolomonCode implements ShareCode {
     return getRepairRow(firstNodeId) != getRepairRow(secondNodeId);
   }
 
-  private static boolean hasEqualLengthsAndDistinctRows(List<byte[]> pieces) {
+  private boolean hasEqualLengthsAndDistinctRows(List<byte[]> pieces) {
     for (int index = 1; index < pieces.size(); index++) {
       byte[] piece = pieces.get(index);
       if (piece.length != pieces.getFirst().length || findRow(pieces, getRow(piece)) != index) {
@@ -123,17 +123,13 @@ final class ReedSolomonCode implements ShareCode {
   }
 
   /** Returns the index of the first piece in {@code row}, or -1. */
-  private static int findRow(List<byte[]> pieces, int row) {
+  private int findRow(List<byte[]> pieces, int row) {
     for (int index = 0; index < pieces.size(); index++) {
       if (getRow(pieces.get(index)) == row) {
         return index;
       }
     }
     return -1;
-  }
-
-  private static int getRow(byte[] piece) {
-    return Byte.toUnsignedInt(piece[0]);
   }
 
   private byte[] invertRows(List<byte[]> pieces) {

@@ -44,7 +44,22 @@ public sealed interface Request {
   record PutBody(Label firstLabel, byte[] shares) implements Request {}
 
   /** Reads shares. Answered with {@link Response.Shares}. */
-  record Get(List<Label> labels) implements Request {}
+  record Get(List<Label> labels, Mode mode) implements Request {
+    /** When the node answers, and with what. Sent by ordinal. */
+    public enum Mode {
+      /** The shares, at once. */
+      IMMEDIATE,
+      /** The shares, within the node's rate limit for repair. */
+      REPAIR_SHARES,
+      /** A digest of each share instead of its bytes, within the same limit. */
+      REPAIR_DIGESTS
+    }
+
+    /** Creates a gateway's read. */
+    public Get(List<Label> labels) {
+      this(labels, Mode.IMMEDIATE);
+    }
+  }
 
   /** Checks that the node is alive. Answered with {@link Response.Done}. */
   record Probe() implements Request {}

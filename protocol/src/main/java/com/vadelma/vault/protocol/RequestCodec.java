@@ -16,7 +16,7 @@ import java.util.List;
  * <pre>
  * 1 Put:         owner (8) | extent (16) | list of labels (16) | length (4) | shares
  *                | list of peers
- * 2 Get:         list of labels (16)
+ * 2 Get:         list of labels (16) | mode (1)
  * 3 Probe:       empty
  * 4 Delete:      list of extents (16)
  * 5 ListExtents: owner (8)
@@ -84,7 +84,10 @@ public final class RequestCodec {
         writeLabel(frame.writeByte(PUT_BODY), body.firstLabel());
         frame.writeInt(body.shares().length).writeBytes(body.shares());
       }
-      case Request.Get get -> writeLabels(frame.writeByte(GET), get.labels());
+      case Request.Get get -> {
+        writeLabels(frame.writeByte(GET), get.labels());
+        frame.writeByte(get.mode().ordinal());
+      }
       case Request.Probe _ -> frame.writeByte(PROBE);
       case Request.Delete delete -> writeLabels(frame.writeByte(DELETE), delete.extents());
       case Request.ListExtents list -> frame.writeByte(LIST_EXTENTS).writeLong(list.owner());
@@ -122,7 +125,7 @@ public final class RequestCodec {
                   frame.readInt(),
                   WireFormat.readBytes(frame));
           case PUT_BODY -> new Request.PutBody(readLabel(frame), WireFormat.readBytes(frame));
-          case GET -> new Request.Get(readLabels(frame));
+          case GET -> new Request.Get(readLabels(frame), readGetMode(frame));
           case PROBE -> new Request.Probe();
           case DELETE -> new Request.Delete(readLabels(frame));
           case LIST_EXTENTS -> new Request.ListExtents(frame.readLong());
@@ -138,6 +141,15 @@ public final class RequestCodec {
     WireFormat.writeString(frame, source.name());
     WireFormat.writeString(frame, source.host());
     frame.writeShort(source.port());
+  }
+
+  private static Request.Get.Mode readGetMode(ByteBuf frame) {
+    int ordinal = frame.readUnsignedByte();
+    Request.Get.Mode[] modes = Request.Get.Mode.values();
+    if (ordinal >= modes.length) {
+      throw new CorruptedFrameException("unknown get mode " + ordinal);
+    }
+    return modes[ordinal];
   }
 
   private static Request.Repair readRepair(ByteBuf frame) {

@@ -39,8 +39,8 @@ public sealed interface Response {
   /**
    * The distinct, durable, intact shares that the node holds of one extent.
    *
-   * @param labelDigest the XOR of the low halves of their labels, which tells two copies of equal
-   *     size but different contents apart; 0 from a member that has no peers
+   * @param labelDigest from {@link Label#toggleInDigest}; it tells two copies of equal size but
+   *     different contents apart; 0 from a member that has no peers
    */
   record ExtentSummary(Label extent, int shareCount, long labelDigest) {}
 

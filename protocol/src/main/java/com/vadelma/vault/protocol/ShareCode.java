@@ -31,7 +31,12 @@ public sealed interface ShareCode permits ShareCode.Replication, ReedSolomonCode
   /** Decodes exactly {@link #getDataPieceCount} pieces; returns null if they are malformed. */
   byte @Nullable [] decodeShare(List<byte[]> pieces);
 
-  boolean isPieceOf(byte[] piece, byte[] share);
+  /** Returns the row of {@code piece}, which depends only on its first byte. */
+  int getRow(byte[] piece);
+
+  default boolean isPieceOf(byte[] piece, byte[] share) {
+    return piece.length > 0 && Arrays.equals(piece, encodePieces(share, 1, getRow(piece)));
+  }
 
   /** Returns the row in which repair rebuilds pieces at the node {@code nodeId}. */
   int getRepairRow(int nodeId);
@@ -91,8 +96,8 @@ public sealed interface ShareCode permits ShareCode.Replication, ReedSolomonCode
     }
 
     @Override
-    public boolean isPieceOf(byte[] piece, byte[] share) {
-      return Arrays.equals(piece, share);
+    public int getRow(byte[] piece) {
+      return 0;
     }
 
     @Override

@@ -73,6 +73,15 @@ class CodecTest {
   }
 
   @Test
+  void unknownGetModeIsRefused() {
+    ByteBuf frame = RequestCodec.encode(ALLOCATOR, 1, new Request.Get(List.of()));
+    frame.setByte(frame.writerIndex() - 1, 3);
+
+    assertThatThrownBy(() -> RequestCodec.decode(skipHeader(frame, 1)))
+        .hasMessage("unknown get mode 3");
+  }
+
+  @Test
   void otherVersionIsRefused() {
     ByteBuf frame = RequestCodec.encode(ALLOCATOR, 1, new Request.Probe()).setByte(4, 2);
     assertThatThrownBy(() -> skipHeader(frame, 1)).hasMessageContaining("protocol version 2");
@@ -102,6 +111,9 @@ class CodecTest {
         Map.entry(new Request.PutHeader(owner, extent, labels, random.nextInt(), bytes), done),
         Map.entry(new Request.PutBody(extent, bytes), done),
         Map.entry(new Request.Get(labels), new Response.Shares(STATE, Arrays.asList(shares))),
+        Map.entry(
+            new Request.Get(labels, Request.Get.Mode.REPAIR_DIGESTS),
+            new Response.Shares(STATE, Arrays.asList(shares))),
         Map.entry(new Request.Probe(), done),
         Map.entry(new Request.Delete(labels), new Response.Rejected(STATE, "full")),
         Map.entry(new Request.ListExtents(owner), new Response.Extents(STATE, List.of(summary))),

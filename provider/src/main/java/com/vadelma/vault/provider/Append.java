@@ -4,6 +4,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,10 @@ final class Append {
   }
 
   /** Concatenates {@code shares}, which all have one size. */
-  static Request.Put createPut(long owner, Label extent, List<Label> labels, List<byte[]> shares) {
-    var bytes = ByteBuffer.allocate(shares.stream().mapToInt(share -> share.length).sum());
-    shares.forEach(bytes::put);
-    return new Request.Put(owner, extent, labels, bytes.array());
+  static Request.Put createPut(long owner, Label extent, SequencedMap<Label, byte[]> shares) {
+    var bytes = ByteBuffer.allocate(shares.values().stream().mapToInt(share -> share.length).sum());
+    shares.values().forEach(bytes::put);
+    return new Request.Put(owner, extent, List.copyOf(shares.keySet()), bytes.array());
   }
 
   int getShareBytes() {

@@ -3,11 +3,13 @@ package com.vadelma.vault.provider;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response.ExtentSummary;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.SequencedMap;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ final class Catalog {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
   private final LongSupplier clock;
+  private final Executor writer;
   private final LabelIndex index = new LabelIndex();
   private final Map<Label, StoredExtent> extents = new LinkedHashMap<>();
 
@@ -31,7 +34,8 @@ final class Catalog {
     long labelDigest;
   }
 
-  Catalog(LongSupplier clock) {
+  Catalog(LongSupplier clock, Executor writer) {
+    this.writer = writer;
     this.clock = clock;
   }
 
@@ -39,17 +43,22 @@ final class Catalog {
     return index.find(label);
   }
 
+  /** Returns the size of the share under {@code label}, or 0 if there is none. */
+  int getShareBytes(Label label) {
+    ShareLocation location = find(label);
+    return location == null ? 0 : location.chunk().shareBytes;
+  }
+
   synchronized @Nullable Chunk findChunkAfter(int chunkId) {
     return index.findChunkAfter(chunkId);
   }
 
   /**
-   * Reads a share from disk.
+   * Reads a share from disk, and has the writer thread drop it if it fails its checksum.
    *
-   * @param onCorrupt receives the location of a live share that fails its checksum
    * @return null if the share is missing or corrupt
    */
-  byte @Nullable [] readShare(Label label, Consumer<ShareLocation> onCorrupt) {
+  byte @Nullable [] readShare(Label label) {
     ShareLocation location = find(label);
     while (location != null) {
       byte[] share = location.readShare();
@@ -59,7 +68,7 @@ final class Catalog {
       // Compaction may have moved the share, and its old segment may already be reused.
       ShareLocation current = find(label);
       if (location.equals(current)) {
-        onCorrupt.accept(location);
+        reportCorruptShare(location);
         return null;
       }
       location = current;
@@ -67,11 +76,41 @@ final class Catalog {
     return null;
   }
 
+  /** Like {@link #readShare} for each label, with one disk read for adjacent shares. */
+  List<byte @Nullable []> readShares(List<Label> labels) {
+    List<@Nullable ShareLocation> locations = new ArrayList<>(labels.size());
+    labels.forEach(label -> locations.add(find(label)));
+    Iterator<byte @Nullable []> foundShares =
+        ShareLocation.readShares(locations.stream().filter(Objects::nonNull).toList()).iterator();
+    List<byte @Nullable []> shares = new ArrayList<>(labels.size());
+    for (ShareLocation location : locations) {
+      byte[] share = location == null ? null : foundShares.next();
+      shares.add(location != null && share == null ? readShare(location.getLabel()) : share);
+    }
+    return shares;
+  }
+
+  /** Returns the live shares of {@code chunk} in their order on disk, and drops corrupt ones. */
+  SequencedMap<Label, byte[]> readLiveShares(Chunk chunk) {
+    List<ShareLocation> locations = listLiveShares(chunk);
+    List<byte @Nullable []> shares = ShareLocation.readShares(locations);
+    var intactShares = new LinkedHashMap<Label, byte[]>();
+    for (int position = 0; position < locations.size(); position++) {
+      byte[] share = shares.get(position);
+      if (share == null) {
+        reportCorruptShare(locations.get(position));
+      } else {
+        intactShares.put(locations.get(position).getLabel(), share);
+      }
+    }
+    return intactShares;
+  }
+
   synchronized List<ShareLocation> listLiveShares(Chunk chunk) {
     var locations = new ArrayList<ShareLocation>(chunk.liveShareCount);
     for (int position = 0; position < chunk.getShareCount(); position++) {
       var location = new ShareLocation(chunk, position);
-      if (isLive(location)) {
+      if (chunk.liveShareCount == chunk.getShareCount() || isLive(location)) {
         locations.add(location);
       }
     }
@@ -110,7 +149,7 @@ final class Catalog {
       if (isAccepted.test(location)) {
         chunk.liveShareCount++;
         extent.shareCount++;
-        extent.labelDigest ^= location.getLabel().low();
+        extent.labelDigest = location.getLabel().toggleInDigest(extent.labelDigest);
         ShareLocation previous = index.find(location.getLabel());
         if (previous != null) {
           removeShare(previous);
@@ -132,8 +171,12 @@ final class Catalog {
     }
   }
 
+  private void reportCorruptShare(ShareLocation location) {
+    writer.execute(() -> dropCorruptShare(location));
+  }
+
   /** Forgets a share that failed its checksum, so that repair restores it. */
-  synchronized void dropCorruptShare(ShareLocation location) {
+  private synchronized void dropCorruptShare(ShareLocation location) {
     if (isLive(location)) {
       Segment segment = location.chunk().segment;
       if (!segment.isDamaged) {
@@ -161,7 +204,7 @@ final class Catalog {
     StoredExtent extent = Objects.requireNonNull(extents.get(chunk.extent));
     index.remove(location.getLabel());
     extent.shareCount--;
-    extent.labelDigest ^= location.getLabel().low();
+    extent.labelDigest = location.getLabel().toggleInDigest(extent.labelDigest);
     if (--chunk.liveShareCount == 0) {
       removeChunk(chunk, extent);
     }

@@ -3,6 +3,9 @@ package com.vadelma.vault.provider;
 import com.vadelma.vault.protocol.Label;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -69,16 +72,31 @@ final class Chunk {
     return offset + ChunkFormat.computeHeaderBytes(getShareCount()) + index * shareBytes;
   }
 
-  /** Returns null if the share is unreadable or corrupt, or its segment has been reused. */
-  byte @Nullable [] readShare(int index) {
-    var share = ByteBuffer.allocate(shareBytes);
+  /**
+   * Reads {@code count} shares from {@code firstIndex} on. An element is null if that share is
+   * unreadable or corrupt, or its segment has been reused.
+   */
+  List<byte @Nullable []> readShares(int firstIndex, int count) {
+    List<byte @Nullable []> shares = new ArrayList<>(count);
+    var buffer = ByteBuffer.allocate(count * shareBytes);
     try {
-      segment.file.read(share, getSharePosition(index));
+      segment.file.read(buffer, getSharePosition(firstIndex));
     } catch (IOException e) {
-      return null;
+      // A bad sector must cost only the shares on it.
+      for (int index = firstIndex; index < firstIndex + count; index++) {
+        shares.add(count == 1 ? null : readShares(index, 1).getFirst());
+      }
+      return shares;
     }
-    return !share.hasRemaining() && computeChecksum(share.flip()) == checksums[index]
-        ? share.array()
-        : null;
+    for (int position = 0; position < count; position++) {
+      int start = position * shareBytes;
+      int end = start + shareBytes;
+      byte[] share = count == 1 ? buffer.array() : Arrays.copyOfRange(buffer.array(), start, end);
+      boolean isIntact =
+          end <= buffer.position()
+              && computeChecksum(ByteBuffer.wrap(share)) == checksums[firstIndex + position];
+      shares.add(isIntact ? share : null);
+    }
+    return shares;
   }
 }

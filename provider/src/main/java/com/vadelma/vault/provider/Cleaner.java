@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -219,21 +220,11 @@ final class Cleaner {
   }
 
   private void readLiveShares(Chunk chunk, Consumer<Append> output) {
-    var labels = new ArrayList<Label>();
-    var shares = new ArrayList<byte[]>();
-    for (ShareLocation location : catalog.listLiveShares(chunk)) {
-      byte[] share = location.readShare();
-      if (share == null) {
-        writer.execute(() -> catalog.dropCorruptShare(location));
-      } else {
-        labels.add(location.getLabel());
-        shares.add(share);
-      }
-    }
-    if (!labels.isEmpty()) {
+    SequencedMap<Label, byte[]> shares = catalog.readLiveShares(chunk);
+    if (!shares.isEmpty()) {
       output.accept(
           new Append(
-              Append.createPut(chunk.owner, chunk.extent, labels, shares),
+              Append.createPut(chunk.owner, chunk.extent, shares),
               chunk,
               failure -> hasCompactionFailed |= failure != null));
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * then falls, which makes its shard's leader order a repair. Runs on the maintenance thread.
  */
 final class Scrubber {
-  private static final int STEPS_PER_SECOND = 4;
+  private static final int STEPS_PER_SECOND = 16;
   private static final long STEP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1) / STEPS_PER_SECOND;
   private static final long PASS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -32,11 +32,7 @@ final class Scrubber {
         environment.maintenance().schedule(PASS_DELAY_NANOS, () -> scrubChunksAfter(0));
         return;
       }
-      for (ShareLocation location : catalog.listLiveShares(chunk)) {
-        if (location.readShare() == null) {
-          environment.writer().execute(() -> catalog.dropCorruptShare(location));
-        }
-      }
+      var _ = catalog.readLiveShares(chunk);
       budgetBytes -= chunk.getLength();
       chunkId = chunk.id;
     }

@@ -1,6 +1,8 @@
 package com.vadelma.vault.provider;
 
 import com.vadelma.vault.protocol.Label;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of a share on this node's disk. */
@@ -10,6 +12,24 @@ record ShareLocation(Chunk chunk, int index) {
   }
 
   byte @Nullable [] readShare() {
-    return chunk.readShare(index);
+    return chunk.readShares(index, 1).getFirst();
+  }
+
+  /** Like {@link #readShare} for each location, with one disk read for adjacent ones. */
+  static List<byte @Nullable []> readShares(List<ShareLocation> locations) {
+    List<byte @Nullable []> shares = new ArrayList<>(locations.size());
+    while (shares.size() < locations.size()) {
+      int start = shares.size();
+      ShareLocation first = locations.get(start);
+      int count = 1;
+      while (start + count < locations.size()
+          && locations
+              .get(start + count)
+              .equals(new ShareLocation(first.chunk, first.index + count))) {
+        count++;
+      }
+      shares.addAll(first.chunk.readShares(first.index, count));
+    }
+    return shares;
   }
 }

@@ -13,7 +13,7 @@ import java.util.Optional;
  */
 public final class ShareReader implements Closeable {
   private final FileDisk disk;
-  private final Catalog catalog = new Catalog(() -> 0);
+  private final Catalog catalog = new Catalog(() -> 0, _ -> {});
   private final List<Segment> segments;
 
   /** A share, whose {@code length} bytes start at {@code position} in {@code file}. */
@@ -44,7 +44,7 @@ public final class ShareReader implements Closeable {
 
   /** Returns empty if the share is missing or corrupt. */
   public Optional<byte[]> readShare(Label label) {
-    return Optional.ofNullable(catalog.readShare(label, _ -> {}));
+    return Optional.ofNullable(catalog.readShare(label));
   }
 
   @Override

@@ -4,10 +4,8 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.Response.Reply;
-import com.vadelma.vault.protocol.WireFormat;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -23,12 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class StorageService implements Closeable {
   static final int MAX_PENDING_REQUESTS = 8192;
 
-  private static final int MAX_REPLY_BYTES = WireFormat.MAX_FRAME_BYTES / 2;
-
   private final StorageEnvironment environment;
   private final Catalog catalog;
   private final SegmentPool pool;
   private final LogWriter log;
+  private final GetHandler getHandler;
   private final PeerCopier copier;
   private final PutAssembler assembler;
   private final AtomicInteger pendingCount = new AtomicInteger();
@@ -38,13 +35,14 @@ public final class StorageService implements Closeable {
     this.catalog = catalog;
     this.pool = pool;
     log = new LogWriter(environment.writer(), catalog, pool, environment.settings().segmentBytes());
+    getHandler = new GetHandler(environment, catalog, this::getState);
     copier = new PeerCopier(environment, catalog, log);
     assembler = new PutAssembler(environment.writer(), log);
   }
 
   /** Recovers the shares on the disk, and schedules the background work. */
   public static StorageService open(StorageEnvironment environment) throws IOException {
-    var catalog = new Catalog(environment.writer()::nanoTime);
+    var catalog = new Catalog(environment.writer()::nanoTime, environment.writer());
     List<Segment> segments =
         Recovery.recoverSegments(
             environment.disk(), catalog, environment.readers(), environment.writer().nanoTime());
@@ -81,8 +79,7 @@ public final class StorageService implements Closeable {
         assembler.addBody(body);
         complete.accept(null);
       }
-      case Request.Get get ->
-          environment.readers().execute(() -> reply.accept(readShares(get.labels())));
+      case Request.Get get -> getHandler.handleGet(get, reply);
       case Request.Delete delete -> replyAfterAppends(reply, () -> deleteExtents(delete.extents()));
       case Request.ListExtents list ->
           assembler.executeAfterHeaders(
@@ -101,10 +98,8 @@ public final class StorageService implements Closeable {
     pool.close();
   }
 
-  /** Returns the size of the share under {@code label}, or 0 if there is none. */
   int getShareBytes(Label label) {
-    ShareLocation location = catalog.find(label);
-    return location == null ? 0 : location.chunk().shareBytes;
+    return catalog.getShareBytes(label);
   }
 
   Reply createReply(@Nullable String failure) {
@@ -135,24 +130,6 @@ public final class StorageService implements Closeable {
 
   private Reply listExtents(long owner) {
     return new Response.Extents(getState(), catalog.listExtents(owner));
-  }
-
-  private Reply readShares(List<Label> labels) {
-    List<byte @Nullable []> shares = new ArrayList<>(labels.size());
-    int replyBytes = 0;
-    for (Label label : labels) {
-      byte[] share = catalog.readShare(label, this::dropCorruptShare);
-      shares.add(share);
-      replyBytes += Integer.BYTES + (share == null ? 0 : share.length);
-      if (replyBytes > MAX_REPLY_BYTES) {
-        return createReply("the reply exceeds " + MAX_REPLY_BYTES + " bytes; ask for fewer labels");
-      }
-    }
-    return new Response.Shares(getState(), shares);
-  }
-
-  private void dropCorruptShare(ShareLocation location) {
-    environment.writer().execute(() -> catalog.dropCorruptShare(location));
   }
 
   private Reply deleteExtents(List<Label> extents) {

@@ -11,7 +11,8 @@ import java.time.Duration;
  * @param reserveBytes the least free space below which the node reports low space
  * @param erasureTimeout the time within which a deleted share's bytes are overwritten
  * @param scrubBytesPerSecond the rate at which stored shares are checked
- * @param repairBytesPerSecond the limit on the rate at which shares are copied from peers
+ * @param repairBytesPerSecond the limit on the rate at which the node reads shares for its peers'
+ *     repairs
  */
 public record StorageSettings(
     int segmentBytes,
@@ -24,7 +25,7 @@ public record StorageSettings(
   private static final int MAX_SEGMENT_BYTES = 16 << 20;
   private static final int MIN_SEGMENTS_PER_CAPACITY = 64;
   private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
-  private static final long REPAIR_BYTES_PER_SECOND = 64 << 20;
+  private static final long REPAIR_BYTES_PER_SECOND = 32 << 20;
 
   public StorageSettings {
     if (segmentBytes <= 0 || segmentBytes % LogWriter.BLOCK_BYTES != 0) {

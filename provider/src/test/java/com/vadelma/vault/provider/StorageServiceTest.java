@@ -13,6 +13,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StorageServiceTest {
@@ -154,6 +156,32 @@ class StorageServiceTest {
     peer.corruptByte(peer.disk.listFiles().getFirst(), 5000);
     assertThat(node.call(createRepair("a"))).isInstanceOf(Response.Rejected.class);
     assertThat(node.countListedShares()).isEqualTo(19);
+  }
+
+  @Test
+  void repairReadsDigestsFromSecondSourceAndSharesOnlyWhereFirstIsCorrupt() throws IOException {
+    Request.Put put = createPut(random, extent, 20);
+    addPeer("a").call(put);
+    addPeer("b").call(put);
+    addPeer("a").corruptByte(addPeer("a").disk.listFiles().getFirst(), 5000);
+
+    assertThat(node.call(createRepair("a", "b"))).isInstanceOf(Response.Done.class);
+
+    assertThat(node.countServedShares(put)).isEqualTo(20);
+    assertThat(addPeer("b").bytesSentToPeers).isEqualTo(20 * 33 + TestNode.SHARE_BYTES);
+  }
+
+  @Test
+  void repairReadsShareOneRateLimitThatGatewayReadsBypass() {
+    Request.Put put = createPut(random, extent, 150);
+    node.call(put);
+    var repairRead = new Request.Get(put.labels(), Request.Get.Mode.REPAIR_SHARES);
+    var replies = Stream.generate(() -> node.submit(repairRead)).limit(8).toList();
+
+    node.advanceTime(Duration.ofMillis(350));
+
+    assertThat(replies).filteredOn(CompletableFuture::isDone).hasSize(4);
+    assertThat(node.submit(new Request.Get(put.labels()))).isDone();
   }
 
   @Test

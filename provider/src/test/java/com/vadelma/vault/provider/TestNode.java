@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A storage service on a {@link MemoryDisk}, in simulated time. */
@@ -29,6 +30,7 @@ final class TestNode {
   final MemoryDisk disk = new MemoryDisk();
   final Map<String, TestNode> peers = new HashMap<>();
   boolean failsPeerReads;
+  long bytesSentToPeers;
   private final StorageSettings settings;
   private ManualScheduler scheduler;
   private StorageService service;
@@ -77,20 +79,37 @@ final class TestNode {
                   scheduler,
                   scheduler,
                   Runnable::run,
-                  (node, request, _, callback) ->
-                      callback.accept(
-                          peers.containsKey(node.name())
-                                  && !(request instanceof Request.Get
-                                      && peers.get(node.name()).failsPeerReads)
-                              ? peers.get(node.name()).call(request)
-                              : new Response.Unreachable("down"))));
+                  (node, request, _, callback) -> sendToPeer(node.name(), request, callback)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  private void sendToPeer(String name, Request request, Consumer<Response> callback) {
+    TestNode peer = peers.get(name);
+    if (peer == null || (request instanceof Request.Get && peer.failsPeerReads)) {
+      callback.accept(new Response.Unreachable("down"));
+      return;
+    }
+    peer.service.handleRequest(
+        request,
+        reply -> {
+          if (reply instanceof Response.Shares shares) {
+            shares
+                .shares()
+                .forEach(share -> peer.bytesSentToPeers += share == null ? 0 : share.length);
+          }
+          callback.accept(reply);
+        });
+  }
+
+  /** Advances the peers' clocks in step with this node's. */
   void advanceTime(Duration duration) {
-    scheduler.advanceTime(duration);
+    long stepCount = peers.isEmpty() ? 1 : Math.max(1, duration.toMillis());
+    for (long step = 0; step < stepCount; step++) {
+      scheduler.advanceTime(duration.dividedBy(stepCount));
+      peers.values().forEach(peer -> peer.scheduler.advanceTime(duration.dividedBy(stepCount)));
+    }
   }
 
   CompletableFuture<Reply> submit(Request request) {

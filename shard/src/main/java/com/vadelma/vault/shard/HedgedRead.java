@@ -67,37 +67,27 @@ final class HedgedRead {
     if (context.isEnabled(Mechanism.LABEL_ORDER)) {
       shares.sort(Comparator.comparing(share -> share.label));
     }
-    // One order of preference for the whole round keeps its reads in as few requests as possible.
-    int salt = context.random.nextInt();
-    Comparator<StorageNode> preference =
-        Comparator.comparingInt(StorageNode::getReadPenalty)
-            .thenComparingInt(node -> (node.getId() + salt) * (salt | 1));
+    int pieceCount = context.code.getDataPieceCount();
     var batches = new LinkedHashMap<StorageNode, List<ShareRead>>();
+    ReadPlanner.planReads(
+            shares.stream().map(share -> share.replicas).toList(),
+            pieceCount,
+            context.nanoTime() - hedgeDelayNanos / 2,
+            context.random)
+        .forEach(
+            (node, indexes) ->
+                indexes.stream()
+                    .mapToObj(shares::get)
+                    .forEach(share -> addToBatch(batches, share.replicas.indexOf(node), share)));
     for (ShareRead share : shares) {
-      if (share.replicas.size() < context.code.getDataPieceCount()) {
+      if (share.replicas.size() < pieceCount) {
         answerShare(share, null);
-        continue;
-      }
-      for (int count = 0; count < context.code.getDataPieceCount(); count++) {
-        addToBatch(batches, findBestUnaskedReplica(share, preference), share);
       }
     }
     batches.forEach(this::sendBatch);
     if (context.isEnabled(Mechanism.HEDGED_READS)) {
       context.schedule(hedgeDelayNanos, () -> askOtherReplicas(shares));
     }
-  }
-
-  private static int findBestUnaskedReplica(ShareRead share, Comparator<StorageNode> preference) {
-    int best = -1;
-    for (int index = 0; index < share.replicas.size(); index++) {
-      if (!share.wasAsked(index)
-          && (best < 0
-              || preference.compare(share.replicas.get(index), share.replicas.get(best)) < 0)) {
-        best = index;
-      }
-    }
-    return best;
   }
 
   private void askOtherReplicas(List<ShareRead> candidates) {

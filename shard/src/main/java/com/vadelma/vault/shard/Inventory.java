@@ -61,12 +61,7 @@ final class Inventory {
   private int unusedNodeIndex;
 
   /** What one node holds of one extent. */
-  record Content(int shareCount, long labelDigest) {
-    /** Returns whether {@code other} proves that a share is missing here. */
-    boolean lacksShareOf(Content other) {
-      return other.shareCount >= shareCount && !equals(other);
-    }
-  }
+  record Content(int shareCount, long labelDigest) {}
 
   private record Copy(long extentNumber, int nodeId) {}
 

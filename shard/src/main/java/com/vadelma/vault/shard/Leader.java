@@ -249,7 +249,7 @@ final class Leader {
                     new NodeStatus(
                         node.member.name(),
                         node.reachable && node.verified,
-                        node.lowSpace,
+                        node.isLowOnSpace(),
                         extentCounts.get(node.getId()) + parts.backup.countExtentsOn(node)))
             .toList();
     return new LeaderStatus(
@@ -258,7 +258,7 @@ final class Leader {
         parts.padPool.size(),
         parts.pool.size(),
         Math.max(0, parts.sweeper.getBacklog()),
-        parts.repairer.countBacklog(),
+        parts.copyChecker.countBacklog(),
         nodes);
   }
 }

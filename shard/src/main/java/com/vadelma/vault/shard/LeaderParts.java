@@ -23,6 +23,7 @@ final class LeaderParts {
   final RoundCommitter committer;
   final PageWriter writer;
   final Sweeper sweeper;
+  final CopyChecker copyChecker;
   final Repairer repairer;
 
   LeaderParts(LeaderContext context, Proposer proposer) {
@@ -52,8 +53,10 @@ final class LeaderParts {
               context.addCount(ShardMetrics.Counter.EXTENTS_DELETED, 1);
               awaitBackup(() -> deleteExtent(extent));
             });
-    repairer = new Repairer(context, nodes, keys, inventory, proposer, sweeper::markForged);
-    inventory.addListener(repairer::onNodeListed);
+    copyChecker = new CopyChecker(context, nodes, keys, inventory);
+    repairer = new Repairer(context, nodes, keys, copyChecker, proposer, sweeper::markForged);
+    inventory.addListener(copyChecker::onNodeListed);
+    inventory.addListener((node, _) -> repairer.onNodeListed(node));
     inventory.addListener(new OrphanCollector(context, this)::deleteOrphans);
     nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));
   }

@@ -1,7 +1,6 @@
 package com.vadelma.vault.shard;
 
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.protocol.Response.NodeState;
 import java.util.Comparator;
 import java.util.List;
 
@@ -93,18 +92,17 @@ final class SpaceBudget {
   private double computeGrowthLimit() {
     double limit = Double.POSITIVE_INFINITY;
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      List<NodeState> states =
+      List<StorageNode> members =
           nodes.getNodes(provider).stream()
               .filter(node -> node.reachable && node.verified && !node.member.draining())
-              .map(node -> node.state)
-              .sorted(Comparator.comparingLong(NodeState::spareBytes))
+              .sorted(Comparator.comparingLong(StorageNode::getSpareBytes))
               .toList();
-      double usedBytes = states.stream().mapToDouble(NodeState::usedBytes).sum();
-      if (usedBytes > 0 && states.size() > 1) {
+      double usedBytes = members.stream().mapToDouble(StorageNode::getUsedBytes).sum();
+      if (usedBytes > 0 && members.size() > 1) {
         // Space that only one node has cannot hold a durable share.
-        long usableBytes = states.get(states.size() - 2).spareBytes();
+        long usableBytes = members.get(members.size() - 2).getSpareBytes();
         double spareBytes =
-            states.stream().mapToDouble(state -> Math.min(usableBytes, state.spareBytes())).sum();
+            members.stream().mapToDouble(node -> Math.min(usableBytes, node.getSpareBytes())).sum();
         limit = Math.min(limit, spareBytes / usedBytes);
       }
     }

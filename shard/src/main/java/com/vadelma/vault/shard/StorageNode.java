@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class StorageNode {
   StorageMember member;
   boolean reachable = true;
-  boolean lowSpace;
   boolean probing;
   int outstandingRequests;
   long lastReplyNanos;
@@ -23,10 +22,11 @@ final class StorageNode {
   /** Whether the node returned a forged share. Reads then prefer its peers. */
   boolean suspect;
 
-  @Nullable Long incarnation;
+  /** Since when the node has not replied; meaningless while no request is outstanding. */
+  long awaitedSinceNanos;
 
-  /** What the node reported with its latest reply. */
-  Response.NodeState state = new Response.NodeState(0, false);
+  /** What the node reported with its latest reply; null before the first. */
+  Response.@Nullable NodeState state;
 
   /** Whether {@link Inventory} has compared this incarnation's extents with the directory. */
   boolean verified;
@@ -51,6 +51,23 @@ final class StorageNode {
     return member.provider();
   }
 
+  boolean isLowOnSpace() {
+    return state != null && state.lowSpace();
+  }
+
+  long getUsedBytes() {
+    return state == null ? 0 : state.usedBytes();
+  }
+
+  long getSpareBytes() {
+    return state == null ? 0 : state.spareBytes();
+  }
+
+  /** Returns whether requests have been outstanding, without any reply, since {@code nanos}. */
+  boolean isSilentSince(long nanos) {
+    return outstandingRequests > 0 && awaitedSinceNanos - nanos <= 0;
+  }
+
   boolean acceptsWrites() {
     return reachable && !rejectingWrites;
   }
@@ -60,7 +77,7 @@ final class StorageNode {
     if (!acceptsWrites()) {
       return 2;
     }
-    return lowSpace ? 1 : 0;
+    return isLowOnSpace() ? 1 : 0;
   }
 
   /** Ranks the node as a source of shares; lower is better. A paused node's requests pile up. */

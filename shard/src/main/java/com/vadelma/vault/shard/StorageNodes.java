@@ -87,7 +87,8 @@ final class StorageNodes {
     double ringPosition =
         (context.environment.shard() + context.random.nextDouble())
             / context.environment.shardCount();
-    return ReplicaPlacement.chooseReplicas(getNodes(provider), ringPosition, context.code);
+    return ReplicaPlacement.chooseReplicas(
+        getNodes(provider), ringPosition, context.code, context.random);
   }
 
   List<Integer> getUnreachableProviders() {
@@ -129,7 +130,9 @@ final class StorageNodes {
   void send(StorageNode node, Request request, long timeoutNanos, Consumer<Response> callback) {
     long ticket = context.barrier.getLastTicket();
     long sentNanos = context.nanoTime();
-    node.outstandingRequests++;
+    if (node.outstandingRequests++ == 0) {
+      node.awaitedSinceNanos = sentNanos;
+    }
     Consumer<Response> handler =
         response -> {
           node.outstandingRequests--;
@@ -154,6 +157,10 @@ final class StorageNodes {
 
   private void recordReply(StorageNode node, Request request, Response.Reply reply) {
     node.lastReplyNanos = context.nanoTime();
+    node.awaitedSinceNanos = node.lastReplyNanos;
+    boolean hasSpaceChanged = node.isLowOnSpace() != reply.state().lowSpace();
+    boolean isNewIncarnation =
+        node.state == null || node.state.incarnation() != reply.state().incarnation();
     node.state = reply.state();
     boolean rejected =
         reply instanceof Response.Rejected
@@ -168,13 +175,11 @@ final class StorageNodes {
             summarizeHealth();
           });
     }
-    if (rejected || !node.reachable || node.lowSpace != reply.state().lowSpace()) {
+    if (rejected || !node.reachable || hasSpaceChanged) {
       node.reachable = true;
-      node.lowSpace = reply.state().lowSpace();
       summarizeHealth();
     }
-    if (node.incarnation == null || node.incarnation != reply.state().incarnation()) {
-      node.incarnation = reply.state().incarnation();
+    if (isNewIncarnation) {
       node.verified = false;
       restartListener.accept(node);
     }
@@ -244,7 +249,7 @@ final class StorageNodes {
             .boxed()
             .toList();
     writable = hasQuorumsOf(StorageNode::acceptsWrites);
-    spaceLow = !hasQuorumsOf(node -> !node.lowSpace && (node.reachable || !writable));
+    spaceLow = !hasQuorumsOf(node -> !node.isLowOnSpace() && (node.reachable || !writable));
   }
 
   private boolean hasQuorumsOf(Predicate<StorageNode> condition) {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.ShareCode;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,6 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaPlacementTest {
   private static final int SAMPLES_PER_NODE = 10;
+
+  private final Random random = new Random(1);
 
   @ParameterizedTest
   @CsvSource({"3, 1", "3, 9", "7, 2", "24, 1"})
@@ -27,7 +32,7 @@ class ReplicaPlacementTest {
             .mapToObj(
                 index ->
                     ReplicaPlacement.chooseReplicas(
-                        nodes, (index + 0.5) / sampleCount, ShareCode.of(1)))
+                        nodes, (index + 0.5) / sampleCount, ShareCode.of(1), random))
             .toList();
     for (List<StorageNode> replicas : replicaSets) {
       assertThat(replicas.stream().map(node -> node.member.machine()).distinct()).hasSize(3);
@@ -45,31 +50,78 @@ class ReplicaPlacementTest {
     List<StorageNode> nodes = createNodes(24, 1);
     var usedNodes = new HashSet<StorageNode>();
     for (double position = 0.251; position < 0.375; position += 0.001) {
-      usedNodes.addAll(ReplicaPlacement.chooseReplicas(nodes, position, ShareCode.of(1)));
+      usedNodes.addAll(ReplicaPlacement.chooseReplicas(nodes, position, ShareCode.of(1), random));
     }
     assertThat(usedNodes).containsExactlyInAnyOrderElementsOf(nodes.subList(6, 11));
   }
 
   @Test
-  void skipsUnreachableAndFullNodes() {
-    List<StorageNode> nodes = createNodes(6, 1);
+  void spreadsCopiesOfUnreachableAndFullNodesOverProvider() {
+    List<StorageNode> nodes = createNodes(48, 1);
     nodes.get(0).reachable = false;
-    nodes.get(2).lowSpace = true;
-    assertThat(ReplicaPlacement.chooseReplicas(nodes, 0, ShareCode.of(1)))
-        .containsExactly(nodes.get(1), nodes.get(3), nodes.get(4));
+    nodes.get(2).state = new Response.NodeState(1, true);
+    var copyCounts = new HashMap<StorageNode, Integer>();
+
+    for (int count = 0; count < 900; count++) {
+      ReplicaPlacement.chooseReplicas(nodes, 0, ShareCode.of(1), random)
+          .forEach(node -> copyCounts.merge(node, 1, Integer::sum));
+    }
+
+    assertThat(copyCounts.remove(nodes.get(1))).isEqualTo(900);
+    assertThat(copyCounts).containsOnlyKeys(nodes.subList(3, 48));
+    assertThat(copyCounts.values()).allMatch(count -> count < 80);
+  }
+
+  @Test
+  void keepsOneCopyNextToArcWithoutHealthyNode() {
+    List<StorageNode> nodes = createNodes(48, 1);
+    nodes.subList(0, 3).forEach(node -> node.reachable = false);
+
+    assertThat(ReplicaPlacement.chooseReplicas(nodes, 0, ShareCode.of(1), random))
+        .hasSize(3)
+        .contains(nodes.get(3))
+        .allMatch(node -> node.reachable);
+  }
+
+  @Test
+  void keepsUnreachableNodeRatherThanTwoCopiesOnOneMachine() {
+    List<StorageNode> nodes = createNodes(3, 2);
+    nodes.subList(0, 2).forEach(node -> node.reachable = false);
+
+    assertThat(ReplicaPlacement.chooseReplicas(nodes, 0, ShareCode.of(1), random))
+        .extracting(node -> node.member.machine())
+        .hasSize(3)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void prefersSparesWithMoreSpace() {
+    List<StorageNode> nodes = createNodes(3, 1);
+    nodes.forEach(node -> node.state = new Response.NodeState(1, false, 1, node.getId()));
+    int[] choiceCounts = new int[3];
+
+    for (int count = 0; count < 300; count++) {
+      choiceCounts[
+          ReplicaPlacement.chooseSpare(nodes, List.of(), ShareCode.of(1), random)
+              .orElseThrow()
+              .getId()]++;
+    }
+
+    assertThat(choiceCounts[0]).isZero();
+    assertThat(choiceCounts[1]).isBetween(70, 130);
   }
 
   @Test
   void erasureCodedSetHasDistinctRepairRows() {
     ShareCode code = ShareCode.of(4);
     List<StorageNode> nodes = createNodes(252, 1);
-    assertThat(ReplicaPlacement.chooseReplicas(nodes, 250.5 / 252, code))
+    assertThat(ReplicaPlacement.chooseReplicas(nodes, 250.5 / 252, code, random))
         .extracting(node -> code.getRepairRow(node.getId()))
         .hasSize(6)
         .doesNotHaveDuplicates();
   }
 
-  private static List<StorageNode> createNodes(int machineCount, int nodesPerMachine) {
+  static List<StorageNode> createNodes(int machineCount, int nodesPerMachine) {
     return IntStream.range(0, machineCount * nodesPerMachine)
         .mapToObj(
             id -> {

@@ -1,0 +1,70 @@
+package com.vadelma.vault.provider;
+
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.WireFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers {@link Request.Get}: a gateway's at once, and those of repair in turn and at a limited
+ * rate. The limit is at the source because many nodes copy from the few peers of a lost one.
+ * Thread-safe.
+ */
+final class GetHandler {
+  private static final int MAX_REPLY_BYTES = WireFormat.MAX_FRAME_BYTES / 2;
+
+  /** Overrides the rate limit, since a peer that times out copies without this node's digests. */
+  private static final long MAX_REPAIR_DELAY_NANOS = RepairJob.SOURCE_TIMEOUT_NANOS / 3;
+
+  private final StorageEnvironment environment;
+  private final Catalog catalog;
+  private final Supplier<Response.NodeState> state;
+  private long nextRepairReadNanos;
+
+  GetHandler(StorageEnvironment environment, Catalog catalog, Supplier<Response.NodeState> state) {
+    this.environment = environment;
+    this.catalog = catalog;
+    this.state = state;
+    nextRepairReadNanos = environment.maintenance().nanoTime();
+  }
+
+  void handleGet(Request.Get get, Consumer<Response.Reply> callback) {
+    Runnable read = () -> callback.accept(readShares(get));
+    if (get.mode() == Request.Get.Mode.IMMEDIATE) {
+      environment.readers().execute(read);
+    } else {
+      environment.maintenance().schedule(reserveRepairDelayNanos(countShareBytes(get)), read);
+    }
+  }
+
+  private long countShareBytes(Request.Get get) {
+    return get.labels().stream().mapToLong(catalog::getShareBytes).sum();
+  }
+
+  private synchronized long reserveRepairDelayNanos(long byteCount) {
+    long now = environment.maintenance().nanoTime();
+    long delayNanos = Math.clamp(nextRepairReadNanos - now, 0, MAX_REPAIR_DELAY_NANOS);
+    nextRepairReadNanos =
+        now
+            + delayNanos
+            + TimeUnit.SECONDS.toNanos(Math.min(byteCount, MAX_REPLY_BYTES))
+                / environment.settings().repairBytesPerSecond();
+    return delayNanos;
+  }
+
+  private Response.Reply readShares(Request.Get get) {
+    if ((long) Integer.BYTES * get.labels().size() + countShareBytes(get) > MAX_REPLY_BYTES) {
+      return new Response.Rejected(
+          state.get(), "the reply exceeds " + MAX_REPLY_BYTES + " bytes; ask for fewer labels");
+    }
+    List<byte @Nullable []> shares = catalog.readShares(get.labels());
+    if (get.mode() == Request.Get.Mode.REPAIR_DIGESTS) {
+      shares.replaceAll(share -> share == null ? null : PieceDigest.computeDigest(share));
+    }
+    return new Response.Shares(state.get(), shares);
+  }
+}
