@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
  * uncached records, which finish last, and replacing those more often shrinks the dataset.
  */
 final class ObservationQueue {
-  /** Bounds the age of the observations after a stall, and with it the rate of conflicts. */
   private static final int MAX_LENGTH = 16;
+
+  /**
+   * One poll in this many requests no fetch. That drains the surplus of a stall, whose age would
+   * raise the rate of conflicts, and leaves as many polls without an observation.
+   */
+  private static final int DRAIN_INTERVAL = 64;
 
   private final Queue<Observation> observations = new ArrayDeque<>();
   private int requestedCount;
+  private long pollCount;
 
   /** Returns whether the fetch that is sent next must pass its result to {@link #addResult}. */
   synchronized boolean selectFetch() {
@@ -36,7 +42,9 @@ final class ObservationQueue {
 
   /** Returns the oldest observation, if there is one, and requests another. */
   synchronized @Nullable Observation pollObservation() {
-    requestFetch();
+    if (++pollCount % DRAIN_INTERVAL != 0) {
+      requestFetch();
+    }
     return observations.poll();
   }
 
