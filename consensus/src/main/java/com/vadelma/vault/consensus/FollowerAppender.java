@@ -158,6 +158,8 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void replicateBatch() throws IOException, InterruptedException {
+    // Connecting first saves reading a full batch from disk for each attempt at a dead follower.
+    PeerConnection _ = getOrOpenConnection();
     long nextIndex = getFollower().getNextIndex();
     TermIndex previous = getPrevious(nextIndex);
     long startIndex = getRaftLog().getStartIndex();
@@ -250,12 +252,17 @@ final class FollowerAppender extends LogAppenderBase {
     getFollower().setNextIndex(nextIndex);
   }
 
-  private byte[] sendRequest(FrameType type, byte[] payload) throws IOException {
+  private PeerConnection getOrOpenConnection() throws IOException {
     PeerConnection current = connection;
     if (current == null) {
       current = network.openConnection(getFollowerId().toString());
       connection = current;
     }
+    return current;
+  }
+
+  private byte[] sendRequest(FrameType type, byte[] payload) throws IOException {
+    PeerConnection current = getOrOpenConnection();
     if (isStopped) {
       throw new IOException(this + " has stopped");
     }

@@ -11,10 +11,13 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
-/** Copies one snapshot of the directory to the providers, at about 5 MB/s. */
+/**
+ * Copies one snapshot of the directory to the providers. Each byte goes to 12 nodes over the link
+ * that rounds use, so it sends under 1 MB/s, unless the backup cannot continue without it.
+ */
 final class BackupCheckpoint {
-  private static final int TARGET_BATCH_BYTES = 128 << 10;
-  private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int TARGET_BATCH_BYTES = 32 << 10;
+  private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final LeaderContext context;
   private final BackupExtent extent;
@@ -48,7 +51,9 @@ final class BackupCheckpoint {
         batches.remove(),
         isDurable -> {
           if (isDurable && !batches.isEmpty()) {
-            context.schedule(BATCH_DELAY_NANOS, () -> writeNextBatch(batches));
+            BackupTail tail = context.backupTail;
+            boolean isUrgent = !tail.hasEntriesAfter(tail.getConfirmedPosition());
+            context.schedule(isUrgent ? 0 : BATCH_DELAY_NANOS, () -> writeNextBatch(batches));
           } else {
             onComplete.accept(isDurable);
           }

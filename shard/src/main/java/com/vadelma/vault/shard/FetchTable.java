@@ -33,6 +33,7 @@ final class FetchTable {
   private final Map<RecordTag, RecordRead> reads = new LinkedHashMap<>();
   private final ArrayDeque<RecordRead> queue = new ArrayDeque<>();
   private final LargeTransfers largeTransfers = new LargeTransfers();
+  private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
   /** Receives the pages that fetches need. */
   interface PageRequester {
@@ -127,6 +128,11 @@ final class FetchTable {
     var served = new ArrayList<RecordRead>();
     while (requester.hasRoom() && size() > 0) {
       RecordRead read = queue.remove();
+      if (read.nextIndex == 0
+          && delayLimit.shouldDrop(read.waiters.getFirst().arrivalNanos, context.nanoTime())) {
+        read.refuseWaiters(RefusalCause.OVERLOADED);
+        continue;
+      }
       served.add(read);
       read.skipAvailableEntries();
       for (int count = 0; count < fragmentQuota && read.hasUnrequestedEntries(); count++) {
@@ -160,8 +166,7 @@ final class FetchTable {
   void refuseFetchesOf(LongPredicate isUnreadable) {
     for (RecordRead read : List.copyOf(reads.values())) {
       if (isUnreadable.test(read.findSlot(read.received.nextClearBit(0)))) {
-        List.copyOf(read.waiters)
-            .forEach(waiter -> tracker.abandon(waiter, RefusalCause.PAGE_UNREADABLE));
+        read.refuseWaiters(RefusalCause.PAGE_UNREADABLE);
       }
     }
   }
@@ -214,6 +219,10 @@ final class FetchTable {
               finishRead();
             }
           };
+    }
+
+    void refuseWaiters(RefusalCause cause) {
+      List.copyOf(waiters).forEach(waiter -> tracker.abandon(waiter, cause));
     }
 
     boolean hasUnrequestedEntries() {

@@ -10,9 +10,12 @@ final class HedgeDelay {
   private static final int LATENCY_SMOOTHING = 32;
 
   private long meanLatencyNanos;
+  private int sampleCount;
 
   void recordLatency(long latencyNanos) {
-    meanLatencyNanos += (latencyNanos - meanLatencyNanos) / LATENCY_SMOOTHING;
+    // A mean that rose from zero would make a new leader hedge all of its first requests.
+    sampleCount = Math.min(sampleCount + 1, LATENCY_SMOOTHING);
+    meanLatencyNanos += (latencyNanos - meanLatencyNanos) / sampleCount;
   }
 
   long getNanos() {

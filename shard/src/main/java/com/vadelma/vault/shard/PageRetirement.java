@@ -36,7 +36,7 @@ final class PageRetirement implements PageReader.Listener {
   private final LongLinkedOpenHashSet unansweredPages = new LongLinkedOpenHashSet();
   private final LongLinkedOpenHashSet quarantinedPages = new LongLinkedOpenHashSet();
   private final LongSet rereadsInProgress = new LongOpenHashSet();
-  private final LongSet refillPages = new LongOpenHashSet();
+  private PoolRefill refill;
 
   PageRetirement(
       LeaderContext context, Proposer proposer, RelocationPool pool, FetchTable fetches) {
@@ -44,23 +44,25 @@ final class PageRetirement implements PageReader.Listener {
     this.proposer = proposer;
     this.pool = pool;
     this.fetches = fetches;
+    refill = new PoolRefill(new long[0], context.random);
     locator = new RecordLocator(context.environment.keyring().get());
   }
 
   /** Queues the pages whose entries the previous leader held in its pool. */
   void beginRefill() {
-    for (long slot : context.pages.getRecentlyRetiredPages()) {
-      rereadQueue.add(slot);
-      refillPages.add(slot);
-    }
+    refill = new PoolRefill(context.pages.getRecentlyRetiredPages(), context.random);
     for (long slot : context.pages.getQuarantinedPages()) {
       quarantinedPages.add(slot);
     }
   }
 
-  /** Returns whether reads for clients must wait, because they would stand out from the refill. */
-  boolean isRefilling() {
-    return !refillPages.isEmpty();
+  boolean isRefillDue() {
+    return refill.isBatchDue();
+  }
+
+  /** Notes that a fetch waits for {@code slot}, which may be part of the refill. */
+  void onPageRequested(long slot) {
+    refill.requestPage(slot);
   }
 
   boolean hasRereads() {
@@ -80,16 +82,22 @@ final class PageRetirement implements PageReader.Listener {
     proposer.enqueueForNextEntry(new Command.RetirePage(slot), _ -> retiring.remove(slot));
   }
 
-  /** Moves up to {@code maxPages} pages that must be read again into {@code batch}. */
+  /** Adds the refill's next pages to {@code batch}, and then retries up to {@code maxPages}. */
   void takeRereads(LongCollection batch, int maxPages) {
+    for (long slot : refill.takeBatch()) {
+      beginReread(slot, batch);
+    }
     while (batch.size() < maxPages && !rereadQueue.isEmpty()) {
-      long slot = rereadQueue.removeFirstLong();
-      if (context.pages.isStoredPage(slot)) {
-        rereadsInProgress.add(slot);
-        batch.add(slot);
-      } else {
-        refillPages.remove(slot);
-      }
+      beginReread(rereadQueue.removeFirstLong(), batch);
+    }
+  }
+
+  private void beginReread(long slot, LongCollection batch) {
+    if (context.pages.isStoredPage(slot)) {
+      rereadsInProgress.add(slot);
+      batch.add(slot);
+    } else {
+      endRead(slot);
     }
   }
 
@@ -156,6 +164,6 @@ final class PageRetirement implements PageReader.Listener {
 
   private void endRead(long slot) {
     rereadsInProgress.remove(slot);
-    refillPages.remove(slot);
+    refill.onReadEnded(slot);
   }
 }

@@ -75,6 +75,14 @@ final class PendingStore implements LargeTransfers.Transfer {
     return fragmentCount - nextIndex;
   }
 
+  /** Returns whether the store, at the head of its queue, was refused for its delay. */
+  boolean refuseIfDelayed(QueueDelayLimit limit) {
+    if (isUnsent() && limit.shouldDrop(pending.arrivalNanos, leader.context().nanoTime())) {
+      leader.tracker().abandon(pending, Outcome.RefusalCause.OVERLOADED);
+    }
+    return pending.finished;
+  }
+
   boolean isFinished() {
     return pending.finished;
   }

@@ -66,6 +66,7 @@ final class ReadSelector implements FetchTable.PageRequester {
   @Override
   public void requestPage(long slot, RecordTag tag, int fragmentCount) {
     requestedTags.computeIfAbsent(slot, _ -> new ArrayList<>(1)).add(tag);
+    retirement.onPageRequested(slot);
     addPage(slot, false, quiet || fragmentCount >= MIN_GROUPED_FRAGMENTS);
   }
 

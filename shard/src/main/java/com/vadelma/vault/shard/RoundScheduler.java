@@ -30,7 +30,6 @@ final class RoundScheduler {
   private static final int BUSY_BULK_FRAGMENTS = 256;
   private static final int FULL_ROUND_PAGES = 64;
   private static final int MAX_ROUND_PAGES = 128;
-  private static final int MAX_SLOTS_IN_FLIGHT = 512;
 
   /** The sweep only replaces cover until its backlog exceeds this fraction of the pad pool. */
   private static final int SWEEP_SLACK_DIVISOR = 4;
@@ -46,6 +45,7 @@ final class RoundScheduler {
 
   private final LeaderContext context;
   private final LeaderParts parts;
+  private final WriteWindow window;
   private final int floorPages;
   private final int sweepSlackPages;
   private long nextDataRoundNanos;
@@ -58,6 +58,7 @@ final class RoundScheduler {
   RoundScheduler(LeaderContext context, LeaderParts parts) {
     this.context = context;
     this.parts = parts;
+    window = new WriteWindow(context.nanoTime());
     floorPages = context.isEnabled(Mechanism.ROUND_FLOOR) ? GROUP_PAGES : 0;
     sweepSlackPages = context.settings.minPadPoolSize() / SWEEP_SLACK_DIVISOR;
     nextDataRoundNanos = context.nanoTime();
@@ -127,14 +128,14 @@ final class RoundScheduler {
             || parts.pool.isFlushing()
             || parts.pool.getExcessPages() >= FULL_ROUND_PAGES
             || (getReadRoom() > 0
-                && !parts.retirement.isRefilling()
                 && parts.sweeper.findNextPage((long) SWEEP_SLACK_DIVISOR * sweepSlackPages, true)
                     != Slots.NONE));
   }
 
   private boolean hasReadWork() {
     return (parts.retirement.hasRereads()
-            || (parts.fetches.size() > 0 && !parts.retirement.isRefilling()))
+            || parts.retirement.isRefillDue()
+            || parts.fetches.size() > 0)
         && getReadRoom() > 0;
   }
 
@@ -176,7 +177,8 @@ final class RoundScheduler {
     if (writable) {
       target = parts.allocator.findExtent(Math.max(1, floor) + GROUP_PAGES);
       if (target == null
-          || parts.committer.getSlotsInFlight() + FULL_ROUND_PAGES > MAX_SLOTS_IN_FLIGHT) {
+          || !window.admitsSlots(
+              FULL_ROUND_PAGES, parts.committer.getSlotsInFlight(), context.nanoTime())) {
         return false;
       }
       if (parts.padPool.getAvailablePages() < floor + GROUP_PAGES) {
@@ -202,6 +204,7 @@ final class RoundScheduler {
     if (slotCount > 0) {
       beginRound();
       parts.writer.writeRound(target, List.of(), slotCount);
+      window.recordSentSlots(slotCount);
     }
     return slotCount > 0;
   }
@@ -224,32 +227,39 @@ final class RoundScheduler {
         : MAX_ROUND_PAGES;
   }
 
+  /** A provider recognizes labels that were read before, so they do not count towards the floor. */
+  private void sendRereads() {
+    if (getReadRoom() > 0 && (parts.retirement.hasRereads() || parts.retirement.isRefillDue())) {
+      var selector = new ReadSelector(context, parts.retirement, parts.sweeper, false);
+      parts.retirement.takeRereads(selector.getBatch(), getReadRoom());
+      selector.reportBatch();
+      parts.reader.readPages(selector.getBatch(), parts.retirement);
+    }
+  }
+
   private int sendReads(int floor, boolean quiet, @Nullable OpenExtent target) {
+    sendRereads();
     var selector = new ReadSelector(context, parts.retirement, parts.sweeper, quiet);
     int room = Math.max(0, getReadRoom());
-    int recordCount = 0;
-    parts.retirement.takeRereads(selector.getBatch(), room);
-    if (!parts.retirement.isRefilling()) {
-      if (target != null && !quiet) {
-        addSweepPages(selector, room);
-      }
-      room = Math.clamp(getPoolRoom() - selector.getBatch().size(), 0, room);
-      int expectedPages = selector.getBatch().size() + Math.min(room, parts.fetches.size());
-      recordCount =
-          selector.addRequestedPages(
-              parts.fetches, room, computeFragmentQuota(Math.max(floor, expectedPages)));
-      if (target != null) {
-        if (parts.stores.size() > 0) {
-          selector.addStoreCover();
-        }
-        // A miss is answered before its round commits, and a store after; the sum hides which.
-        long backlog = parts.sweeper.getBacklog() + parts.committer.getSlotsInFlight();
-        boolean behind = quiet && room > 0 && (backlog > sweepSlackPages || floor == 0);
-        selector.addSweepPages(
-            behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0, true);
-      }
-      selector.addCoverPages(floor);
+    if (target != null && !quiet) {
+      addSweepPages(selector, room);
     }
+    room = Math.clamp(getPoolRoom() - selector.getBatch().size(), 0, room);
+    int expectedPages = selector.getBatch().size() + Math.min(room, parts.fetches.size());
+    int recordCount =
+        selector.addRequestedPages(
+            parts.fetches, room, computeFragmentQuota(Math.max(floor, expectedPages)));
+    if (target != null) {
+      if (parts.stores.size() > 0) {
+        selector.addStoreCover();
+      }
+      // A miss is answered before its round commits, and a store after; the sum hides which.
+      long backlog = parts.sweeper.getBacklog() + parts.committer.getSlotsInFlight();
+      boolean behind = quiet && room > 0 && (backlog > sweepSlackPages || floor == 0);
+      selector.addSweepPages(
+          behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0, true);
+    }
+    selector.addCoverPages(floor);
     selector.reportBatch();
     parts.reader.readPages(selector.getBatch(), parts.retirement);
     return recordCount;
@@ -267,7 +277,7 @@ final class RoundScheduler {
   }
 
   private int sendWrites(int floor, boolean quiet, OpenExtent target) {
-    int windowSlots = MAX_SLOTS_IN_FLIGHT - parts.committer.getSlotsInFlight();
+    int windowSlots = window.getLimitSlots() - parts.committer.getSlotsInFlight();
     int maxSlots = Math.min(target.getFreeSlots(), Math.min(MAX_ROUND_PAGES, windowSlots));
     // Pads get up to a quarter of a round, so that the pool grows even while rounds are full.
     int reservedPadSlots =
@@ -308,6 +318,7 @@ final class RoundScheduler {
     parts.pool.onPagesWritten(pages.size());
     if (pages.size() + padSlotCount > 0) {
       parts.writer.writeRound(target, pages, padSlotCount);
+      window.recordSentSlots(pages.size() + padSlotCount);
     }
     return recordCount;
   }

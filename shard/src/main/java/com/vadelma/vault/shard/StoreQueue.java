@@ -34,6 +34,7 @@ final class StoreQueue {
   private final Map<RecordTag, QueuedStore> latestStores = new HashMap<>();
 
   private final LargeTransfers largeTransfers = new LargeTransfers();
+  private final QueueDelayLimit delayLimit = new QueueDelayLimit();
   private long nextVersion;
   private long queuedHeadBytes;
   private int attachedCount;
@@ -155,6 +156,9 @@ final class StoreQueue {
     maxSuppliedFragments = 0;
     var served = new ArrayList<QueuedStore>();
     while (size() > 0) {
+      if (queue.element().store.write.refuseIfDelayed(delayLimit)) {
+        continue;
+      }
       int entryCount = queue.element().store.write.addEntries(packer, fragmentQuota);
       if (entryCount == 0) {
         break;

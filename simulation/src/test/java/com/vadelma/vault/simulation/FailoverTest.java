@@ -1,0 +1,80 @@
+package com.vadelma.vault.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.simulation.FailoverFixture.Results;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FailoverTest {
+  private final FailoverFixture shard;
+
+  FailoverTest() {
+    var options = new PageCostCommand();
+    options.recordCount = 10_000;
+    options.uniform = true;
+    options.recordSizes.add(200);
+    options.settingValues.put("page_bytes", BigDecimal.valueOf(512));
+    shard = new FailoverFixture(options);
+    shard.sendOperations(3000, 3);
+  }
+
+  /** The refill alone needs the link for over a second. */
+  @Test
+  void refillDoesNotDelayFetches() throws IOException {
+    shard.link.inbound.bytesPerSecond = 15e6;
+    shard.replaceLeader(ShardObserver.NONE);
+    Results results = shard.sendOperations(30, 1);
+    shard.sendOperations(30, 2);
+
+    assertThat(results.successCount).isEqualTo(30);
+    assertThat(results.getLatencyMillis(1)).isLessThan(750);
+  }
+
+  @Test
+  void refillReadsEachPageOnceAndDoesNotCountAsCover() throws IOException {
+    Set<Long> retiredPages = new LongOpenHashSet(shard.getRecentlyRetiredPages());
+    var rounds = new ArrayList<List<Long>>();
+    shard.replaceLeader(
+        new ShardObserver() {
+          @Override
+          public void onRoundStarted(int shardIndex, long round) {
+            rounds.add(new ArrayList<>());
+          }
+
+          @Override
+          public void onPageRead(int shardIndex, long slot, List<RecordTag> tags, boolean swept) {
+            rounds.getLast().add(slot);
+          }
+        });
+    shard.sendOperations(50, 2);
+
+    assertThat(retiredPages).hasSizeGreaterThan(500);
+    assertThat(rounds.stream().flatMap(List::stream).filter(retiredPages::contains).sorted())
+        .isEqualTo(retiredPages.stream().sorted().toList());
+    assertThat(rounds)
+        .filteredOn(pages -> !pages.isEmpty())
+        .allMatch(
+            pages -> pages.stream().filter(slot -> !retiredPages.contains(slot)).count() >= 8);
+  }
+
+  @ParameterizedTest(name = "fetch share {0}")
+  @CsvSource({"0, 500", "1, 1500"})
+  void goodputHoldsWhenTheLinkIsOverloaded(double fetchShare, int minGoodput) {
+    shard.link.outbound.bytesPerSecond = 40e6;
+    shard.sendOperations(3000, 4, fetchShare);
+    Results results = shard.sendOperations(3000, 3, fetchShare);
+    shard.sendOperations(3000, 2, fetchShare);
+
+    assertThat(results.successCount / 3).isGreaterThan(minGoodput);
+  }
+}

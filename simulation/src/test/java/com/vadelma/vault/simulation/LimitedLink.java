@@ -1,0 +1,50 @@
+package com.vadelma.vault.simulation;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
+import java.util.function.Consumer;
+
+/**
+ * A gateway's link to {@link MemoryProviders}, with one queue in each direction. Every share counts
+ * as a page of the default size, so a run may store smaller ones.
+ */
+final class LimitedLink implements StorageTransport {
+  private static final long ONE_WAY_NANOS = 2_000_000;
+
+  final Direction outbound = new Direction();
+  final Direction inbound = new Direction();
+  private final EventQueue events;
+  private final MemoryProviders providers;
+
+  final class Direction {
+    double bytesPerSecond = Double.POSITIVE_INFINITY;
+    long totalBytes;
+    private long idleNanos;
+
+    private void transmitShares(int shareCount, Runnable onArrival) {
+      long byteCount = (long) shareCount * ShardSettings.DEFAULT.pageBytes();
+      long now = events.getNowNanos();
+      totalBytes += byteCount;
+      idleNanos = Math.max(idleNanos, now) + (long) (1e9 * byteCount / bytesPerSecond);
+      events.schedule(ONE_WAY_NANOS + (shareCount == 0 ? 0 : idleNanos - now), onArrival);
+    }
+  }
+
+  LimitedLink(EventQueue events) {
+    this.events = events;
+    providers = new MemoryProviders(events);
+  }
+
+  @Override
+  public void send(
+      StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
+    int sentCount = request instanceof Request.Put put ? put.labels().size() : 0;
+    int receivedCount = request instanceof Request.Get get ? get.labels().size() : 0;
+    Consumer<Response> reply =
+        response -> inbound.transmitShares(receivedCount, () -> callback.accept(response));
+    outbound.transmitShares(sentCount, () -> providers.send(node, request, timeoutNanos, reply));
+  }
+}
