@@ -5,9 +5,11 @@ import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.BackupSplitter.Share;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** A backup extent that this leader writes, one batch at a time, and the health of its copies. */
 final class BackupExtent {
@@ -32,21 +35,26 @@ final class BackupExtent {
   /** The pages that were durable at each node's previous listing, which its next must show. */
   private final Map<StorageNode, Integer> expectedPageCounts = new HashMap<>();
 
+  /** The providers that have not made the latest batch durable. */
+  private final BitSet missingProviders = new BitSet();
+
+  private final long creationNanos;
   private long nextBatchIndex;
   private int durablePageCount;
   private int pendingProviderCount;
   private boolean hasFailed;
 
-  /** Chooses the replicas. Each provider must be writable. */
+  /** Chooses the replicas. */
   BackupExtent(
       LeaderContext context,
       StorageNodes nodes,
       ShardKeys keys,
       long position,
-      boolean isCheckpoint) {
+      BackupName.Kind kind) {
     this.context = context;
     this.nodes = nodes;
     this.keys = keys;
+    creationNanos = context.nanoTime();
     Keyring keyring = context.environment.keyring().get();
     keyGeneration = keyring.getCurrentGeneration();
     name =
@@ -54,7 +62,7 @@ final class BackupExtent {
             context.environment.shard(),
             context.random.nextLong(1L << ItemId.EPOCH_BITS),
             position,
-            isCheckpoint);
+            kind);
     format = new BackupFormat(keyring, keys, name, keyGeneration, context.settings.pageBytes());
     splitter = new BackupSplitter(context, format);
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
@@ -71,19 +79,68 @@ final class BackupExtent {
     return hasFailed;
   }
 
+  boolean lacksLatestBatchAt(int provider) {
+    return missingProviders.get(provider);
+  }
+
+  boolean hasOldKey() {
+    return keyGeneration < context.environment.keyring().get().getCurrentGeneration();
+  }
+
+  /** Returns whether the erasure deadline requires a replacement. */
+  boolean isExpired() {
+    return context.nanoTime() - creationNanos
+        > TimeUnit.SECONDS.toNanos(context.settings.erasureDeadlineSeconds()) / 4;
+  }
+
+  /** Returns whether each provider has a quorum of copies that are not known to lack shares. */
+  boolean hasCompleteQuorums() {
+    return incompleteNodes.isEmpty()
+        || replicas.stream()
+            .allMatch(
+                set ->
+                    set.stream().filter(node -> !incompleteNodes.contains(node)).count()
+                        >= nodes.computeQuorum(set.size()));
+  }
+
   boolean isStoredOn(StorageNode node) {
     return replicas.get(node.getProvider()).contains(node);
   }
 
   /** Appends {@code batch}, and tells {@code onComplete} whether every provider made it durable. */
   void writeBatch(byte[] batch, BooleanConsumer onComplete) {
+    writeShares(splitter.splitBatch(nextBatchIndex, sealNextBatch(batch)), onComplete);
+  }
+
+  /**
+   * Writes the only batch of a hedge to {@code provider}, with one of {@code padSlots} per page.
+   */
+  void writeHedge(
+      byte[] batch, int provider, List<List<Share>> padSlots, BooleanConsumer onComplete) {
+    writeShares(splitter.splitHedge(sealNextBatch(batch), provider, padSlots), onComplete);
+  }
+
+  /** Writes only pads, and gives {@code onComplete} their slots, or none if the write failed. */
+  void writePads(Consumer<List<List<Share>>> onComplete) {
+    List<SortedMap<Label, byte[]>> shares = BackupSplitter.createOutput();
+    List<List<Share>> slots = splitter.addPadSlots(shares);
+    writeShares(shares, isDurable -> onComplete.accept(isDurable ? slots : List.of()));
+  }
+
+  private List<byte[]> sealNextBatch(byte[] batch) {
     // The wall clock only labels the batch for the report of a recovery; it decides nothing.
-    List<byte[]> pages = format.sealBatch(nextBatchIndex, batch, System.currentTimeMillis());
-    List<SortedMap<Label, byte[]>> shares = splitter.splitBatch(nextBatchIndex++, pages);
-    int pageCount = shares.getFirst().size();
+    return format.sealBatch(nextBatchIndex, batch, System.currentTimeMillis());
+  }
+
+  private void writeShares(List<SortedMap<Label, byte[]>> shares, BooleanConsumer onComplete) {
+    nextBatchIndex++;
+    int pageCount = shares.stream().mapToInt(Map::size).max().orElseThrow();
     context.addCount(ShardMetrics.Counter.BACKUP_PAGES, pageCount);
-    pendingProviderCount = shares.size();
     for (int provider = 0; provider < shares.size(); provider++) {
+      missingProviders.set(provider, !shares.get(provider).isEmpty());
+    }
+    pendingProviderCount = missingProviders.cardinality();
+    for (int provider : missingProviders.stream().toArray()) {
       int[] replicaIds = replicas.get(provider).stream().mapToInt(StorageNode::getId).toArray();
       QuorumWrite.send(
           nodes,
@@ -91,6 +148,7 @@ final class BackupExtent {
           createPut(provider, shares.get(provider)),
           isDurable -> {
             hasFailed |= !isDurable;
+            missingProviders.set(provider, !isDurable);
             if (--pendingProviderCount == 0) {
               durablePageCount += hasFailed ? 0 : pageCount;
               onComplete.accept(!hasFailed);

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each page adds one slot, named by the page id, with one share at each provider. The first
  * batch also has the slots that fill the {@link BackupPadPool}.
  *
+ * <p>An extent of hedge pads has only those slots. A hedge has only batch 0, at one provider, and
+ * each of its pages takes its other three shares from any one slot of hedge pads.
+ *
  * <pre>
  * page id (nonce, and share sequence): batch index (32 bits) | page index (16 bits)
  * page entry: version = wall clock in ms | fragment index = the batch's page count | data
@@ -65,6 +68,10 @@ final class BackupFormat {
     return PageCipher.getFragmentCapacity(pageBytes, 0);
   }
 
+  static int countPages(int batchBytes, int pageBytes) {
+    return Math.max(1, Math.ceilDiv(batchBytes, getPageCapacity(pageBytes)));
+  }
+
   static long toPageId(long batchIndex, int pageIndex) {
     return batchIndex << PAGE_INDEX_BITS | pageIndex;
   }
@@ -100,7 +107,7 @@ final class BackupFormat {
   /** Returns the sealed pages of {@code batch}. Seal each {@code batchIndex} at most once. */
   List<byte[]> sealBatch(long batchIndex, byte[] batch, long timeMillis) {
     int capacity = getPageCapacity(pageBytes);
-    int pageCount = Math.max(1, Math.ceilDiv(batch.length, capacity));
+    int pageCount = countPages(batch.length, pageBytes);
     var pages = new ArrayList<byte[]>(pageCount);
     for (int index = 0; index < pageCount; index++) {
       byte[] data =

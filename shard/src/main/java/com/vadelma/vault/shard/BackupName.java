@@ -6,18 +6,41 @@ import com.vadelma.vault.crypto.ItemId;
  * The name of a backup extent, which a listing reveals to whoever has the keys.
  *
  * <pre>
- * ItemId.sequence: position (47 bits) | 1 for a checkpoint, 0 for a log segment (1 bit)
+ * ItemId.sequence: high bit of the kind | position (46 bits) | low bit of the kind
  * </pre>
  *
  * @param epoch random for each extent; it selects the page key and the share labels
- * @param position that of a checkpoint's last entry, or of a log segment's first
+ * @param position that of a checkpoint's last entry, of the first entry of a log segment or hedge,
+ *     or 0 for pads
  */
-record BackupName(int shard, long epoch, long position, boolean isCheckpoint) {
+record BackupName(int shard, long epoch, long position, Kind kind) {
+  private static final int POSITION_BITS = 46;
+
+  /** What an extent holds. The ordinals are stored. */
+  enum Kind {
+    SEGMENT,
+    CHECKPOINT,
+
+    /** The closing shares of one batch of the log, all at one provider. */
+    HEDGE,
+
+    /** The pads of hedges. */
+    HEDGE_PADS
+  }
+
   static BackupName fromItemId(ItemId id) {
-    return new BackupName(id.shard(), id.epoch(), id.sequence() >>> 1, (id.sequence() & 1) == 1);
+    long sequence = id.sequence();
+    Kind kind = Kind.values()[(int) (sequence >>> (POSITION_BITS + 1) << 1 | (sequence & 1))];
+    return new BackupName(id.shard(), id.epoch(), (sequence >>> 1) % (1L << POSITION_BITS), kind);
   }
 
   ItemId toItemId() {
-    return new ItemId(ItemId.KIND_BACKUP, shard, epoch, position << 1 | (isCheckpoint ? 1 : 0));
+    long code = kind.ordinal();
+    long sequence = (code >>> 1) << (POSITION_BITS + 1) | position << 1 | (code & 1);
+    return new ItemId(ItemId.KIND_BACKUP, shard, epoch, sequence);
+  }
+
+  boolean isCheckpoint() {
+    return kind == Kind.CHECKPOINT;
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,18 +62,44 @@ final class BackupReader {
     this.sender = sender;
   }
 
-  Contents readExtent() throws IOException {
+  /** Returns the pieces of each slot that holds only pads, by provider. Call it first. */
+  List<List<List<byte[]>>> readPadSlots() throws IOException {
     fetchSlots(BackupFormat.PAD_SLOT_IDS);
     // An extent that was written without Mechanism.PAD_POOL has no such slots.
-    if (lastPresentPageId >= 0) {
-      BackupFormat.PAD_SLOT_IDS.forEach(slotId -> padPool.addSlot(getSlot(slotId)));
+    return lastPresentPageId < 0
+        ? List.of()
+        : BackupFormat.PAD_SLOT_IDS.stream().map(this::getSlot).toList();
+  }
+
+  /** Reads a hedge. Nothing records which of {@code padSlots} a page took, so each is tried. */
+  Contents readHedge(List<List<List<byte[]>>> padSlots) throws IOException {
+    fetchSlots(listPageIds(0, 1));
+    Batch batch = readBatch(0, pageId -> openHedgePage(pageId, padSlots));
+    return new Contents(batch == null ? List.of() : List.of(batch), false);
+  }
+
+  private @Nullable Page openHedgePage(long pageId, List<List<List<byte[]>>> padSlots) {
+    int closingProvider = holders.getFirst().provider();
+    for (List<List<byte[]>> padSlot : padSlots) {
+      var pieces = new ArrayList<>(padSlot);
+      pieces.set(closingProvider, getSlot(pageId).get(closingProvider));
+      Page page = openPage(pageId, pieces);
+      if (page != null) {
+        return page;
+      }
     }
+    return null;
+  }
+
+  /** Reads a checkpoint or a log segment. */
+  Contents readExtent() throws IOException {
+    readPadSlots().forEach(padPool::addSlot);
     var batches = new ArrayList<Batch>();
     while (true) {
       if (batches.size() % WINDOW_BATCH_COUNT == 0) {
         prefetchWindow(batches.size());
       }
-      Batch batch = readBatch(batches.size());
+      Batch batch = readBatch(batches.size(), this::openNextPage);
       if (batch == null) {
         return new Contents(
             batches, lastPresentPageId >= BackupFormat.toPageId(batches.size() + 1L, 0));
@@ -99,8 +126,9 @@ final class BackupReader {
         .toList();
   }
 
-  private @Nullable Batch readBatch(long batchIndex) throws IOException {
-    Page first = openNextPage(BackupFormat.toPageId(batchIndex, 0));
+  private @Nullable Batch readBatch(long batchIndex, LongFunction<@Nullable Page> opener)
+      throws IOException {
+    Page first = opener.apply(BackupFormat.toPageId(batchIndex, 0));
     if (first == null) {
       return null;
     }
@@ -110,7 +138,7 @@ final class BackupReader {
     var data = new ByteArrayOutputStream();
     data.writeBytes(first.data());
     for (long pageId : pageIds.subList(1, pageIds.size())) {
-      Page page = openNextPage(pageId);
+      Page page = opener.apply(pageId);
       if (page == null) {
         return null;
       }
@@ -121,8 +149,10 @@ final class BackupReader {
 
   /** Call once for each page, in the order in which they were written. */
   private @Nullable Page openNextPage(long pageId) {
-    List<List<byte[]>> pieces =
-        padPool.exchangePads(format.computeSelector(pageId), getSlot(pageId));
+    return openPage(pageId, padPool.exchangePads(format.computeSelector(pageId), getSlot(pageId)));
+  }
+
+  private @Nullable Page openPage(long pageId, List<List<byte[]>> pieces) {
     return format.openPage(pageId, pieces.stream().map(code::listCandidates).toList());
   }
 

@@ -16,6 +16,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.BackupName.Kind;
 import com.vadelma.vault.shard.BackupReader.Batch;
 import com.vadelma.vault.shard.BackupReader.Contents;
 import java.io.ByteArrayInputStream;
@@ -63,9 +64,10 @@ public final class BackupRestorer {
   private final NavigableMap<BackupName, List<StorageMember>> holders =
       new TreeMap<>(
           Comparator.comparingLong(BackupName::position)
-              .thenComparing(BackupName::isCheckpoint)
+              .thenComparing(BackupName::kind)
               .thenComparingLong(BackupName::epoch));
   private final List<String> damage = new ArrayList<>();
+  private final List<List<List<byte[]>>> hedgePadSlots = new ArrayList<>();
   private Directory directory;
   private long position;
   private long lastDataExtent = -1;
@@ -161,6 +163,10 @@ public final class BackupRestorer {
     for (BackupName name : holders.keySet()) {
       if (name.isCheckpoint()) {
         continue;
+      } else if (name.kind() == Kind.HEDGE_PADS) {
+        // Their position is 0, so they precede every hedge.
+        readHedgePads(name);
+        continue;
       } else if (name.position() > position + 1) {
         damage.add(
             "entries "
@@ -229,16 +235,26 @@ public final class BackupRestorer {
    */
   private Contents readExtent(BackupName name) throws IOException {
     for (int generation : keyring.getGenerations()) {
-      var format = new BackupFormat(keyring, keys, name, generation, pageBytes);
+      BackupReader reader = createReader(name, generation);
       Contents contents =
-          new BackupReader(
-                  format, holders.getOrDefault(name, List.of()), pageBytes, code, this::sendRequest)
-              .readExtent();
+          name.kind() == Kind.HEDGE ? reader.readHedge(hedgePadSlots) : reader.readExtent();
       if (contents.isDamaged() || !contents.batches().isEmpty()) {
         return contents;
       }
     }
     return new Contents(List.of(), false);
+  }
+
+  private void readHedgePads(BackupName name) throws IOException {
+    for (int generation : keyring.getGenerations()) {
+      hedgePadSlots.addAll(createReader(name, generation).readPadSlots());
+    }
+  }
+
+  private BackupReader createReader(BackupName name, int keyGeneration) {
+    var format = new BackupFormat(keyring, keys, name, keyGeneration, pageBytes);
+    return new BackupReader(
+        format, holders.getOrDefault(name, List.of()), pageBytes, code, this::sendRequest);
   }
 
   private CompletableFuture<Response> sendRequest(StorageMember node, Request request) {

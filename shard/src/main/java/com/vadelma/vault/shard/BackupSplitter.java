@@ -17,7 +17,7 @@ final class BackupSplitter {
   private final BackupFormat format;
   private final BackupPadPool<Share> padPool = new BackupPadPool<>();
 
-  private record Share(Label label, byte[] bytes) {}
+  record Share(Label label, byte[] bytes) {}
 
   BackupSplitter(LeaderContext context, BackupFormat format) {
     this.context = context;
@@ -26,33 +26,61 @@ final class BackupSplitter {
 
   /** Returns what each provider receives for the sealed {@code pages} of the next batch. */
   List<SortedMap<Label, byte[]>> splitBatch(long batchIndex, List<byte[]> pages) {
-    List<SortedMap<Label, byte[]>> output =
-        Stream.<SortedMap<Label, byte[]>>generate(TreeMap::new)
-            .limit(Membership.PROVIDER_COUNT)
-            .toList();
+    List<SortedMap<Label, byte[]>> output = createOutput();
     if (batchIndex == 0 && context.isEnabled(Mechanism.PAD_POOL)) {
-      BackupFormat.PAD_SLOT_IDS.forEach(
-          slotId -> padPool.addSlot(addSlot(slotId, NO_PROVIDER, output)));
+      addPadSlots(output).forEach(padPool::addSlot);
     }
     for (int index = 0; index < pages.size(); index++) {
       long pageId = BackupFormat.toPageId(batchIndex, index);
       long selector = format.computeSelector(pageId);
       int closingProvider = BackupPadPool.selectClosingProvider(selector);
       List<Share> shares = padPool.exchangePads(selector, addSlot(pageId, closingProvider, output));
-      byte[][] operands = shares.stream().map(Share::bytes).toArray(byte[][]::new);
-      operands[closingProvider] = pages.get(index);
-      output
-          .get(closingProvider)
-          .put(
-              shares.get(closingProvider).label(),
-              XorShares.combineShares(operands[0], operands[1], operands[2], operands[3]));
-      context
-          .environment
-          .observer()
-          .onBackupPageWritten(
-              context.environment.shard(), shares.stream().map(Share::label).toList());
+      addClosingShare(pages.get(index), shares, closingProvider, output);
     }
     return output;
+  }
+
+  /** Returns the closing shares of {@code pages}, each of which takes one of {@code padSlots}. */
+  List<SortedMap<Label, byte[]>> splitHedge(
+      List<byte[]> pages, int closingProvider, List<List<Share>> padSlots) {
+    List<SortedMap<Label, byte[]>> output = createOutput();
+    for (int index = 0; index < pages.size(); index++) {
+      Label label = format.computeLabel(closingProvider, BackupFormat.toPageId(0, index));
+      var shares = new ArrayList<>(padSlots.get(index));
+      shares.set(closingProvider, new Share(label, new byte[0]));
+      addClosingShare(pages.get(index), shares, closingProvider, output);
+    }
+    return output;
+  }
+
+  /** Returns an empty map of shares for each provider. */
+  static List<SortedMap<Label, byte[]>> createOutput() {
+    return Stream.<SortedMap<Label, byte[]>>generate(TreeMap::new)
+        .limit(Membership.PROVIDER_COUNT)
+        .toList();
+  }
+
+  /** Adds the extent's slots that hold only pads to {@code output}, and returns them. */
+  List<List<Share>> addPadSlots(List<SortedMap<Label, byte[]>> output) {
+    return BackupFormat.PAD_SLOT_IDS.stream()
+        .map(slotId -> addSlot(slotId, NO_PROVIDER, output))
+        .toList();
+  }
+
+  private void addClosingShare(
+      byte[] page, List<Share> shares, int closingProvider, List<SortedMap<Label, byte[]>> output) {
+    byte[][] operands = shares.stream().map(Share::bytes).toArray(byte[][]::new);
+    operands[closingProvider] = page;
+    output
+        .get(closingProvider)
+        .put(
+            shares.get(closingProvider).label(),
+            XorShares.combineShares(operands[0], operands[1], operands[2], operands[3]));
+    context
+        .environment
+        .observer()
+        .onBackupPageWritten(
+            context.environment.shard(), shares.stream().map(Share::label).toList());
   }
 
   /**

@@ -3,15 +3,20 @@ package com.vadelma.vault.shard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.BackupName.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch of the log leaves at a fixed period while the shard answers requests of any type, so
  * its timing does not show that a delete waits for it. A log segment is opened only when all
- * earlier positions are durable, so recovery can tell a damaged backup from the end of one.
+ * earlier positions are durable, so recovery can tell a damaged backup from the end of one. While a
+ * batch is late or has failed, {@link BackupHedger} writes the entries too, at the same period.
  *
  * <p>Backup extents are not repaired. A new checkpoint replaces them when a copy is incomplete, a
  * node drains or the key changes, and each leader begins with one, so it tracks only its own.
@@ -32,7 +38,7 @@ final class BackupWriter {
   /** Stores wait for a backup that is older than this, which bounds the loss window. */
   private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(900);
 
-  /** The time that {@link #canAnswerNewStore} allows for a log entry to commit. */
+  /** The time that is allowed for a log entry to commit. */
   private static final long COMMIT_MARGIN_NANOS = MILLISECONDS.toNanos(300);
 
   private static final int TARGET_BATCH_BYTES = 512 << 10;
@@ -52,14 +58,24 @@ final class BackupWriter {
   private final Inventory inventory;
   private final Proposer proposer;
   private final BackupTail tail;
+  private final BackupHedger hedger;
+  private final HedgeDelay hedgeDelay = new HedgeDelay();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> deleteProposals = new ArrayDeque<>();
 
   /** This leader's last complete checkpoint, and its log segments that are not garbage. */
   private final List<BackupExtent> liveExtents = new ArrayList<>();
 
   private @Nullable BackupExtent segment;
   private @Nullable BackupExtent checkpoint;
+
+  /** The last position in a log segment or checkpoint. */
   private long durablePosition;
+
+  /** The last position that a recovery would restore, hedges included. */
+  private long recoverablePosition;
+
+  private long batchNanos;
   private boolean isWritingBatch;
   private boolean isWritingCheckpoint;
 
@@ -74,7 +90,6 @@ final class BackupWriter {
   /** The last time at which the backup held every change. */
   private long completeNanos;
 
-  private long checkpointNanos;
   private long nextRewriteNanos;
   private long confirmationNanos;
 
@@ -90,12 +105,14 @@ final class BackupWriter {
     this.inventory = inventory;
     this.proposer = proposer;
     tail = context.backupTail;
+    hedger = new BackupHedger(context, nodes, keys);
     inventory.addListener(this::onNodeListed);
   }
 
   /** Call once the epoch's first entry is applied and the providers are checked. */
   void start() {
     durablePosition = tail.getConfirmedPosition();
+    recoverablePosition = durablePosition;
     requiredPosition = tail.getPosition();
     completeNanos = context.nanoTime() - MAX_LAG_NANOS;
     confirmationNanos = context.nanoTime() - CONFIRMATION_PERIOD_NANOS;
@@ -113,7 +130,7 @@ final class BackupWriter {
   /** Runs {@code action} once everything applied so far would survive the loss of all gateways. */
   void awaitBackup(Runnable action) {
     requiredPosition = tail.getPosition();
-    if (requiredPosition <= durablePosition) {
+    if (requiredPosition <= recoverablePosition) {
       action.run();
     } else {
       waiters.add(new Waiter(requiredPosition, action));
@@ -129,7 +146,24 @@ final class BackupWriter {
     }
   }
 
-  /** Returns whether a store proposed now would be answered even if the backup did not advance. */
+  /**
+   * Runs {@code proposal} once a delete would be answered even if a provider is silent. Until then
+   * the delete can still be refused.
+   */
+  void admitDelete(Runnable proposal) {
+    deleteProposals.add(proposal);
+    admitWaitingDeletes();
+  }
+
+  private void admitWaitingDeletes() {
+    while (!deleteProposals.isEmpty()
+        && !isInterrupted()
+        && (!isSegmentLate() || hedger.hasEnoughPads())) {
+      deleteProposals.remove().run();
+    }
+  }
+
+  /** Returns whether a store proposed now would be answered even if a provider is silent. */
   boolean canAnswerNewStore() {
     return context.nanoTime() - completeNanos < MAX_LAG_NANOS - COMMIT_MARGIN_NANOS;
   }
@@ -142,7 +176,11 @@ final class BackupWriter {
   /** Returns how many backup extents need {@code node}; those of earlier leaders count as one. */
   int countExtentsOn(StorageNode node) {
     return (checkpoint == null ? 1 : 0)
-        + (int) liveExtents.stream().filter(extent -> extent.isStoredOn(node)).count();
+        + (int) streamNeededExtents().filter(extent -> extent.isStoredOn(node)).count();
+  }
+
+  private Stream<BackupExtent> streamNeededExtents() {
+    return Stream.concat(liveExtents.stream(), hedger.streamExtents());
   }
 
   private void runTick() {
@@ -154,9 +192,17 @@ final class BackupWriter {
       sentTicket = context.barrier.getLastTicket();
       requiredPosition = tail.getPosition();
     }
-    if (requiredPosition <= durablePosition) {
+    if (requiredPosition <= recoverablePosition) {
       completeNanos = context.nanoTime();
+    } else if (isHedgeDue()) {
+      hedger.writeHedge(
+          recoverablePosition,
+          getEntriesAfter(recoverablePosition),
+          this::isProviderLate,
+          createBatchCallback());
     }
+    hedger.renewPads(durablePosition);
+    admitWaitingDeletes();
     if (nodes.isWritable()) {
       writeLogBatch();
       if (!isWritingCheckpoint && isCheckpointDue()) {
@@ -165,23 +211,73 @@ final class BackupWriter {
     }
   }
 
+  private boolean isSegmentLate() {
+    return !nodes.isWritable()
+        || durablePosition < recoverablePosition
+        || (segment != null && segment.hasFailed())
+        || (isWritingBatch && context.nanoTime() - batchNanos > hedgeDelay.getNanos());
+  }
+
+  private boolean isProviderLate(int provider) {
+    return (segment != null && segment.lacksLatestBatchAt(provider))
+        || nodes.getUnreachableProviders().contains(provider);
+  }
+
+  private boolean isHedgeDue() {
+    // If every provider is late, the gateway or its link is the cause.
+    if (!isSegmentLate()
+        || isInterrupted()
+        || IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::isProviderLate)) {
+      return false;
+    }
+    // No write is proposed while a provider is silent, so the pads are kept for its return.
+    return !waiters.isEmpty()
+        || IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::hasRepliedRecently);
+  }
+
+  private boolean hasRepliedRecently(int provider) {
+    return nodes.getNodes(provider).stream()
+        .anyMatch(node -> context.nanoTime() - node.lastReplyNanos < COMMIT_MARGIN_NANOS);
+  }
+
+  private List<byte[]> getEntriesAfter(long position) {
+    long lastPosition = position < boundaryPosition ? boundaryPosition : tail.getPosition();
+    return tail.getEntries(position, lastPosition, TARGET_BATCH_BYTES);
+  }
+
+  /** Returns what to call with the last position of a batch that leaves now, once it is durable. */
+  private LongConsumer createBatchCallback() {
+    long sentNanos = context.nanoTime();
+    long tailPosition = tail.getPosition();
+    return position -> {
+      if (position == tailPosition && sentNanos - completeNanos > 0) {
+        completeNanos = sentNanos;
+      }
+      advanceRecoverablePosition(position);
+    };
+  }
+
   private void writeLogBatch() {
     if (isWritingBatch || requiredPosition <= durablePosition || isInterrupted()) {
       return;
     }
     BackupExtent extent = findOrOpenSegment();
-    long lastPosition = durablePosition < boundaryPosition ? boundaryPosition : tail.getPosition();
-    List<byte[]> entries = tail.getEntries(durablePosition, lastPosition, TARGET_BATCH_BYTES);
+    List<byte[]> entries = getEntriesAfter(durablePosition);
     long batchPosition = durablePosition + entries.size();
     boolean isWholeTail = batchPosition == tail.getPosition();
-    long sentNanos = context.nanoTime();
+    byte[] batch = BackupFormat.encodeLogBatch(entries);
+    hedger.recordBatchSize(batch.length);
+    LongConsumer onDurable = createBatchCallback();
+    batchNanos = context.nanoTime();
     isWritingBatch = true;
     extent.writeBatch(
-        BackupFormat.encodeLogBatch(entries),
+        batch,
         isDurable -> {
           isWritingBatch = false;
           if (isDurable) {
-            completeNanos = isWholeTail ? sentNanos : completeNanos;
+            hedgeDelay.recordLatency(
+                Math.min(context.nanoTime() - batchNanos, hedgeDelay.getNanos()));
+            onDurable.accept(batchPosition);
             advanceDurablePosition(batchPosition);
             if (!isWholeTail && nodes.isWritable()) {
               writeLogBatch();
@@ -198,7 +294,7 @@ final class BackupWriter {
       return current;
     }
     liveExtents.removeIf(extent -> extent.getDurablePageCount() == 0);
-    current = new BackupExtent(context, nodes, keys, durablePosition + 1, false);
+    current = new BackupExtent(context, nodes, keys, durablePosition + 1, Kind.SEGMENT);
     segment = current;
     liveExtents.add(current);
     return current;
@@ -215,7 +311,12 @@ final class BackupWriter {
               .reduce(inheritedGeneration, Math::min);
       proposer.enqueue(new Command.ConfirmBackup(durablePosition, keyGeneration));
     }
-    while (!waiters.isEmpty() && waiters.element().position() <= durablePosition) {
+    advanceRecoverablePosition(position);
+  }
+
+  private void advanceRecoverablePosition(long position) {
+    recoverablePosition = Math.max(recoverablePosition, position);
+    while (!waiters.isEmpty() && waiters.element().position() <= recoverablePosition) {
       waiters.remove().action().run();
     }
   }
@@ -230,17 +331,17 @@ final class BackupWriter {
     return now - nextRewriteNanos >= 0
         && tail.getPosition() > boundaryPosition
         && (logPageCount > Math.max(MIN_LOG_PAGE_COUNT, 2L * checkpoint.getDurablePageCount())
-            || now - checkpointNanos
-                > SECONDS.toNanos(context.settings.erasureDeadlineSeconds()) / 4
-            || checkpoint.keyGeneration < context.environment.keyring().get().getCurrentGeneration()
+            || checkpoint.isExpired()
+            || checkpoint.hasOldKey()
             || liveExtents.stream().anyMatch(BackupExtent::needsRewrite));
   }
 
   private void writeCheckpoint() {
     isWritingCheckpoint = true;
+    context.addCount(ShardMetrics.Counter.BACKUP_CHECKPOINTS, 1);
     boundaryPosition = tail.getPosition();
     long startNanos = context.nanoTime();
-    var extent = new BackupExtent(context, nodes, keys, boundaryPosition, true);
+    var extent = new BackupExtent(context, nodes, keys, boundaryPosition, Kind.CHECKPOINT);
     BackupCheckpoint.start(
         context,
         extent,
@@ -253,7 +354,7 @@ final class BackupWriter {
           }
           nextRewriteNanos = now + Math.max(MIN_REWRITE_DELAY_NANOS, 2 * (now - startNanos));
           checkpoint = extent;
-          checkpointNanos = startNanos;
+
           liveExtents.removeIf(live -> live.name.position() <= extent.name.position());
           liveExtents.add(extent);
           confirmationNanos = now;
@@ -266,7 +367,7 @@ final class BackupWriter {
   }
 
   private void onNodeListed(StorageNode node, Inventory.Listing listing) {
-    liveExtents.forEach(extent -> extent.checkListing(node, listing));
+    streamNeededExtents().forEach(extent -> extent.checkListing(node, listing));
     BackupExtent current = checkpoint;
     if (current == null
         || liveExtents.stream()
@@ -275,8 +376,9 @@ final class BackupWriter {
     }
     List<Label> garbage =
         listing.shareCounts().keySet().stream()
-            .filter(id -> id.kind() == ItemId.KIND_BACKUP && !id.equals(current.name.toItemId()))
+            .filter(id -> id.kind() == ItemId.KIND_BACKUP)
             .filter(id -> BackupName.fromItemId(id).position() <= current.name.position())
+            .filter(id -> streamNeededExtents().noneMatch(live -> live.name.toItemId().equals(id)))
             .sorted(Comparator.comparingLong(ItemId::sequence))
             .map(id -> keys.computeExtentLabel(node.getProvider(), id))
             .toList();

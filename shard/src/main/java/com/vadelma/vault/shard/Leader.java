@@ -107,7 +107,9 @@ final class Leader {
     switch (pending.operation) {
       case Operation.Fetch fetch -> parts.fetches.addFetch(pending, fetch);
       case Operation.Store store -> parts.stores.addStore(pending, store);
-      case Operation.Delete delete -> context.barrier.await(() -> proposeDelete(pending, delete));
+      case Operation.Delete delete ->
+          context.barrier.await(
+              () -> parts.backup.admitDelete(() -> proposeDelete(pending, delete)));
     }
   }
 

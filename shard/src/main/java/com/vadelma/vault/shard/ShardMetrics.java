@@ -22,6 +22,8 @@ public interface ShardMetrics {
     WRITE_HEDGES,
     EXTENTS_DELETED,
     EXTENTS_REPAIRED,
+    BACKUP_HEDGES,
+    BACKUP_CHECKPOINTS,
     BACKUP_PAGES
   }
 

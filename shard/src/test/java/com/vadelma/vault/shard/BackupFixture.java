@@ -69,6 +69,9 @@ final class BackupFixture implements Scheduler {
   ShardReplica replica;
   Predicate<BackupName> isWriteDropped = _ -> false;
 
+  /** The provider that drops every write of the backup, or -1. */
+  int droppingProvider = -1;
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
@@ -241,7 +244,7 @@ final class BackupFixture implements Scheduler {
   private boolean handlePut(StorageMember node, Request.Put put) {
     ItemId id = keys.decodeExtentLabel(node.provider(), put.extent());
     if (id.kind() == ItemId.KIND_BACKUP) {
-      if (isWriteDropped.test(BackupName.fromItemId(id))) {
+      if (isWriteDropped.test(BackupName.fromItemId(id)) || node.provider() == droppingProvider) {
         return false;
       } else if (node.id() == 1 && !BackupName.fromItemId(id).isCheckpoint()) {
         logWriteNanos.add(nowNanos);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.BackupName.Kind;
 import com.vadelma.vault.shard.BackupRestorer.RestoredShard;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,6 +90,47 @@ class BackupTest {
     assertThat(shard.storeRecord(1, "late")).isNotInstanceOf(Outcome.Stored.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void deletesAreHedgedWhilePadsLastAndThenRefused(int provider) throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.droppingProvider = provider;
+    var outcomes = new ArrayList<Outcome>();
+    for (int id = 0; id < RECORD_COUNT; id++) {
+      outcomes.add(shard.deleteRecord(id));
+      shard.runFor(Duration.ofMillis(200));
+    }
+    assertThat(outcomes)
+        .extracting(Object::getClass)
+        .map(Class::getSimpleName)
+        .containsOnly("Deleted", "Refused");
+
+    shard.droppingProvider = -1;
+    recoverShard(shard);
+    for (int id = 0; id < RECORD_COUNT; id++) {
+      assertThat(shard.fetchRecord(id))
+          .isEqualTo(outcomes.get(id) instanceof Outcome.Deleted ? null : "body " + id);
+    }
+  }
+
+  @Test
+  void lostHedgeBeforeAnotherIsReported() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.droppingProvider = 0;
+    for (int id = 0; id < 10; id++) {
+      shard.deleteRecord(id);
+      shard.runFor(Duration.ofMillis(200));
+    }
+    assertThat(shard.restoreShard().damage()).isEmpty();
+
+    for (StorageMember node : shard.members.subList(3, 6)) {
+      shard
+          .listBackups(node)
+          .forEach((name, shares) -> shares.keySet().removeIf(_ -> name.kind() == Kind.HEDGE));
+    }
+    assertThat(shard.restoreShard().damage()).singleElement().asString().contains("unreadable");
+  }
+
   @Test
   void newLeaderAcknowledgesDeletesBeforeItsCheckpointExists() throws Exception {
     BackupFixture shard = createLoadedShard();
@@ -122,7 +164,10 @@ class BackupTest {
 
     shard.runFor(Duration.ofSeconds(BackupFixture.SETTINGS.erasureDeadlineSeconds() / 3));
 
-    assertThat(shard.listBackups(node).keySet()).hasSize(2).doesNotContainAnyElementsOf(old);
+    assertThat(shard.listBackups(node).keySet())
+        .doesNotContainAnyElementsOf(old)
+        .extracting(BackupName::kind)
+        .containsExactlyInAnyOrder(Kind.CHECKPOINT, Kind.SEGMENT, Kind.HEDGE_PADS, Kind.HEDGE_PADS);
     assertAllRecordsRecover(shard);
   }
 

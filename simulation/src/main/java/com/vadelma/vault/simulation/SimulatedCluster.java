@@ -28,6 +28,7 @@ final class SimulatedCluster {
   final Scenario scenario;
   final RecoveryChecker recoveryChecker = new RecoveryChecker();
   final ItemNames names = new ItemNames(this::getKeyring);
+  final CountingMetrics metrics = new CountingMetrics();
   final TrafficChecker traffic;
   final DirectoryChecker directoryChecker;
   final SimulatedNetwork network;

@@ -6,7 +6,6 @@ import com.vadelma.vault.shard.Operation;
 import com.vadelma.vault.shard.Outcome;
 import com.vadelma.vault.shard.RecordCache;
 import com.vadelma.vault.shard.ShardEnvironment;
-import com.vadelma.vault.shard.ShardMetrics;
 import com.vadelma.vault.shard.ShardObserver;
 import com.vadelma.vault.shard.ShardReplica;
 import java.util.LinkedHashMap;
@@ -67,7 +66,7 @@ final class SimulatedGateway implements SimulatedNode {
                 cluster::getMembership,
                 cluster.network.createTransport(name, process),
                 new FifoCache(cluster.scenario.cacheRecordCount(), new LinkedHashMap<>()),
-                ShardMetrics.NONE,
+                cluster.metrics,
                 ShardObserver.NONE,
                 Set.of()));
     return new Incarnation(process, replica, cluster.log.addMember(name, process, replica));
