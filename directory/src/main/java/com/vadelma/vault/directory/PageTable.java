@@ -155,9 +155,14 @@ public final class PageTable {
     return true;
   }
 
+  /**
+   * Their pads are dropped: the last leader's uncommitted shares would hide a loss of pads from a
+   * node's share count.
+   */
   void closeOpenExtents() {
     for (Extent extent : extents.values()) {
       if (extent.state == State.OPEN) {
+        extent.clearAllPads(Extent.PAD_FLAGS);
         advanceExtent(extent.getNumber(), State.CLOSED);
       }
     }

@@ -56,6 +56,17 @@ class DirectoryTest {
   }
 
   @Test
+  void newEpochDropsThePadsOfOpenExtentsOnly() {
+    applyCommand(new Command.AdvanceExtent(0, Extent.State.CLOSED));
+    assertThat(directory.getPages().hasUnusedPad(getPage(0), 1)).isTrue();
+    epoch++;
+    sequence = 0;
+    applyCommands(0);
+    assertThat(directory.getPages().hasUnusedPad(getPage(0), 1)).isFalse();
+    assertThat(directory.getPages().hasUnusedPad(Slots.of(0, 7), 1)).isTrue();
+  }
+
+  @Test
   void applyDecidesPreconditions() {
     var createOnly = new Precondition(null, new long[] {Precondition.ANY_VERSION});
     assertThat(applyCommand(createStore(1, getPage(0), createOnly, null)))

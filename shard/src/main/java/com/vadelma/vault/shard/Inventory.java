@@ -142,9 +142,14 @@ final class Inventory {
         nodes.findNodes(replicas).stream()
             .filter(replica -> !isIncomplete(number, replica.getId()))
             .count();
-    if (completeCount < nodes.computeQuorum(replicas.length)
-        && extent.getWrappedSeed() != null
-        && degradedParts.add(new ExtentPart(number, provider))) {
+    if (completeCount < nodes.computeQuorum(replicas.length)) {
+      markDegraded(extent, provider);
+    }
+  }
+
+  void markDegraded(Extent extent, int provider) {
+    long number = extent.getNumber();
+    if (extent.getWrappedSeed() != null && degradedParts.add(new ExtentPart(number, provider))) {
       proposer.enqueue(new Command.DropPads(number, provider));
       degradationListener.run();
     }

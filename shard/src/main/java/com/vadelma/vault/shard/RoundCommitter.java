@@ -139,15 +139,24 @@ final class RoundCommitter {
           durable
               && IntStream.range(0, PROVIDERS)
                   .noneMatch(provider -> inventory.isDegraded(target.extent.getNumber(), provider));
-      context.addCount(Counter.FAILED_ROUNDS, usable ? 0 : 1);
+      if (!usable) {
+        context.addCount(Counter.FAILED_ROUNDS, 1);
+        // The uncommitted shares would hide a later loss of pads from the nodes' share counts.
+        IntStream.range(0, PROVIDERS)
+            .forEach(provider -> inventory.markDegraded(target.extent, provider));
+      }
       for (int index = 0; index < slots.size(); index++) {
         SentSlot sent = slots.get(index);
         List<OutgoingEntry> entries = proposedPages.get(index) ? List.of() : sent.entries();
-        if (usable && !hasDegradedShare(sent.shareSlots())) {
+        if (usable) {
+          // The directory counts the slot even if it rejects the page for a dropped pad.
           proposeSlot(sent);
-          entries.forEach(entry -> entry.onPageDurable(sent.slot()));
         } else {
           slotsInFlight--;
+        }
+        if (usable && !hasDegradedShare(sent.shareSlots())) {
+          entries.forEach(entry -> entry.onPageDurable(sent.slot()));
+        } else {
           entries.forEach(OutgoingEntry::onPageFailed);
         }
       }
