@@ -11,13 +11,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A backup extent that this leader writes, one batch at a time, and the health of its copies. */
 final class BackupExtent {
@@ -30,7 +29,9 @@ final class BackupExtent {
   private final BackupFormat format;
   private final BackupSplitter splitter;
   private final List<List<StorageNode>> replicas = new ArrayList<>();
-  private final Set<StorageNode> incompleteNodes = new HashSet<>();
+
+  /** For each node that may lack shares, the index of the first such batch. */
+  private final Map<StorageNode, Long> firstMissingBatches = new HashMap<>();
 
   /** The pages that were durable at each node's previous listing, which its next must show. */
   private final Map<StorageNode, Integer> expectedPageCounts = new HashMap<>();
@@ -38,6 +39,7 @@ final class BackupExtent {
   /** The providers that have not made the latest batch durable. */
   private final BitSet missingProviders = new BitSet();
 
+  private final List<QuorumWrite> latestWrites = new ArrayList<>();
   private final long creationNanos;
   private long nextBatchIndex;
   private int durablePageCount;
@@ -89,18 +91,40 @@ final class BackupExtent {
 
   /** Returns whether the erasure deadline requires a replacement. */
   boolean isExpired() {
-    return context.nanoTime() - creationNanos
-        > TimeUnit.SECONDS.toNanos(context.settings.erasureDeadlineSeconds()) / 4;
+    return getAgeNanos() > TimeUnit.SECONDS.toNanos(context.settings.erasureDeadlineSeconds()) / 4;
   }
 
   /** Returns whether each provider has a quorum of copies that are not known to lack shares. */
   boolean hasCompleteQuorums() {
-    return incompleteNodes.isEmpty()
+    return firstMissingBatches.isEmpty()
         || replicas.stream()
             .allMatch(
                 set ->
-                    set.stream().filter(node -> !incompleteNodes.contains(node)).count()
+                    set.stream().filter(node -> !isIncomplete(node)).count()
                         >= nodes.computeQuorum(set.size()));
+  }
+
+  /** Nothing relies on a failed batch, so the loss of only that one needs no new checkpoint. */
+  private boolean isIncomplete(StorageNode node) {
+    return firstMissingBatches.getOrDefault(node, Long.MAX_VALUE)
+        < nextBatchIndex - (hasFailed ? 1 : 0);
+  }
+
+  long getAgeNanos() {
+    return context.nanoTime() - creationNanos;
+  }
+
+  /** Marks the nodes that hold up the latest batch, sent at {@code sentNanos}, as slow. */
+  void markStalled(long sentNanos) {
+    latestWrites.forEach(write -> write.markStalled(context, sentNanos));
+  }
+
+  boolean hasBetterPlacement() {
+    return IntStream.range(0, replicas.size())
+        .anyMatch(
+            provider ->
+                nodes.hasHealthierReplicas(provider, replicas.get(provider))
+                    || nodes.hasFasterReplicas(provider, replicas.get(provider)));
   }
 
   boolean isStoredOn(StorageNode node) {
@@ -133,28 +157,30 @@ final class BackupExtent {
   }
 
   private void writeShares(List<SortedMap<Label, byte[]>> shares, BooleanConsumer onComplete) {
-    nextBatchIndex++;
+    long batchIndex = nextBatchIndex++;
     int pageCount = shares.stream().mapToInt(Map::size).max().orElseThrow();
     context.addCount(ShardMetrics.Counter.BACKUP_PAGES, pageCount);
     for (int provider = 0; provider < shares.size(); provider++) {
       missingProviders.set(provider, !shares.get(provider).isEmpty());
     }
     pendingProviderCount = missingProviders.cardinality();
+    latestWrites.clear();
     for (int provider : missingProviders.stream().toArray()) {
       int[] replicaIds = replicas.get(provider).stream().mapToInt(StorageNode::getId).toArray();
-      QuorumWrite.send(
-          nodes,
-          replicaIds,
-          createPut(provider, shares.get(provider)),
-          isDurable -> {
-            hasFailed |= !isDurable;
-            missingProviders.set(provider, !isDurable);
-            if (--pendingProviderCount == 0) {
-              durablePageCount += hasFailed ? 0 : pageCount;
-              onComplete.accept(!hasFailed);
-            }
-          },
-          incompleteNodes::add);
+      latestWrites.add(
+          QuorumWrite.send(
+              nodes,
+              replicaIds,
+              createPut(provider, shares.get(provider)),
+              isDurable -> {
+                hasFailed |= !isDurable;
+                missingProviders.set(provider, !isDurable);
+                if (--pendingProviderCount == 0) {
+                  durablePageCount += hasFailed ? 0 : pageCount;
+                  onComplete.accept(!hasFailed);
+                }
+              },
+              node -> firstMissingBatches.merge(node, batchIndex, Math::min)));
     }
   }
 
@@ -172,7 +198,7 @@ final class BackupExtent {
     if (isStoredOn(node)) {
       if (listing.shareCounts().getOrDefault(name.toItemId(), 0)
           < expectedPageCounts.getOrDefault(node, 0)) {
-        incompleteNodes.add(node);
+        firstMissingBatches.put(node, 0L);
       }
       expectedPageCounts.put(node, durablePageCount);
     }
@@ -186,9 +212,7 @@ final class BackupExtent {
             node ->
                 node.member.draining()
                     || nodes.findNode(node.getId()) == null
-                    || (node.acceptsWrites()
-                        ? incompleteNodes.contains(node)
-                        : isReplaceable(node)));
+                    || (node.acceptsWrites() ? isIncomplete(node) : isReplaceable(node)));
   }
 
   private boolean isReplaceable(StorageNode node) {

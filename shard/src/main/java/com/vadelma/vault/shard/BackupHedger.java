@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -29,6 +30,9 @@ final class BackupHedger {
   private static final int RESERVED_BATCH_COUNT = 8;
 
   private static final int BATCH_SIZE_SMOOTHING = 16;
+
+  /** Bounds the rate of replacement while some node fails every write. */
+  private static final long MIN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final LeaderContext context;
   private final StorageNodes nodes;
@@ -99,7 +103,9 @@ final class BackupHedger {
   }
 
   private static boolean isOutdated(PadExtent pads) {
-    return pads.extent.hasOldKey() || pads.extent.isExpired() || pads.extent.needsRewrite();
+    return pads.extent.hasOldKey()
+        || (pads.extent.getAgeNanos() > MIN_LIFETIME_NANOS
+            && (pads.extent.isExpired() || pads.extent.needsRewrite()));
   }
 
   private void writePads() {

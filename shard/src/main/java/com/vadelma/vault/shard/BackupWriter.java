@@ -50,6 +50,8 @@ final class BackupWriter {
   /** Checkpoints take at most a third of the time, and are at least this far apart. */
   private static final long MIN_REWRITE_DELAY_NANOS = SECONDS.toNanos(2);
 
+  private static final long MIN_SEGMENT_LIFETIME_NANOS = MILLISECONDS.toNanos(500);
+
   private record Waiter(long position, Runnable action) {}
 
   private final LeaderContext context;
@@ -204,11 +206,32 @@ final class BackupWriter {
     hedger.renewPads(durablePosition);
     admitWaitingDeletes();
     if (nodes.isWritable()) {
+      closeBadlyPlacedSegment();
       writeLogBatch();
       if (!isWritingCheckpoint && isCheckpointDue()) {
         writeCheckpoint();
       }
     }
+  }
+
+  /** The next segment repeats the entries of a batch that is still being written. */
+  private void closeBadlyPlacedSegment() {
+    BackupExtent current = segment;
+    if (current == null || isGatewayLate()) {
+      return;
+    }
+    if (isWritingBatch && context.nanoTime() - batchNanos > HedgeDelay.MAX_NANOS) {
+      current.markStalled(batchNanos);
+    }
+    if (current.getAgeNanos() > MIN_SEGMENT_LIFETIME_NANOS && current.hasBetterPlacement()) {
+      segment = null;
+      isWritingBatch = false;
+    }
+  }
+
+  /** If every provider is late, the gateway or its link is the cause. */
+  private boolean isGatewayLate() {
+    return IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::isProviderLate);
   }
 
   private boolean isSegmentLate() {
@@ -224,10 +247,7 @@ final class BackupWriter {
   }
 
   private boolean isHedgeDue() {
-    // If every provider is late, the gateway or its link is the cause.
-    if (!isSegmentLate()
-        || isInterrupted()
-        || IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::isProviderLate)) {
+    if (!isSegmentLate() || isInterrupted() || isGatewayLate()) {
       return false;
     }
     // No write is proposed while a provider is silent, so the pads are kept for its return.
@@ -273,6 +293,9 @@ final class BackupWriter {
     extent.writeBatch(
         batch,
         isDurable -> {
+          if (!extent.equals(segment)) {
+            return;
+          }
           isWritingBatch = false;
           if (isDurable) {
             hedgeDelay.recordLatency(

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ final class ExtentAllocator {
 
   private static final int MIN_CAPACITY = 2 * RoundScheduler.BULK_FLOOR_PAGES;
 
+  /** An extent costs directory memory even if empty, so each filled one earns one abandonment. */
+  private static final int MAX_ABANDONMENT_CREDITS = 4 * READY_EXTENTS;
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final Inventory inventory;
@@ -34,6 +38,7 @@ final class ExtentAllocator {
   private final LongSet extentsInUse = new LongOpenHashSet();
   private long nextNumber;
   private int uncommittedCount;
+  private int abandonmentCredits = MAX_ABANDONMENT_CREDITS;
 
   /** An open extent and its unfinished rounds. */
   final class OpenExtent {
@@ -94,6 +99,7 @@ final class ExtentAllocator {
   @Nullable OpenExtent findExtent(int minFreeSlots) {
     while (!ready.isEmpty()
         && (ready.element().getFreeSlots() < minFreeSlots || !isUsable(ready.element().extent))) {
+      abandonmentCredits = Math.min(MAX_ABANDONMENT_CREDITS, abandonmentCredits + 1);
       abandonExtent(ready.remove());
     }
     return ready.peek();
@@ -148,6 +154,30 @@ final class ExtentAllocator {
     }
   }
 
+  /** Closes the extents whose quorum waits for a slow node, if other nodes can take their place. */
+  void abandonStalledExtents() {
+    for (OpenExtent open : List.copyOf(ready)) {
+      if (abandonmentCredits > 0
+          && IntStream.range(0, Membership.PROVIDER_COUNT)
+              .anyMatch(
+                  provider ->
+                      nodes.hasFasterReplicas(
+                          provider, nodes.findNodes(open.extent.getReplicas(provider))))) {
+        abandonmentCredits--;
+        context.addCount(ShardMetrics.Counter.STALLED_EXTENTS, 1);
+        ready.remove(open);
+        abandonExtent(open);
+        proposer.requireEntry();
+      }
+    }
+  }
+
+  /** Returns whether the next round is expected to wait for a slow node of {@code provider}. */
+  boolean isNextExtentStalled(int provider) {
+    return !ready.isEmpty()
+        && !nodes.hasFastQuorum(nodes.findNodes(ready.element().extent.getReplicas(provider)));
+  }
+
   private void abandonExtent(OpenExtent open) {
     open.abandoned = true;
     open.closeIfFinished();
@@ -175,7 +205,7 @@ final class ExtentAllocator {
   private boolean isBadlyPlaced(Extent extent) {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       List<StorageNode> current = nodes.findNodes(extent.getReplicas(provider));
-      List<StorageNode> best = nodes.chooseReplicas(provider);
+
       boolean needsMoveOrRepair =
           current.stream()
               .anyMatch(
@@ -185,14 +215,10 @@ final class ExtentAllocator {
                               && inventory.isIncomplete(extent.getNumber(), node.getId())));
       if (needsMoveOrRepair
           || current.size() < extent.getReplicas(provider).length
-          || sumPenalties(best) < sumPenalties(current)) {
+          || nodes.hasHealthierReplicas(provider, current)) {
         return true;
       }
     }
     return false;
-  }
-
-  private static int sumPenalties(List<StorageNode> replicas) {
-    return replicas.stream().mapToInt(StorageNode::getWritePenalty).sum();
   }
 }

@@ -142,6 +142,7 @@ final class Leader {
     }
     if (phase == Phase.SERVING && !parts.inventory.hasFoundUnknownExtent()) {
       context.barrier.releaseWaiters();
+      parts.committer.bypassStalledRounds(parts.allocator);
       rounds.sendDueRounds();
     }
     parts.proposer.proposeEntries();

@@ -174,16 +174,17 @@ final class PageWriter {
     private void sendBatch(Batch batch, PendingRound round) {
       int provider = batch.provider();
 
-      QuorumWrite.send(
-          nodes,
-          extent.getReplicas(provider),
-          new Request.Put(
-              keys.getOwner(provider),
-              keys.computeExtentLabel(provider, extent),
-              batch.labels(),
-              batch.shares()),
-          durable -> round.onPutAnswered(provider, durable),
-          node -> inventory.markIncomplete(extent, node));
+      round.addWrite(
+          QuorumWrite.send(
+              nodes,
+              extent.getReplicas(provider),
+              new Request.Put(
+                  keys.getOwner(provider),
+                  keys.computeExtentLabel(provider, extent),
+                  batch.labels(),
+                  batch.shares()),
+              durable -> round.onPutAnswered(provider, durable),
+              node -> inventory.markIncomplete(extent, node)));
     }
 
     /** Seals page {@code index} and returns its closing share, valid until the next call. */

@@ -6,6 +6,7 @@ import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.ExtentAllocator.OpenExtent;
 import com.vadelma.vault.shard.ShardMetrics.Counter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -17,10 +18,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A round normally takes one log entry, once all four providers have made it durable. But a page
  * needs only its closing share from the round, since its pads are older. So when a provider is
- * late, the pages that close at the others are proposed ahead of the round.
+ * late, the pages that close at the others are proposed ahead of the round. After twice that delay
+ * the round is stalled: its extent is replaced, and its remaining entries go into a new round.
  */
 final class RoundCommitter {
   private static final int PROVIDERS = Membership.PROVIDER_COUNT;
+
+  private static final int STALL_DELAY_MULTIPLE = 2;
 
   private final LeaderContext context;
   private final Inventory inventory;
@@ -30,6 +34,9 @@ final class RoundCommitter {
 
   /** The rounds that have not been late, oldest first. */
   private final ArrayDeque<PendingRound> timelyRounds = new ArrayDeque<>();
+
+  /** The rounds that have been late and not stalled, oldest first. */
+  private final ArrayDeque<PendingRound> lateRounds = new ArrayDeque<>();
 
   private int slotsInFlight;
 
@@ -67,10 +74,10 @@ final class RoundCommitter {
    */
   void proposePagesOfLateRounds(BackupWriter backup) {
     while (!timelyRounds.isEmpty()
-        && (timelyRounds.element().finished
-            || context.nanoTime() - timelyRounds.element().startNanos > lateDelay.getNanos())) {
+        && timelyRounds.element().isFinishedOrOlderThan(lateDelay.getNanos())) {
       PendingRound round = timelyRounds.remove();
       if (!round.finished) {
+        lateRounds.add(round);
         context.barrier.await(
             () -> {
               if (backup.canAnswerNewStore()) {
@@ -81,12 +88,39 @@ final class RoundCommitter {
     }
   }
 
+  /** Moves the writes of stalled rounds to other nodes, where their provider has any. */
+  void bypassStalledRounds(ExtentAllocator allocator) {
+    while (!lateRounds.isEmpty()
+        && lateRounds
+            .element()
+            .isFinishedOrOlderThan(STALL_DELAY_MULTIPLE * lateDelay.getNanos())) {
+      PendingRound round = lateRounds.remove();
+      int[] lateProviders =
+          IntStream.range(0, PROVIDERS)
+              .filter(provider -> round.pendingPutCounts[provider] > 0)
+              .toArray();
+      // If most providers are late, the gateway or its link is the cause.
+      if (round.finished || lateProviders.length > PROVIDERS / 2) {
+        continue;
+      }
+      round.writes.forEach(write -> write.markStalled(context, round.startNanos));
+      allocator.abandonStalledExtents();
+      if (Arrays.stream(lateProviders).noneMatch(allocator::isNextExtentStalled)) {
+        round.releaseEntries();
+      }
+    }
+  }
+
   /** A round that awaits the providers' answers. */
   final class PendingRound {
     private final OpenExtent target;
     private final List<SentSlot> slots;
     private final int[] pendingPutCounts;
-    private final BitSet proposedPages = new BitSet();
+    private final List<QuorumWrite> writes = new ArrayList<>(PROVIDERS);
+
+    /** The pages whose entries have received their outcome. */
+    private final BitSet settledPages = new BitSet();
+
     private final long startNanos = context.nanoTime();
     private boolean finished;
 
@@ -94,6 +128,29 @@ final class RoundCommitter {
       this.target = target;
       this.slots = slots;
       pendingPutCounts = putCounts;
+    }
+
+    void addWrite(QuorumWrite write) {
+      writes.add(write);
+    }
+
+    private boolean isFinishedOrOlderThan(long ageNanos) {
+      return finished || context.nanoTime() - startNanos > ageNanos;
+    }
+
+    private boolean isUnsettled(int index) {
+      return !settledPages.get(index) && !slots.get(index).entries().isEmpty();
+    }
+
+    /** If the round still becomes durable, these pages are committed without live entries. */
+    private void releaseEntries() {
+      for (int index = 0; index < slots.size(); index++) {
+        if (isUnsettled(index)) {
+          settledPages.set(index);
+          context.addCount(Counter.RESENT_PAGES, 1);
+          slots.get(index).entries().forEach(OutgoingEntry::onPageFailed);
+        }
+      }
     }
 
     void onPutAnswered(int provider, boolean durable) {
@@ -111,10 +168,8 @@ final class RoundCommitter {
       for (int index = 0; !finished && index < slots.size(); index++) {
         SentSlot sent = slots.get(index);
         long[] shareSlots = sent.shareSlots();
-        if (shareSlots != null
-            && !sent.entries().isEmpty()
-            && isPageDurable(sent.slot(), shareSlots)) {
-          proposedPages.set(index);
+        if (shareSlots != null && isUnsettled(index) && isPageDurable(sent.slot(), shareSlots)) {
+          settledPages.set(index);
           context.addCount(Counter.EARLY_PAGES, 1);
           proposer.requireEntry();
           proposer.enqueue(new Command.AddPage(sent.slot(), shareSlots));
@@ -147,7 +202,7 @@ final class RoundCommitter {
       }
       for (int index = 0; index < slots.size(); index++) {
         SentSlot sent = slots.get(index);
-        List<OutgoingEntry> entries = proposedPages.get(index) ? List.of() : sent.entries();
+        List<OutgoingEntry> entries = settledPages.get(index) ? List.of() : sent.entries();
         if (usable) {
           // The directory counts the slot even if it rejects the page for a dropped pad.
           proposeSlot(sent);

@@ -12,6 +12,8 @@ public interface ShardMetrics {
     DATA_ROUNDS,
     FAILED_ROUNDS,
     EARLY_PAGES,
+    RESENT_PAGES,
+    STALLED_EXTENTS,
     LOG_ENTRIES,
     PAGES_WRITTEN,
     PAGES_READ,

@@ -34,6 +34,9 @@ final class StorageNode {
   /** The write acknowledgements that count only once the node is verified. */
   final List<Runnable> deferredAcknowledgements = new ArrayList<>();
 
+  /** The puts for which the node holds up a quorum, or did so recently. */
+  int stalledPutCount;
+
   /** The extent of each unanswered put. */
   final List<Label> extentsBeingWritten = new ArrayList<>();
 
@@ -72,8 +75,17 @@ final class StorageNode {
     return reachable && !rejectingWrites;
   }
 
+  boolean isSlow() {
+    return stalledPutCount > 0;
+  }
+
   /** Ranks the node as a target for new shares; lower is better. */
   int getWritePenalty() {
+    return 2 * getLastingWritePenalty() + (isSlow() ? 1 : 0);
+  }
+
+  /** Like {@link #getWritePenalty}, without slowness, which may end at any moment. */
+  int getLastingWritePenalty() {
     if (!acceptsWrites()) {
       return 2;
     }

@@ -91,6 +91,30 @@ final class StorageNodes {
         getNodes(provider), ringPosition, context.code, context.random);
   }
 
+  /**
+   * Returns whether a new extent would have fewer unreachable or full nodes than {@code replicas}.
+   */
+  boolean hasHealthierReplicas(int provider, List<StorageNode> replicas) {
+    int penalty = sumLastingPenalties(replicas);
+    return penalty > 0 && sumLastingPenalties(chooseReplicas(provider)) < penalty;
+  }
+
+  private static int sumLastingPenalties(List<StorageNode> replicas) {
+    return replicas.stream().mapToInt(StorageNode::getLastingWritePenalty).sum();
+  }
+
+  /**
+   * Returns whether writes to {@code replicas} wait for a slow node, and a new extent's would not.
+   */
+  boolean hasFasterReplicas(int provider, List<StorageNode> replicas) {
+    return !hasFastQuorum(replicas) && hasFastQuorum(chooseReplicas(provider));
+  }
+
+  boolean hasFastQuorum(List<StorageNode> replicas) {
+    return replicas.stream().filter(node -> node.acceptsWrites() && !node.isSlow()).count()
+        >= computeQuorum(replicas.size());
+  }
+
   List<Integer> getUnreachableProviders() {
     return unreachableProviders;
   }

@@ -1,8 +1,12 @@
 package com.vadelma.vault.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.shard.Operation;
 import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.ShardMetrics.Counter;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
 import java.io.IOException;
 import java.util.List;
@@ -10,14 +14,13 @@ import org.junit.jupiter.api.Test;
 
 /** What clients without retries see of silent and slow nodes, under load and in virtual time. */
 class ProviderFaultTest {
-  private static final int NODES_PER_PROVIDER = 5;
+  private static final long FOREVER_MILLIS = 60_000;
   private static final double HIGH_DELETE_SHARE = 0.1;
-
-  private final LoadedCluster load = new LoadedCluster(1, NODES_PER_PROVIDER);
-  private final SimulatedCluster cluster = load.cluster;
 
   @Test
   void silentProviderLeavesNoOutcomeUnknownAndRecoveryKeepsTheAnsweredWrites() throws IOException {
+    var load = new LoadedCluster(1, 5);
+    SimulatedCluster cluster = load.cluster;
     load.runLoad(300, HIGH_DELETE_SHARE);
     List<SimulatedStorageNode> provider = cluster.getProviderNodes(2);
     provider.forEach(node -> node.getProcess().pause());
@@ -33,5 +36,67 @@ class ProviderFaultTest {
     provider.forEach(SimulatedStorageNode::crash);
     provider.forEach(SimulatedStorageNode::start);
     cluster.recoverGateways();
+  }
+
+  @Test
+  void writesMoveAwayFromTwoPausedNodes() {
+    var load = new LoadedCluster(1, 5);
+    for (int provider = 0; provider < 2; provider++) {
+      load.cluster
+          .getProviderNodes(provider)
+          .subList(1, 3)
+          .forEach(node -> load.pauseNode(node, 1000));
+      load.runLoad(1000);
+    }
+
+    List<Answer> answers = load.takeAnswers();
+    assertThat(answers).noneMatch(Answer::isFailure);
+    assertThat(findMaxMillis(answers, Operation.Store.class)).isLessThan(100);
+    assertThat(load.cluster.metrics.getCount(Counter.RESENT_PAGES)).isPositive();
+  }
+
+  @Test
+  void backupLeavesDestroyedNodesBeforeTheirPeersPause() {
+    var load = new LoadedCluster(1, 4);
+    for (int provider = 0; provider < 4; provider++) {
+      load.pauseNode(load.cluster.getProviderNodes(provider).get(0), FOREVER_MILLIS);
+    }
+    load.runLoad(2000);
+    long hedgeCount = load.cluster.metrics.getCount(Counter.BACKUP_HEDGES);
+    for (int provider = 0; provider < 4; provider++) {
+      load.pauseNode(load.cluster.getProviderNodes(provider).get(1), 500);
+    }
+    load.runLoad(500);
+
+    List<Answer> answers = load.takeAnswers();
+    assertThat(answers).noneMatch(Answer::isFailure);
+    assertThat(findMaxMillis(answers, Operation.class)).isLessThan(150);
+    assertThat(load.cluster.metrics.getCount(Counter.BACKUP_HEDGES)).isEqualTo(hedgeCount);
+  }
+
+  @Test
+  void withoutSpareNodesMostStoresCommitAheadOfALateRound() {
+    var load = new LoadedCluster(1, 3);
+    load.cluster.getProviderNodes(0).subList(0, 2).forEach(node -> load.pauseNode(node, 300));
+    load.runLoad(100);
+
+    List<Answer> stores =
+        load.takeAnswers().stream()
+            .filter(answer -> answer.operation() instanceof Operation.Store)
+            .toList();
+    assertThat(stores)
+        .noneMatch(Answer::isFailure)
+        .filteredOn(answer -> answer.latencyNanos() < MILLISECONDS.toNanos(100))
+        .hasSizeBetween(stores.size() / 2, stores.size() - 1);
+    assertThat(load.cluster.metrics.getCount(Counter.EARLY_PAGES)).isPositive();
+    assertThat(load.cluster.metrics.getCount(Counter.RESENT_PAGES)).isZero();
+  }
+
+  private static long findMaxMillis(List<Answer> answers, Class<? extends Operation> type) {
+    return answers.stream()
+        .filter(answer -> type.isInstance(answer.operation()))
+        .mapToLong(answer -> NANOSECONDS.toMillis(answer.latencyNanos()))
+        .max()
+        .orElseThrow();
   }
 }
