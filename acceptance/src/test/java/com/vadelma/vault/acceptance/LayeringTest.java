@@ -31,7 +31,7 @@ class LayeringTest {
     "provider, network common protocol",
     "postgresql, common protocol",
     "consensus, common",
-    "shard, common crypto protocol consensus directory",
+    "shard, network common crypto protocol consensus directory",
     "gateway, network common crypto protocol consensus directory shard postgresql",
     "deployment, common crypto client",
     "bench, client"

@@ -2,9 +2,19 @@ package com.vadelma.vault.client;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** An HTTP request to a gateway. The client adds the Authorization header. */
-public record ApiRequest(String method, String path, Map<String, String> headers, byte[] body) {
+/**
+ * An HTTP request to a gateway. The client adds the Authorization header.
+ *
+ * @param recordId the id in {@code path}, by which the request is routed; null for any gateway
+ */
+public record ApiRequest(
+    String method,
+    String path,
+    Map<String, String> headers,
+    byte[] body,
+    @Nullable String recordId) {
   private static final byte[] EMPTY_BODY = {};
 
   /** Rejects text that would change the structure of the HTTP message. */
@@ -20,22 +30,22 @@ public record ApiRequest(String method, String path, Map<String, String> headers
 
   /** Creates a request without headers or body. {@code path} is already percent-encoded. */
   public static ApiRequest of(String method, String path) {
-    return new ApiRequest(method, path, Map.of(), EMPTY_BODY);
+    return new ApiRequest(method, path, Map.of(), EMPTY_BODY, null);
   }
 
   /** Creates a request for the record {@code id}, without headers or body. */
   public static ApiRequest forRecord(String method, String id) {
-    return of(method, RecordLimits.encodePath(id));
+    return new ApiRequest(method, RecordLimits.encodePath(id), Map.of(), EMPTY_BODY, id);
   }
 
   public ApiRequest withHeader(String name, String value) {
     var extendedHeaders = new HashMap<>(headers);
     extendedHeaders.put(name, value);
-    return new ApiRequest(method, path, extendedHeaders, body);
+    return new ApiRequest(method, path, extendedHeaders, body, recordId);
   }
 
   public ApiRequest withBody(byte[] newBody) {
-    return new ApiRequest(method, path, headers, newBody);
+    return new ApiRequest(method, path, headers, newBody, recordId);
   }
 
   boolean isReadOnly() {

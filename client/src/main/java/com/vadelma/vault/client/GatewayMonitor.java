@@ -47,7 +47,7 @@ final class GatewayMonitor {
   private void checkGateways() {
     boolean isProbeDue = ++tickCount % PERIODIC_PROBE_TICKS == 0;
     int routingSource =
-        isProbeDue && router.isLeaderRoutingEnabled() ? router.chooseGateway("", -1) : -1;
+        isProbeDue && router.isLeaderRoutingEnabled() ? router.chooseRandomGateway(-1) : -1;
     for (int index = 0; index < gateways.size(); index++) {
       Gateway gateway = gateways.get(index);
       int silentTickCount = gateway.pollSilence() ? silentTickCounts[index] + 1 : 0;

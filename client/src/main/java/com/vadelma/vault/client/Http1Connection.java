@@ -94,6 +94,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     }
     if (message instanceof LastHttpContent) {
       exchange = null;
+      // An early response is a refusal, and the rest of a large body would delay the next request.
+      retired |= !channel.isWritable();
       if (retired) {
         channel.close();
       }

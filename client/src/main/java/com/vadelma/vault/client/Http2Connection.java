@@ -88,8 +88,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     exchanges.put(streamId, exchange);
     exchange.abortAction =
         () -> {
-          handler.resetStream(context, streamId, Http2Error.CANCEL.code(), context.newPromise());
-          flushTask.requestRun();
+          cancelStream(streamId);
           // The connection itself may be dead.
           retire();
         };
@@ -130,7 +129,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
       exchange.receiveHeaders(AsciiString.of(headers.status()).parseInt(), headers::get);
     }
     if (exchange != null && end) {
-      exchange.complete();
+      completeExchange(streamId, exchange);
     }
   }
 
@@ -154,10 +153,24 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     if (exchange != null) {
       exchange.receiveContent(data);
       if (end) {
-        exchange.complete();
+        completeExchange(streamId, exchange);
       }
     }
     return data.readableBytes() + padding;
+  }
+
+  /** A response ahead of the end of the request is a refusal, so the upload stops. */
+  private void completeExchange(int streamId, Exchange exchange) {
+    exchange.complete();
+    Http2Stream stream = handler.connection().stream(streamId);
+    if (stream != null && handler.encoder().flowController().hasFlowControlled(stream)) {
+      channel.eventLoop().execute(() -> cancelStream(streamId));
+    }
+  }
+
+  private void cancelStream(int streamId) {
+    handler.resetStream(context, streamId, Http2Error.CANCEL.code(), context.newPromise());
+    flushTask.requestRun();
   }
 
   @Override

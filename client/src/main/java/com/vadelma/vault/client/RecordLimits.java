@@ -2,7 +2,6 @@ package com.vadelma.vault.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URLDecoder;
 import java.net.URLEncoder;
 
 /** The limits of ids and bodies, which the client checks before it sends a request. */
@@ -10,7 +9,7 @@ public final class RecordLimits {
   public static final int MAX_ID_BYTES = 256;
   public static final int MAX_BODY_BYTES = 16 << 20;
 
-  static final String PATH_PREFIX = "/v1/records/";
+  private static final String PATH_PREFIX = "/v1/records/";
 
   private RecordLimits() {}
 
@@ -38,10 +37,5 @@ public final class RecordLimits {
   static String encodePath(String id) {
     checkId(id);
     return PATH_PREFIX + URLEncoder.encode(id, UTF_8).replace("+", "%20");
-  }
-
-  /** Returns the id in a result of {@link #encodePath}, in UTF-8. */
-  static byte[] decodePath(String path) {
-    return URLDecoder.decode(path.substring(PATH_PREFIX.length()), UTF_8).getBytes(UTF_8);
   }
 }

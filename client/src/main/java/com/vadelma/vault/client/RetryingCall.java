@@ -22,6 +22,7 @@ final class RetryingCall {
 
   private final Transport transport;
   private final Router router;
+  private final RetryBudget budget;
   private final ApiRequest request;
   private final long deadlineNanos;
   private final CompletableFuture<ApiResponse> result = new CompletableFuture<>();
@@ -30,9 +31,15 @@ final class RetryingCall {
   private int expectedResponseBytes;
   private boolean outcomeUnknown;
 
-  RetryingCall(Transport transport, Router router, ApiRequest request, long retryTimeoutNanos) {
+  RetryingCall(
+      Transport transport,
+      Router router,
+      RetryBudget budget,
+      ApiRequest request,
+      long retryTimeoutNanos) {
     this.transport = transport;
     this.router = router;
+    this.budget = budget;
     this.request = request;
     deadlineNanos = System.nanoTime() + retryTimeoutNanos;
   }
@@ -44,7 +51,7 @@ final class RetryingCall {
   }
 
   private void sendAttempt() {
-    gatewayIndex = router.chooseGateway(request.path(), gatewayIndex);
+    gatewayIndex = router.chooseGateway(request, gatewayIndex);
     var exchange = new Exchange(request, expectedResponseBytes);
     exchange.isRetried = this::hasTimeForRetry;
     transport
@@ -73,7 +80,7 @@ final class RetryingCall {
       }
       return;
     }
-    router.recordShard(request.path(), response);
+    router.recordShard(request, response);
     int status = response.getStatus();
     if (status / 100 == 2 || status == 304 || (status == 404 && request.isReadOnly())) {
       result.complete(response);
@@ -82,10 +89,16 @@ final class RetryingCall {
     } else {
       outcomeUnknown |= !request.isReadOnly() && !NO_EFFECT_STATUSES.contains(status);
       boolean temporary = status == 408 || status == 429 || (status >= 500 && status != 501);
-      if (!temporary || !scheduleRetry(status == 429 ? parseRetryAfterNanos(response) : 0)) {
+      if (!temporary || !scheduleRetry(computeMinDelayNanos(response))) {
         fail(status, response.describeProblem());
       }
     }
+  }
+
+  private long computeMinDelayNanos(ApiResponse response) {
+    return response.getStatus() != 429 && budget.tryAcquire(System.nanoTime())
+        ? 0
+        : parseRetryAfterNanos(response);
   }
 
   private static long parseRetryAfterNanos(ApiResponse response) {
@@ -101,7 +114,9 @@ final class RetryingCall {
 
   private boolean scheduleRetry(long minDelayNanos) {
     long delayNanos =
-        minDelayNanos + ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+        minDelayNanos
+            + ThreadLocalRandom.current()
+                .nextLong(backoffNanos / 2, backoffNanos + minDelayNanos / 2);
     if (System.nanoTime() + delayNanos - deadlineNanos >= 0
         || transport.isClosed()
         || result.isDone()) {

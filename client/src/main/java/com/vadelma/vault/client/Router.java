@@ -1,6 +1,9 @@
 package com.vadelma.vault.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.vadelma.vault.network.ShardHash;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,7 @@ final class Router {
   private final int[] shardCache;
 
   private volatile int[] leaderByShard = {};
-  private volatile @Nullable RoutingKey routingKey;
+  private volatile @Nullable ThreadLocal<ShardHash> shardHashes;
 
   Router(List<Gateway> gateways, int cacheSize) {
     this.gateways = gateways;
@@ -35,12 +38,15 @@ final class Router {
     return shardCache.length > 0;
   }
 
-  /** Returns a gateway index for {@code path}, other than {@code excludedIndex} if possible. */
-  int chooseGateway(String path, int excludedIndex) {
-    int leader = findLeader(path);
-    if (leader >= 0 && leader != excludedIndex && gateways.get(leader).reachable) {
-      return leader;
-    }
+  /** Returns a gateway index for {@code request}, other than {@code excludedIndex} if possible. */
+  int chooseGateway(ApiRequest request, int excludedIndex) {
+    int leader = findLeader(request.recordId());
+    return leader >= 0 && leader != excludedIndex && gateways.get(leader).reachable
+        ? leader
+        : chooseRandomGateway(excludedIndex);
+  }
+
+  int chooseRandomGateway(int excludedIndex) {
     int choice = -1;
     int candidateCount = 0;
     var random = ThreadLocalRandom.current();
@@ -54,32 +60,32 @@ final class Router {
     return choice >= 0 ? choice : random.nextInt(gateways.size());
   }
 
-  void recordShard(String path, ApiResponse response) {
+  void recordShard(ApiRequest request, ApiResponse response) {
     String shard = response.getHeader("vadelma-shard");
-    if (shard != null && routingKey == null && shardCache.length > 0) {
-      long hash = hashPath(path);
+    String id = request.recordId();
+    if (id != null && shard != null && shardHashes == null && shardCache.length > 0) {
+      long hash = hashId(id);
       shardCache[toCacheIndex(hash)] =
           ((int) hash & ~SHARD_MASK) | ((Integer.parseInt(shard) + 1) & SHARD_MASK);
     }
   }
 
-  private int findLeader(String path) {
+  private int findLeader(@Nullable String id) {
     int[] leaders = leaderByShard;
-    if (leaders.length == 0
-        || shardCache.length == 0
-        || !path.startsWith(RecordLimits.PATH_PREFIX)) {
+    if (id == null || leaders.length == 0 || shardCache.length == 0) {
       return -1;
     }
-    RoutingKey key = routingKey;
+    ThreadLocal<ShardHash> hashes = shardHashes;
     int shard =
-        key == null
-            ? findCachedShard(path)
-            : key.computeShard(RecordLimits.decodePath(path), leaders.length);
+        hashes == null
+            ? findCachedShard(id)
+            : ShardHash.selectShard(
+                hashes.get().computeHash(id.getBytes(StandardCharsets.UTF_8)), leaders.length);
     return shard >= 0 && shard < leaders.length ? leaders[shard] : -1;
   }
 
-  private int findCachedShard(String path) {
-    long hash = hashPath(path);
+  private int findCachedShard(String id) {
+    long hash = hashId(id);
     int entry = shardCache[toCacheIndex(hash)];
     return ((entry ^ (int) hash) & ~SHARD_MASK) == 0 ? (entry & SHARD_MASK) - 1 : -1;
   }
@@ -89,10 +95,10 @@ final class Router {
   }
 
   /** A multiplicative hash, because {@link String#hashCode} collides often on similar ids. */
-  private static long hashPath(String path) {
+  private static long hashId(String id) {
     long hash = 0;
-    for (int index = 0; index < path.length(); index++) {
-      hash = (Long.rotateLeft(hash, 23) ^ path.charAt(index)) * 0x9e3779b97f4a7c15L;
+    for (int index = 0; index < id.length(); index++) {
+      hash = (Long.rotateLeft(hash, 23) ^ id.charAt(index)) * 0x9e3779b97f4a7c15L;
     }
     return hash;
   }
@@ -100,8 +106,8 @@ final class Router {
   /** Ignores leaders outside the configured URLs, so that the token goes nowhere else. */
   void updateLeaders(JsonNode routing) {
     String hexKey = routing.path("routing_key").asText();
-    if (routingKey == null && hexKey.matches("[0-9a-f]{64}")) {
-      routingKey = new RoutingKey(hexKey);
+    if (shardHashes == null && hexKey.matches("[0-9a-f]{64}")) {
+      shardHashes = ThreadLocal.withInitial(() -> new ShardHash(HexFormat.of().parseHex(hexKey)));
     }
     List<String> urls = gateways.stream().map(gateway -> gateway.url.toString()).toList();
     leaderByShard =

@@ -35,6 +35,7 @@ public final class VaultClient implements AutoCloseable {
   private final ResponseStreams streams;
   private final Transport transport;
   private final Router router;
+  private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
   private final long retryTimeoutNanos;
   private final String idempotencyKeyPrefix = UUID.randomUUID() + "-";
   private final AtomicLong idempotencyKeyCount = new AtomicLong();
@@ -129,7 +130,7 @@ public final class VaultClient implements AutoCloseable {
   }
 
   public CompletableFuture<ApiResponse> callAsync(ApiRequest request) {
-    return new RetryingCall(transport, router, request, retryTimeoutNanos).start();
+    return new RetryingCall(transport, router, retryBudget, request, retryTimeoutNanos).start();
   }
 
   /**
@@ -147,7 +148,7 @@ public final class VaultClient implements AutoCloseable {
 
   /** Streams the response to {@code GET path} from a reachable gateway, without retries. */
   public InputStream openStream(String path) throws IOException {
-    return streams.openStream(transport.gateways.get(router.chooseGateway(path, -1)), path);
+    return streams.openStream(transport.gateways.get(router.chooseRandomGateway(-1)), path);
   }
 
   public List<URI> getGatewayUrls() {

@@ -24,7 +24,7 @@ final class MockGateway implements AutoCloseable {
   volatile HttpHandler probeHandler = exchange -> respond(exchange, 200, routing);
   private final HttpsServer server;
 
-  MockGateway(X509Bundle authority) throws Exception {
+  static SSLContext createSslContext(X509Bundle authority) throws Exception {
     X509Bundle certificate =
         new CertificateBuilder()
             .subject("CN=gateway")
@@ -32,8 +32,12 @@ final class MockGateway implements AutoCloseable {
             .buildIssuedBy(authority);
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(certificate.toKeyManagerFactory().getKeyManagers(), null, null);
+    return context;
+  }
+
+  MockGateway(X509Bundle authority) throws Exception {
     server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    server.setHttpsConfigurator(new HttpsConfigurator(context));
+    server.setHttpsConfigurator(new HttpsConfigurator(createSslContext(authority)));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/v1/routing", exchange -> probeHandler.handle(exchange));
     server.createContext(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -231,6 +232,49 @@ class VaultClientTest {
     assertThatThrownBy(sent::join).hasCauseInstanceOf(OutcomeUnknownException.class);
     assertThatThrownBy(queued::join).hasCauseInstanceOf(RefusedException.class);
     assertThatThrownBy(() -> client.get("a")).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void retriesBeyondTheBudgetWaitForRetryAfter() throws IOException {
+    openClient(config -> config.setConnectionsPerGateway(16), gateway);
+    gateway.handler =
+        exchange -> {
+          exchange.getResponseHeaders().add("Retry-After", "3600");
+          MockGateway.respond(exchange, 503, "");
+        };
+    int callCount = 500;
+    long startNanos = System.nanoTime();
+
+    var calls = IntStream.range(0, callCount).mapToObj(_ -> client.getAsync("a")).toList();
+
+    calls.forEach(
+        call -> assertThatThrownBy(call::join).hasCauseInstanceOf(RefusedException.class));
+    double budgetSeconds = 1 + (System.nanoTime() - startNanos) / 1e9;
+    assertThat(gateway.recordRequests.size() - callCount)
+        .isBetween(1, (int) (budgetSeconds * RetryBudget.RETRIES_PER_SECOND));
+  }
+
+  @Test
+  void closeEndsTheConnectionOfAnUnansweredProbe() throws Exception {
+    try (var listener =
+        MockGateway.createSslContext(authority)
+            .getServerSocketFactory()
+            .createServerSocket(0, 8, InetAddress.getByName("127.0.0.1"))) {
+      var urls =
+          List.of(gateway.getUrl(), URI.create("https://127.0.0.1:" + listener.getLocalPort()));
+      client =
+          new VaultClient(
+              new ClientConfig(urls, directory.resolve("ca.pem"), "token")
+                  .setAttemptTimeout(Duration.ofHours(1)));
+      try (var probe = listener.accept()) {
+        probe.setSoTimeout(30_000);
+        assertThat(probe.getInputStream().readNBytes(15)).asString().isEqualTo("GET /v1/routing");
+
+        client.close();
+
+        assertThat(probe.getInputStream().readAllBytes()).asString().endsWith("\r\n\r\n");
+      }
+    }
   }
 
   @Test

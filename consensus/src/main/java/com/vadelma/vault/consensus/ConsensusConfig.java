@@ -52,6 +52,10 @@ public record ConsensusConfig(
 
   /** Returns the gateways that should host {@code shard}, the preferred leader first. */
   List<String> getDesiredMembers(int shard) {
-    return Placement.selectMembers(membership.get(), shard, replicaCount);
+    return Placement.selectMembers(membership.get(), shard, shardCount, replicaCount);
+  }
+
+  boolean isStandby(String gateway) {
+    return Placement.listStandbys(membership.get(), shardCount).contains(gateway);
   }
 }

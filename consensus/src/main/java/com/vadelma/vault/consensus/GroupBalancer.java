@@ -82,7 +82,7 @@ final class GroupBalancer {
         reports.values().stream().allMatch(report -> report.membershipVersion() <= version);
     Optional<String> successor =
         isDraining || isMembershipCurrent
-            ? findSuccessor(state, desired, isDraining)
+            ? findSuccessor(state, desired, reports, isDraining)
             : Optional.empty();
     if (successor.isPresent()) {
       LOG.info("shard {}: transferring the leadership to {}", shard, successor.get());
@@ -125,7 +125,10 @@ final class GroupBalancer {
   }
 
   private Optional<String> findSuccessor(
-      MemberState state, List<String> desired, boolean isDraining) {
+      MemberState state,
+      List<String> desired,
+      Map<String, PeerReport> reports,
+      boolean isDraining) {
     if (isDraining) {
       return Stream.concat(desired.stream(), state.members().stream())
           .filter(readySinceNanos::containsKey)
@@ -133,9 +136,21 @@ final class GroupBalancer {
     }
     long now = System.nanoTime();
     return desired.stream()
-        .limit(desired.contains(self) ? 1 : desired.size())
+        .takeWhile(peer -> !peer.equals(self))
         .filter(peer -> now - readySinceNanos.getOrDefault(peer, now) > MIN_READY_TIME.toNanos())
+        .filter(
+            peer ->
+                peer.equals(desired.getFirst())
+                    || !desired.contains(self)
+                    || (isIdleStandby(reports, peer) && !config.isStandby(self)))
         .findFirst();
+  }
+
+  private boolean isIdleStandby(Map<String, PeerReport> reports, String peer) {
+    PeerReport report = reports.get(peer);
+    return report != null
+        && config.isStandby(peer)
+        && report.groups().values().stream().noneMatch(group -> group.role() == Role.LEADER);
   }
 
   /** Returns {@code current} with at most one member added and one removed, never this one. */
@@ -193,8 +208,12 @@ final class GroupBalancer {
     }
   }
 
-  /** Orders the successors differently from shard to shard, to spread a dead gateway's load. */
-  private int rankMember(String name) {
-    return Long.hashCode((name.hashCode() + 1L) * (2L * shard + 1) * 0x9E3779B97F4A7C15L);
+  /**
+   * Puts standbys first, and orders the other successors differently from shard to shard, to spread
+   * a dead gateway's load.
+   */
+  private long rankMember(String name) {
+    long hash = Long.hashCode((name.hashCode() + 1L) * (2L * shard + 1) * 0x9E3779B97F4A7C15L);
+    return config.isStandby(name) ? hash - (1L << Integer.SIZE) : hash;
   }
 }

@@ -41,6 +41,24 @@ class ConsensusServerTest {
   }
 
   @Test
+  void standbyTakesOverFromAGatewayThatLeadsTwoShards() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 2)) {
+      Node preferred = cluster.nodes.get(0);
+      Node standby = cluster.nodes.get(2);
+      cluster.startAll();
+      waitUntilLeadersArePreferred(cluster, 2);
+      standby.stop();
+      assertThat(preferred.server.drain(Duration.ofSeconds(60))).isTrue();
+      waitUntil("g1 leads both shards", () -> cluster.nodes.get(1).isLeading(0));
+
+      standby.start();
+
+      waitUntil("the standby leads", () -> standby.isLeading(0));
+      assertThat(standby.isLeading(1)).isFalse();
+    }
+  }
+
+  @Test
   void checkpointsBoundTheLogAndSurviveARestartOfAll() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       cluster.startAll();

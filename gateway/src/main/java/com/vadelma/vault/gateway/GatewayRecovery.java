@@ -99,7 +99,7 @@ public final class GatewayRecovery {
                           resources.addStorageLoops(), NodeTls.load(config.tlsDirectory()))));
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
-        if (Placement.selectMembers(membership, shard, config.replicaCount())
+        if (Placement.selectMembers(membership, shard, config.shardCount(), config.replicaCount())
             .getFirst()
             .equals(config.name())) {
           RestoredShard result =
@@ -116,7 +116,8 @@ public final class GatewayRecovery {
       }
       List<MemberSeed> seeds = new ArrayList<>();
       for (int shard : shards) {
-        List<String> members = Placement.selectMembers(membership, shard, config.replicaCount());
+        List<String> members =
+            Placement.selectMembers(membership, shard, config.shardCount(), config.replicaCount());
         if (members.contains(config.name()) || GroupSeeder.hasGroup(directory, shard)) {
           seeds.add(new MemberSeed(directory, shard, members, restored.get(shard)));
         }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -107,6 +108,21 @@ class ForwardingTest extends FakeClusterTestBase {
                 .at("/leaders/0")
                 .asText())
         .isEqualTo(cluster.clientConfig.getGatewayUrls().get(2).toString());
+  }
+
+  @Test
+  void writeOutlastsTheRoutingDeadlineDuringATransfer() throws IOException {
+    var shard = cluster.getFrontEnd(0).getShards().getShard(0);
+    CompletableFuture.supplyAsync(shard::prepareTransfer, shard.getExecutor()).join().join();
+    cluster.electLeader(-1);
+    shard.getExecutor().execute(shard::finishTransfer);
+
+    var response = cluster.sendAsync(cluster.createPut(1, "transferred", BODY));
+    assertThatThrownBy(() -> response.get(2200, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    cluster.electLeader(2);
+
+    assertThat(response.join().statusCode()).isEqualTo(201);
   }
 
   @Test

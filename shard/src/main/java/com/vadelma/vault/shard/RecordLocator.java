@@ -3,6 +3,7 @@ package com.vadelma.vault.shard;
 import com.vadelma.vault.crypto.KeyedHash;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.network.ShardHash;
 
 /**
  * Maps record ids to tags and tags to shards. Not thread-safe: use one per thread.
@@ -14,11 +15,11 @@ public final class RecordLocator {
   private static final String ROUTING_PURPOSE = "record-routing";
 
   private final KeyedHash hash;
-  private final KeyedHash routingHash;
+  private final ShardHash routingHash;
 
   public RecordLocator(Keyring keyring) {
     hash = new KeyedHash(keyring, "record-tag");
-    routingHash = new KeyedHash(keyring, ROUTING_PURPOSE);
+    routingHash = new ShardHash(deriveRoutingKey(keyring));
   }
 
   public static byte[] deriveRoutingKey(Keyring keyring) {
@@ -26,10 +27,10 @@ public final class RecordLocator {
   }
 
   public RecordTag computeTag(byte[] id) {
-    return new RecordTag(hash.computeHash(id).getLong(), routingHash.computeHash(id).getInt());
+    return new RecordTag(hash.computeHash(id).getLong(), routingHash.computeHash(id));
   }
 
   public static int selectShard(RecordTag tag, int shardCount) {
-    return Integer.remainderUnsigned(tag.low(), shardCount);
+    return ShardHash.selectShard(tag.low(), shardCount);
   }
 }

@@ -148,6 +148,22 @@ final class Exchange {
   }
 
   void sendReply(Reply reply) {
+    // A client that is still uploading a large body should stop at once.
+    boolean mayDelay =
+        reply.problem() == Problem.OVERLOADED
+            && ageSeconds == 0
+            && (requestComplete || (head.contentLength >= 0 && head.contentLength <= CHUNK_BYTES));
+    long delayNanos = mayDelay ? context.getOverloadControl().computeRefusalDelayNanos() : 0;
+    if (delayNanos > 0 && tryReserve(0)) {
+      state = State.EXECUTING;
+      body = Reply.NO_BODY;
+      context.getLoop().schedule(delayNanos, () -> writeReply(reply));
+    } else {
+      writeReply(reply);
+    }
+  }
+
+  private void writeReply(Reply reply) {
     byte[] content = head.method.equals("HEAD") ? Reply.NO_BODY : reply.body();
     if (content.length <= CHUNK_BYTES) {
       sendHead(reply, Unpooled.wrappedBuffer(content), true).addListener(this::finishResponse);

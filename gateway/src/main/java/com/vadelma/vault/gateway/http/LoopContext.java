@@ -39,6 +39,7 @@ final class LoopContext {
   private final Set<Connection> connections = new HashSet<>();
   private final Semaphore handlerPermits = new Semaphore(MAX_RUNNING_HANDLERS);
   private final LongAdder activeCount;
+  private final OverloadControl overloadControl;
   private AsciiString date = formatDate();
 
   LoopContext(
@@ -47,6 +48,7 @@ final class LoopContext {
     this.routes = routes;
     this.router = router;
     this.activeCount = activeCount;
+    overloadControl = new OverloadControl(router.getLoop()::nanoTime);
     locator = new RecordLocator(environment.keyring());
     idempotencyHash = new KeyedHash(environment.keyring(), "idempotency");
     getLoop().execute(this::checkTimeouts);
@@ -108,6 +110,10 @@ final class LoopContext {
 
   KeyedHash getIdempotencyHash() {
     return idempotencyHash;
+  }
+
+  OverloadControl getOverloadControl() {
+    return overloadControl;
   }
 
   Semaphore getHandlerPermits() {

@@ -62,6 +62,10 @@ final class RecordCall extends ApiCall {
     }
     checkHeaders();
     precondition = EntityTags.parsePrecondition(head.ifMatch, head.ifNoneMatch);
+    shard = context.getRouter().selectShard(tag);
+    if (!context.getOverloadControl().admitsBody(shard, head.contentLength)) {
+      throw new ProblemException(Problem.OVERLOADED);
+    }
   }
 
   private Right getRequiredRight() {
@@ -98,8 +102,17 @@ final class RecordCall extends ApiCall {
               new Operation.Delete(recordTag, precondition, computeIdempotencyKey(Reply.NO_BODY));
           default -> new Operation.Fetch(recordTag, precondition, action == Action.HEAD);
         };
-    shard = context.getRouter().selectShard(operation);
-    context.getRouter().route(operation, outcome -> exchange.sendReply(toReply(outcome, exchange)));
+    context
+        .getRouter()
+        .route(
+            operation,
+            outcome -> {
+              Reply reply = toReply(outcome, exchange);
+              if (reply.problem() == Problem.OVERLOADED) {
+                context.getOverloadControl().recordShardRefusal(shard, body.length);
+              }
+              exchange.sendReply(reply);
+            });
   }
 
   private @Nullable IdempotencyKey computeIdempotencyKey(byte[] body) {

@@ -111,7 +111,8 @@ final class ClusterSnapshot {
   }
 
   private ShardReport describeShard(int shard) {
-    List<String> desired = Placement.selectMembers(membership, shard, replicaCount);
+    List<String> desired =
+        Placement.selectMembers(membership, shard, leadersByShard.size(), replicaCount);
     Leader leader = leadersByShard.get(shard).orElse(null);
     if (leader == null) {
       return new ShardReport(

@@ -24,6 +24,9 @@ public final class HostedShard implements LogStateMachine {
   private static final long QUIESCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
   private static final long QUIESCE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** How long after the start of a transfer the routers wait for the next leader to serve. */
+  private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
   private final int index;
   private final Shard shard;
   private final Scheduler scheduler;
@@ -33,6 +36,8 @@ public final class HostedShard implements LogStateMachine {
   private volatile long term = NOT_LEADING;
   private long electedTerm = NOT_LEADING;
   private volatile boolean suspended;
+  private volatile long transferredTerm = NOT_LEADING;
+  private long transferCount;
   private volatile @Nullable ShardStatus status;
 
   HostedShard(
@@ -67,9 +72,13 @@ public final class HostedShard implements LogStateMachine {
 
   @Nullable LeaderClaim getClaim(String gateway) {
     long leadingTerm = term;
-    return leadingTerm == NOT_LEADING || suspended
+    if (leadingTerm != NOT_LEADING && !suspended) {
+      return new LeaderClaim(index, leadingTerm, gateway, describeProblem());
+    }
+    long formerTerm = transferredTerm;
+    return formerTerm == NOT_LEADING
         ? null
-        : new LeaderClaim(index, leadingTerm, gateway, describeProblem());
+        : new LeaderClaim(index, formerTerm, gateway, LeaderClaim.TRANSFER);
   }
 
   /** Must be called on the shard thread, where it also calls {@code callback}. */
@@ -143,11 +152,21 @@ public final class HostedShard implements LogStateMachine {
   /** New operations wait in the routers and running ones finish, so no outcome becomes unknown. */
   @Override
   public CompletableFuture<?> prepareTransfer() {
+    transferredTerm = term;
+    long transferNumber = ++transferCount;
+    scheduler.schedule(TRANSFER_TIMEOUT_NANOS, () -> expireTransfer(transferNumber));
     suspended = true;
     onClaimChanged.run();
     var idle = new CompletableFuture<Boolean>();
     completeWhenIdle(idle, scheduler.nanoTime() + QUIESCE_TIMEOUT_NANOS);
     return idle;
+  }
+
+  private void expireTransfer(long transferNumber) {
+    if (transferNumber == transferCount) {
+      transferredTerm = NOT_LEADING;
+      onClaimChanged.run();
+    }
   }
 
   private void completeWhenIdle(CompletableFuture<Boolean> idle, long deadlineNanos) {

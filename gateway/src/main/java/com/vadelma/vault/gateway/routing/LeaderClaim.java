@@ -6,4 +6,11 @@ package com.vadelma.vault.gateway.routing;
  *
  * @param problem why the leader refuses operations, or empty while it serves them
  */
-public record LeaderClaim(int shard, long term, String gateway, String problem) {}
+public record LeaderClaim(int shard, long term, String gateway, String problem) {
+  /** The problem of a gateway that hands the leadership of {@code term} over, or just has. */
+  static final String TRANSFER = "its leadership is being transferred";
+
+  boolean isTransfer() {
+    return problem.equals(TRANSFER);
+  }
+}

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.routing;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.Operation;
 import com.vadelma.vault.shard.Outcome;
 import com.vadelma.vault.shard.Outcome.RefusalCause;
@@ -11,6 +12,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An operation that certainly had no effect is routed again until the routing deadline. So is
  * one whose outcome is unknown, if it is a fetch or has an idempotency key. Once an attempt of a
- * write is unknown, its outcome is a result or unknown, never a refusal.
+ * write is unknown, its outcome is a result or unknown, never a refusal. The deadline does not run
+ * during a planned transfer, which ends when a leader serves again.
  */
 public final class Router implements PeerCaller {
   static final Outcome NOT_LEADER = new Outcome.Refused(RefusalCause.NOT_LEADER);
@@ -51,6 +54,11 @@ public final class Router implements PeerCaller {
   private final Set<InboundLink> inboundLinks = new HashSet<>();
   private final @Nullable LocalShardSink[] localSinks;
   private final @Nullable OperationSink[] leaderSinks;
+
+  /** By shard, the highest term whose leader was seen serving. */
+  private final long[] servingTerms;
+
+  private final BitSet transferringShards = new BitSet();
   private volatile Map<Integer, LeaderClaim> leaders = Map.of();
   private List<RoutedOperation> waitingOperations = new ArrayList<>();
 
@@ -60,6 +68,7 @@ public final class Router implements PeerCaller {
     peers = new PeerConnector(eventLoop, loop, environment, this::updateLeaders);
     localSinks = new LocalShardSink[environment.shards().getShardCount()];
     leaderSinks = new OperationSink[localSinks.length];
+    servingTerms = new long[localSinks.length];
     environment.shards().addClaimListener(() -> loop.execute(this::publishLocalClaims));
     loop.execute(peers::maintainConnections);
     loop.execute(this::updateLeaders);
@@ -71,8 +80,8 @@ public final class Router implements PeerCaller {
   }
 
   /** Thread-safe. */
-  public int selectShard(Operation operation) {
-    return RecordLocator.selectShard(operation.tag(), leaderSinks.length);
+  public int selectShard(RecordTag tag) {
+    return RecordLocator.selectShard(tag, leaderSinks.length);
   }
 
   /** Returns the known leaders by shard. Thread-safe. */
@@ -121,7 +130,7 @@ public final class Router implements PeerCaller {
   }
 
   void submitLocally(Operation operation, Consumer<Outcome> callback) {
-    OperationSink sink = localSinks[selectShard(operation)];
+    OperationSink sink = localSinks[selectShard(operation.tag())];
     if (sink == null) {
       callback.accept(NOT_LEADER);
     } else {
@@ -139,9 +148,18 @@ public final class Router implements PeerCaller {
     claims.addAll(peers.getClaims());
     var newest = new HashMap<Integer, LeaderClaim>();
     for (LeaderClaim claim : claims) {
-      newest.merge(
-          claim.shard(), claim, (left, right) -> left.term() >= right.term() ? left : right);
+      if (claim.problem().isEmpty()) {
+        servingTerms[claim.shard()] = Math.max(servingTerms[claim.shard()], claim.term());
+      }
+      if (!claim.isTransfer()) {
+        newest.merge(
+            claim.shard(), claim, (left, right) -> left.term() >= right.term() ? left : right);
+      }
     }
+    transferringShards.clear();
+    claims.stream()
+        .filter(claim -> claim.isTransfer() && claim.term() >= servingTerms[claim.shard()])
+        .forEach(claim -> transferringShards.set(claim.shard()));
     for (int shard = 0; shard < leaderSinks.length; shard++) {
       updateLocalSink(shard);
       LeaderClaim leader = newest.get(shard);
@@ -186,7 +204,7 @@ public final class Router implements PeerCaller {
 
     void startAttempt() {
       attemptCount++;
-      OperationSink sink = leaderSinks[selectShard(operation)];
+      OperationSink sink = leaderSinks[selectShard(operation.tag())];
       if (sink == null) {
         accept(NOT_LEADER);
       } else {
@@ -208,7 +226,11 @@ public final class Router implements PeerCaller {
         // Only a large record runs this long. Its progress must not count as time spent routing.
         startNanos = loop.nanoTime();
       }
-      if (loop.nanoTime() - startNanos < getRetryDeadline(outcome)) {
+      boolean awaitsTransfer = isCausedByTransfer(outcome);
+      if (awaitsTransfer) {
+        startNanos = loop.nanoTime();
+      }
+      if (awaitsTransfer || loop.nanoTime() - startNanos < getRetryDeadline(outcome)) {
         waitingOperations.add(this);
         if (waitingOperations.size() == 1) {
           loop.schedule(RETRY_INTERVAL_NANOS, Router.this::retryWaitingOperations);
@@ -218,6 +240,15 @@ public final class Router implements PeerCaller {
       } else {
         callback.accept(unknown ? NOT_LEADER : outcome);
       }
+    }
+
+    /** A leader that starts slowly reports the log or the providers as the cause. */
+    private boolean isCausedByTransfer(Outcome failure) {
+      return transferringShards.get(selectShard(operation.tag()))
+          && failure instanceof Outcome.Refused(RefusalCause cause)
+          && (cause == RefusalCause.NOT_LEADER
+              || cause == RefusalCause.NO_QUORUM
+              || cause == RefusalCause.PROVIDER_UNAVAILABLE);
     }
 
     /** Returns the age until which the operation is tried again after {@code failure}. */
