@@ -267,12 +267,14 @@ final class RoundScheduler {
 
   /** The sweep keeps pace with the writes, ahead of clients, or disk use would be unbounded. */
   private void addSweepPages(ReadSelector selector, int room) {
-    long backlogCeiling = parts.sweeper.updateBacklogCeiling(sweepSlackPages);
+    boolean isCongested = parts.committer.getSlotsInFlight() >= FULL_ROUND_PAGES;
+    long slackPages = sweepSlackPages + (isCongested ? parts.sweeper.getDeferrablePages() : 0);
+    long backlogCeiling = parts.sweeper.updateBacklogCeiling(slackPages);
     if (getPoolRoom() > -SWEEP_RESERVE_PAGES) {
       selector.addSweepPages(lastWrittenPages + GROUP_PAGES, backlogCeiling, false);
     }
     if (room > 0) {
-      selector.addSweepPages(selector.getBatch().size() + GROUP_PAGES, sweepSlackPages, true);
+      selector.addSweepPages(selector.getBatch().size() + GROUP_PAGES, slackPages, true);
     }
   }
 

@@ -24,6 +24,10 @@ final class Sweeper {
   private static final int MAX_FENCES_PER_ENTRY = 8;
 
   private static final long NO_EXTENT = -1;
+  private static final long COLD_CACHE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  /** Half of the margin that {@link SpaceBudget} leaves on the disks. */
+  private static final double DEFERRABLE_FRACTION = 0.02;
 
   private final LeaderContext context;
   private final StorageNodes nodes;
@@ -33,6 +37,8 @@ final class Sweeper {
   private final Consumer<Extent> onReleased;
   private final LongSet forgedExtents = new LongOpenHashSet();
   private final SpaceBudget budget;
+  private final long startNanos;
+  private final long inheritedPages;
   private long cursorExtent;
   private int cursorOffset;
   private long pagesBehindCursor;
@@ -59,11 +65,20 @@ final class Sweeper {
     this.retirement = retirement;
     this.onReleased = onReleased;
     budget = new SpaceBudget(context, nodes);
+    startNanos = context.nanoTime();
+    inheritedPages = context.pages.getPageCount();
   }
 
   /** Returns the number of pages that may lie ahead of the cursor. */
   long getAllowedPages() {
     return budget.getAllowedSlots();
+  }
+
+  /** Returns the backlog that a new leader may add while its cold cache congests the link. */
+  long getDeferrablePages() {
+    return context.nanoTime() - startNanos > COLD_CACHE_NANOS || isSpaceLow()
+        ? 0
+        : (long) (DEFERRABLE_FRACTION * Math.min(inheritedPages, getAllowedPages()));
   }
 
   boolean isSpaceLow() {
