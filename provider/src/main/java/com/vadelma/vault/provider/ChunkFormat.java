@@ -2,6 +2,7 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.protocol.Label;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,14 +56,19 @@ final class ChunkFormat {
 
   static void writeHeader(ByteBuffer buffer, Chunk chunk) {
     int start = buffer.position();
-    buffer.putInt(MAGIC).putInt(0).putShort(VERSION).putShort((short) chunk.getShareCount());
+    writeFields(buffer.putInt(MAGIC).putInt(0), chunk);
+    buffer.putInt(start + CHECKSUM_OFFSET, computeChecksum(buffer, start, chunk.getShareCount()));
+  }
+
+  /** Writes a header from its version on. */
+  static void writeFields(ByteBuffer buffer, Chunk chunk) {
+    buffer.putShort(VERSION).putShort((short) chunk.getShareCount());
     buffer.putInt(chunk.shareBytes).putLong(chunk.segment.sequence).putLong(chunk.owner);
     buffer.putLong(chunk.extent.high()).putLong(chunk.extent.low());
     for (int index = 0; index < chunk.getShareCount(); index++) {
       Label label = chunk.getLabel(index);
       buffer.putLong(label.high()).putLong(label.low()).putInt(chunk.getChecksum(index));
     }
-    buffer.putInt(start + CHECKSUM_OFFSET, computeChecksum(buffer, start, chunk.getShareCount()));
   }
 
   /**
@@ -80,14 +86,32 @@ final class ChunkFormat {
         || buffer.getInt(start + CHECKSUM_OFFSET) != computeChecksum(buffer, start, shareCount)) {
       return null;
     }
-    ByteBuffer fields = buffer.duplicate().position(start + VERSION_OFFSET);
+    return readFields(buffer.duplicate().position(start + VERSION_OFFSET), segment, offset);
+  }
+
+  /** Returns whether the segment file holds the header of {@code chunk}, intact. */
+  static boolean isHeaderOnDisk(Chunk chunk) {
+    var expected = ByteBuffer.allocate(computeHeaderBytes(chunk.getShareCount()));
+    var actual = ByteBuffer.allocate(expected.capacity());
+    writeHeader(expected, chunk);
+    try {
+      chunk.segment.file.read(actual, chunk.offset);
+    } catch (IOException e) {
+      return false;
+    }
+    return actual.flip().equals(expected.flip());
+  }
+
+  /** Reads what {@link #writeFields} wrote. The caller has verified a checksum. */
+  static Header readFields(ByteBuffer fields, Segment segment, int offset) {
     short version = fields.getShort();
     if (version != VERSION) {
       throw new ConfigException(
           "segment %d has format version %d, but this release reads %d; use the release that wrote it"
               .formatted(segment.fileNumber, version, VERSION));
     }
-    int shareBytes = fields.position(fields.position() + Short.BYTES).getInt();
+    int shareCount = fields.getChar();
+    int shareBytes = fields.getInt();
     long sequence = fields.getLong();
     long owner = fields.getLong();
     var chunk = new Chunk(segment, offset, owner, readLabel(fields), shareBytes, shareCount);

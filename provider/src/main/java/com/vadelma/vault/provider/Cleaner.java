@@ -44,7 +44,10 @@ final class Cleaner {
   private static final double MAX_COMPACTED_UTILIZATION = 0.75;
   private static final int TOLERATED_DEAD_SEGMENTS = 4;
   private static final long SURPLUS_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long SURPLUS_UNLINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Zeroing surplus files has no deadline, and takes disk bandwidth from group commits. */
+  private static final long SURPLUS_BYTES_PER_SECOND = 2 << 20;
+
   private static final int SPARE_SEGMENTS = 1;
 
   private final StorageEnvironment environment;
@@ -118,7 +121,7 @@ final class Cleaner {
       return Optional.empty();
     }
     surplusCount--;
-    nextUnlinkNanos = now + SURPLUS_UNLINK_DELAY_NANOS;
+    nextUnlinkNanos = now + TimeUnit.SECONDS.toNanos(segmentBytes) / SURPLUS_BYTES_PER_SECOND;
     return pool.streamSegments(Segment.State.FREE).skip(SPARE_SEGMENTS).findFirst();
   }
 
@@ -152,12 +155,13 @@ final class Cleaner {
     long sinceNanos = segment.garbageSinceNanos;
     segment.garbage.clear();
     segment.chunks.removeIf(chunk -> chunk.liveShareCount == 0);
+    List<Chunk> liveChunks = List.copyOf(segment.chunks);
     environment
         .maintenance()
         .execute(
             () -> {
               try {
-                Zeros.overwriteDurably(segment.file, ranges);
+                SegmentSummary.eraseRangesDurably(segment, ranges, liveChunks);
                 if (unlinksFile) {
                   environment.disk().deleteFile(segment.fileNumber);
                   segment.file.close();

@@ -38,6 +38,9 @@ final class LogWriter {
   private final List<StagedChunk> stagedChunks = new ArrayList<>();
   private final List<Append> stagedAppends = new ArrayList<>();
 
+  /** The room that the active segment keeps for its summary, staged chunks included. */
+  private int summaryBytes;
+
   private record StagedChunk(Chunk chunk, Append append) {}
 
   LogWriter(Scheduler scheduler, Catalog catalog, SegmentPool pool, int segmentBytes) {
@@ -71,8 +74,7 @@ final class LogWriter {
   private @Nullable String validateAppend(Append append) {
     int labelCount = append.put.labels().size();
     int byteCount = append.put.shares().length;
-    int maxShareBytes =
-        Math.min(WireFormat.MAX_SHARE_BYTES, buffer.capacity() - ChunkFormat.computeLength(1, 0));
+    int maxShareBytes = Math.min(WireFormat.MAX_SHARE_BYTES, buffer.capacity() - BLOCK_BYTES);
     if (labelCount == 0
         || byteCount == 0
         || byteCount % labelCount != 0
@@ -122,10 +124,12 @@ final class LogWriter {
     int shareBytes = append.getShareBytes();
     int stagedCount = 0;
     while (stagedCount < indexes.size() && append.failure == null) {
-      int freeBytes = Math.min(buffer.capacity(), pool.getRemainingBytes()) - buffer.position();
       int count =
           Math.min(
-              indexes.size() - stagedCount, ChunkFormat.countFittingShares(freeBytes, shareBytes));
+              indexes.size() - stagedCount,
+              Math.min(
+                  ChunkFormat.countFittingShares(MAX_COMMIT_BYTES - buffer.position(), shareBytes),
+                  countSharesFittingSegment(buffer.position(), shareBytes)));
       if (count > 0) {
         stageChunk(append, indexes.subList(stagedCount, stagedCount + count));
         stagedCount += count;
@@ -133,8 +137,14 @@ final class LogWriter {
         commitStagedChunks();
       } else {
         pool.activateNextSegment(append.movedFrom != null);
+        summaryBytes = SegmentSummary.FOOTER_BYTES;
       }
     }
+  }
+
+  private int countSharesFittingSegment(int stagedBytes, int shareBytes) {
+    return SegmentSummary.countFittingShares(
+        pool.getRemainingBytes() - stagedBytes - summaryBytes, shareBytes);
   }
 
   /** Skips shares that are already stored and, for compaction, those that have died since. */
@@ -174,18 +184,16 @@ final class LogWriter {
     ChunkFormat.writeHeader(buffer, chunk);
     indexes.forEach(index -> buffer.put(shares, index * shareBytes, shareBytes));
     Zeros.fill(buffer, start + chunk.getLength() - buffer.position());
+    summaryBytes += SegmentSummary.computeEntryBytes(indexes.size());
     stagedChunks.add(new StagedChunk(chunk, append));
   }
 
   private void commitStagedChunks() {
     if (!stagedChunks.isEmpty()) {
       Segment segment = stagedChunks.getFirst().chunk().segment;
-      padBuffer();
       int offset = pool.getWriteOffset();
-      pool.advanceWriteOffset(segment, buffer.position());
       try {
-        segment.file.write(buffer.flip(), offset);
-        segment.file.sync();
+        writeBufferDurably(segment);
         for (StagedChunk staged : stagedChunks) {
           catalog.addChunk(staged.chunk(), share -> isExpected(staged.append(), share.getLabel()));
         }
@@ -202,15 +210,29 @@ final class LogWriter {
     stagedAppends.clear();
   }
 
-  /** Pads to a block boundary, or to the end of the segment if no further share would fit. */
-  private void padBuffer() {
-    int end = ChunkFormat.alignUp(buffer.position(), BLOCK_BYTES);
-    int segmentEnd = pool.getRemainingBytes();
-    int shareBytes = stagedChunks.getLast().chunk().shareBytes;
-    if (segmentEnd <= buffer.capacity()
-        && ChunkFormat.countFittingShares(segmentEnd - end, shareBytes) == 0) {
-      end = segmentEnd;
+  /**
+   * Pads to a block boundary, or ends the segment with its summary if no further share would fit.
+   */
+  private void writeBufferDurably(Segment segment) throws IOException {
+    int offset = pool.getWriteOffset();
+    int paddedBytes = ChunkFormat.alignUp(buffer.position(), BLOCK_BYTES);
+    boolean isLastCommit =
+        countSharesFittingSegment(paddedBytes, stagedChunks.getLast().chunk().shareBytes) == 0;
+    ByteBuffer commit = buffer;
+    if (isLastCommit) {
+      if (pool.getRemainingBytes() > buffer.capacity()) {
+        commit = ByteBuffer.allocate(pool.getRemainingBytes()).put(buffer.flip());
+      }
+      var chunks = new ArrayList<>(segment.chunks);
+      stagedChunks.forEach(staged -> chunks.add(staged.chunk()));
+      Zeros.fill(commit, pool.getRemainingBytes() - summaryBytes - commit.position());
+      commit.put(SegmentSummary.encodeSummary(chunks));
+    } else {
+      Zeros.fill(commit, paddedBytes - commit.position());
     }
-    Zeros.fill(buffer, end - buffer.position());
+    pool.advanceWriteOffset(segment, commit.position());
+    segment.file.write(commit.flip(), offset);
+    segment.file.sync();
+    segment.summaryBytes = isLastCommit ? summaryBytes : 0;
   }
 }

@@ -18,6 +18,7 @@ public final class MemoryDisk implements Disk {
   private final TreeMap<Long, MemoryFile> files = new TreeMap<>();
   private long capacityBytes = Long.MAX_VALUE;
   private long writtenBytes;
+  private long readBytes;
   private boolean failsSync;
 
   /** Makes writes fail that would take the files' total size above {@code bytes}. */
@@ -36,6 +37,11 @@ public final class MemoryDisk implements Disk {
   /** Returns the sum of all writes. */
   public long getWrittenBytes() {
     return writtenBytes;
+  }
+
+  /** Returns the sum of all reads. */
+  public long getReadBytes() {
+    return readBytes;
   }
 
   /** Keeps or drops each sector written since its file's last sync, independently. */
@@ -118,6 +124,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void read(ByteBuffer buffer, long position) {
+      readBytes += buffer.remaining();
       if (position < size) {
         buffer.put(cached, (int) position, Math.min(buffer.remaining(), size - (int) position));
       }

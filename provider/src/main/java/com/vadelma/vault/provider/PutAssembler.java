@@ -6,7 +6,6 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +32,7 @@ final class PutAssembler {
   private boolean isCheckScheduled;
 
   private record PendingHeader(
-      Request.PutHeader header,
-      Consumer<@Nullable String> callback,
-      long arrivalNanos,
-      CompletableFuture<@Nullable Void> removal) {}
+      Request.PutHeader header, Consumer<@Nullable String> callback, long arrivalNanos) {}
 
   private record BufferedBody(Request.PutBody body, long arrivalNanos) {}
 
@@ -52,9 +48,7 @@ final class PutAssembler {
       return;
     }
     Label firstLabel = header.labels().getFirst();
-    headers.put(
-        firstLabel,
-        new PendingHeader(header, callback, scheduler.nanoTime(), new CompletableFuture<>()));
+    headers.put(firstLabel, new PendingHeader(header, callback, scheduler.nanoTime()));
     BufferedBody buffered = bodies.remove(firstLabel);
     if (buffered != null) {
       bufferedBytes -= buffered.body().shares().length;
@@ -73,21 +67,7 @@ final class PutAssembler {
       Request.PutHeader header = pending.header();
       var put = new Request.Put(header.owner(), header.extent(), header.labels(), body.shares());
       log.appendDurably(new Append(put, null, pending.callback()));
-      pending.removal().complete(null);
     }
-  }
-
-  /**
-   * Runs {@code task} once the pending headers of {@code owner} are in the log's queue or expired.
-   */
-  synchronized void executeAfterHeaders(long owner, Runnable task) {
-    var _ =
-        CompletableFuture.allOf(
-                headers.values().stream()
-                    .filter(pending -> pending.header().owner() == owner)
-                    .map(PendingHeader::removal)
-                    .toArray(CompletableFuture<?>[]::new))
-            .thenRun(task);
   }
 
   private void bufferBody(Request.PutBody body) {
@@ -116,7 +96,6 @@ final class PutAssembler {
         && headers.firstEntry().getValue().arrivalNanos() - cutoffNanos <= 0) {
       PendingHeader expired = headers.pollFirstEntry().getValue();
       expired.callback().accept("no authentic put body arrived before the timeout");
-      expired.removal().complete(null);
     }
     isCheckScheduled = false;
     scheduleTimeoutCheck();

@@ -39,6 +39,9 @@ final class Segment {
   int fileBytes;
   int liveBytes;
 
+  /** The bytes at the end of the file that belong to its {@link SegmentSummary}; 0 without one. */
+  int summaryBytes;
+
   /** When the oldest range of {@link #garbage} died; meaningless while there is none. */
   long garbageSinceNanos;
 

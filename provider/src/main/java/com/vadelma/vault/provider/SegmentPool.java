@@ -125,6 +125,7 @@ final class SegmentPool implements Closeable {
     Segment segment;
     if (recycled.isPresent()) {
       segment = recycled.get();
+      invalidateSummary(segment);
       staleSinceNanos = segment.garbageSinceNanos;
       segment.garbage.clear();
     } else if (computeGrowthBytes() >= settings.segmentBytes()) {
@@ -138,6 +139,16 @@ final class SegmentPool implements Closeable {
     active = segment;
     writeOffset = 0;
     refreshSpace();
+  }
+
+  private static void invalidateSummary(Segment segment) throws IOException {
+    try {
+      SegmentSummary.invalidateDurably(segment);
+    } catch (IOException e) {
+      segment.isDamaged = true;
+      throw e;
+    }
+    segment.summaryBytes = 0;
   }
 
   void sealActiveSegment() {

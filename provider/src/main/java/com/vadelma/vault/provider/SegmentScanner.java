@@ -9,8 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the chunks of one segment by reading only their headers. After a torn, corrupt or erased
- * chunk it searches for the next header, so damage costs only the chunks that it touches.
+ * Finds the chunks of one segment in its {@link SegmentSummary}, or else by reading their headers.
+ * After a torn, corrupt or erased chunk it searches for the next header, so damage costs only the
+ * chunks that it touches.
  */
 final class SegmentScanner {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentScanner.class);
@@ -36,7 +37,8 @@ final class SegmentScanner {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new SegmentScanner(segment, nowNanos).findChunks();
+    List<Chunk> summarized = SegmentSummary.readSummary(segment);
+    return summarized != null ? summarized : new SegmentScanner(segment, nowNanos).findChunks();
   }
 
   private List<Chunk> findChunks() {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers the requests of one storage node. Has no threads or sockets of its own. Thread-safe.
  *
- * <p>Reads never wait for the writer thread. Deletions and listings take effect after all writes
- * that arrived before them, so a listing does not make a merely slower replica look incomplete.
+ * <p>Reads never wait for the writer thread. Deletions and listings take effect after all shares
+ * that arrived before them are stored.
  */
 public final class StorageService implements Closeable {
   static final int MAX_PENDING_REQUESTS = 8192;
@@ -81,9 +81,7 @@ public final class StorageService implements Closeable {
       }
       case Request.Get get -> getHandler.handleGet(get, reply);
       case Request.Delete delete -> replyAfterAppends(reply, () -> deleteExtents(delete.extents()));
-      case Request.ListExtents list ->
-          assembler.executeAfterHeaders(
-              list.owner(), () -> replyAfterAppends(reply, () -> listExtents(list.owner())));
+      case Request.ListExtents list -> replyAfterAppends(reply, () -> listExtents(list.owner()));
       case Request.ListLabels list ->
           replyAfterAppends(
               reply, () -> new Response.Labels(getState(), catalog.listLabels(list.extent())));

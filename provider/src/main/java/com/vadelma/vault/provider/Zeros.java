@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 /** Writes zeros. Thread-safe. */
 final class Zeros {
   private static final int MAX_WRITE_BYTES = 256 << 10;
-  private static final int MAX_UNSYNCED_BYTES = 4 << 20;
+  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(MAX_WRITE_BYTES);
 
   private Zeros() {}
@@ -16,7 +16,7 @@ final class Zeros {
     buffer.put(ZEROS.slice(0, byteCount));
   }
 
-  /** Syncs every few megabytes, so that group commits do not queue behind a long burst. */
+  /** Syncs every megabyte, so that group commits do not queue behind a long burst. */
   static void overwriteDurably(Disk.File file, Iterable<Segment.Range> ranges) throws IOException {
     long fileBytes = file.getSize();
     long unsyncedBytes = 0;

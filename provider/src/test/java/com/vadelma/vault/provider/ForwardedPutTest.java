@@ -75,18 +75,4 @@ class ForwardedPutTest {
     node.call(body);
     assertThat(node.call(header)).isInstanceOf(Response.Done.class);
   }
-
-  @Test
-  void listingIncludesThePutOfAnEarlierHeader() {
-    var _ = node.submit(header);
-    var listing = node.submit(new Request.ListExtents(put.owner()));
-    var otherOwnerListing = node.submit(new Request.ListExtents(put.owner() + 1));
-    node.advanceTime(SYNC_TIME);
-    assertThat(otherOwnerListing).isDone();
-    node.call(body);
-    node.advanceTime(SYNC_TIME);
-    assertThat(((Response.Extents) listing.getNow(null)).extents())
-        .extracting(Response.ExtentSummary::shareCount)
-        .containsExactly(8);
-  }
 }

@@ -1,0 +1,123 @@
+package com.vadelma.vault.provider;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of a full segment's chunk headers at the end of its file, which spares recovery a read for
+ * each chunk. A segment without an intact summary is scanned.
+ *
+ * <pre>
+ * for each chunk: offset (4) | the header of {@link ChunkFormat} from its version on
+ * footer:         length of the above (4) | its CRC-32C (4) | magic "VDLS" (4)
+ * </pre>
+ *
+ * <p>While a summary is intact, its file holds the listed chunks and otherwise zeros. So it is
+ * invalidated durably before anything else in the file is overwritten.
+ */
+final class SegmentSummary {
+  static final int FOOTER_BYTES = 3 * Integer.BYTES;
+
+  private static final int MAGIC = 0x56444C53;
+
+  /**
+   * Recovery compares one header at this interval with the summary; the scrub compares the rest.
+   */
+  private static final int SAMPLE_INTERVAL_BYTES = 1 << 20;
+
+  private SegmentSummary() {}
+
+  static int computeEntryBytes(int shareCount) {
+    return ChunkFormat.computeHeaderBytes(shareCount) - Integer.BYTES;
+  }
+
+  /** Returns the most shares for which a chunk and its entry fit in {@code freeBytes}. */
+  static int countFittingShares(int freeBytes, int shareBytes) {
+    return ChunkFormat.countFittingShares(
+        freeBytes - ChunkFormat.ALIGNMENT - computeEntryBytes(0),
+        shareBytes + computeEntryBytes(1) - computeEntryBytes(0));
+  }
+
+  static ByteBuffer encodeSummary(List<Chunk> chunks) {
+    int length = chunks.stream().mapToInt(chunk -> computeEntryBytes(chunk.getShareCount())).sum();
+    var summary = ByteBuffer.allocate(length + FOOTER_BYTES);
+    chunks.forEach(chunk -> ChunkFormat.writeFields(summary.putInt(chunk.offset), chunk));
+    return summary
+        .putInt(length)
+        .putInt(Chunk.computeChecksum(summary.slice(0, length)))
+        .putInt(MAGIC)
+        .flip();
+  }
+
+  /** Zeroes the footer. The entries remain, like the other stale bytes of a recycled file. */
+  static void invalidateDurably(Segment segment) throws IOException {
+    if (segment.summaryBytes > 0) {
+      Zeros.overwriteDurably(
+          segment.file,
+          List.of(new Segment.Range(segment.fileBytes - FOOTER_BYTES, segment.fileBytes)));
+    }
+  }
+
+  /** Zeroes {@code ranges} of a busy segment, and leaves only {@code liveChunks} in its summary. */
+  static void eraseRangesDurably(
+      Segment segment, List<Segment.Range> ranges, List<Chunk> liveChunks) throws IOException {
+    invalidateDurably(segment);
+    var erasedRanges = new ArrayList<>(ranges);
+    erasedRanges.add(
+        new Segment.Range(segment.fileBytes - segment.summaryBytes, segment.fileBytes));
+    Zeros.overwriteDurably(segment.file, erasedRanges);
+    ByteBuffer summary = encodeSummary(liveChunks);
+    if (!liveChunks.isEmpty() && summary.remaining() <= segment.summaryBytes) {
+      segment.file.write(summary, (long) segment.fileBytes - summary.remaining());
+      segment.file.sync();
+    }
+  }
+
+  /** Returns the chunks and sets the segment's sequence, or returns null if it must be scanned. */
+  static @Nullable List<Chunk> readSummary(Segment segment) {
+    ByteBuffer entries = readEntries(segment);
+    if (entries == null) {
+      return null;
+    }
+    // Set even if a sample differs, since the summary must still be invalidated before a write.
+    segment.summaryBytes = entries.remaining() + FOOTER_BYTES;
+    var chunks = new ArrayList<Chunk>();
+    int nextSampleOffset = 0;
+    while (entries.hasRemaining()) {
+      int offset = entries.getInt();
+      ChunkFormat.Header header = ChunkFormat.readFields(entries, segment, offset);
+      segment.sequence = header.sequence();
+      chunks.add(header.chunk());
+      if (offset >= nextSampleOffset) {
+        nextSampleOffset = offset + SAMPLE_INTERVAL_BYTES;
+        if (!ChunkFormat.isHeaderOnDisk(header.chunk())) {
+          return null;
+        }
+      }
+    }
+    return chunks;
+  }
+
+  private static @Nullable ByteBuffer readEntries(Segment segment) {
+    int footerOffset = segment.fileBytes - FOOTER_BYTES;
+    try {
+      var footer = ByteBuffer.allocate(FOOTER_BYTES);
+      segment.file.read(footer, Math.max(0, footerOffset));
+      int length = footer.clear().getInt();
+      int checksum = footer.getInt();
+      if (footer.getInt() != MAGIC || length <= 0 || length > footerOffset) {
+        return null;
+      }
+      var entries = ByteBuffer.allocate(length);
+      segment.file.read(entries, (long) footerOffset - length);
+      return Chunk.computeChecksum(entries.clear()) == checksum ? entries.clear() : null;
+    } catch (IOException e) {
+      // A summary that was not seen would not be invalidated, so the file must not be recycled.
+      segment.isDamaged = true;
+      return null;
+    }
+  }
+}
