@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param tlsDirectory the argument of {@link NodeTls#load}
  * @param requestLog where to log each request item, or null for no log
  * @param capacityBytes the most disk space that the node uses; 0 for the whole file system
- * @param reserveBytes the node reports low space below this much, or below half of what it stores
+ * @param reserveBytes the least free space below which the node reports low space
  * @param erasureTimeoutSeconds the time within which the bytes of a deleted extent are overwritten
+ * @param repairBytesPerSecond the limit on reads for its peers' repairs, or null for the default
  */
 public record ProviderConfig(
     int formatVersion,
@@ -26,7 +27,8 @@ public record ProviderConfig(
     @Nullable Path requestLog,
     long capacityBytes,
     long reserveBytes,
-    long erasureTimeoutSeconds) {
+    long erasureTimeoutSeconds,
+    @Nullable Long repairBytesPerSecond) {
   public static final int FORMAT_VERSION = 1;
   public static final String FILE_NAME = "provider.json";
 
@@ -35,6 +37,10 @@ public record ProviderConfig(
       throw new IllegalArgumentException(
           "set capacity_bytes and reserve_bytes to 0 or more, and erasure_timeout_seconds to 1 or"
               + " more");
+    }
+    if (repairBytesPerSecond != null && repairBytesPerSecond < 1) {
+      throw new IllegalArgumentException(
+          "repair_bytes_per_second is " + repairBytesPerSecond + "; set it to 1 or more");
     }
   }
 

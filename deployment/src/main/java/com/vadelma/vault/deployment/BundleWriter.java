@@ -139,7 +139,8 @@ final class BundleWriter {
             node.requestLog() == null ? null : Path.of(node.requestLog()),
             capacityMib << MIB_SHIFT,
             requireNonNullElse(node.reserveMib(), defaultReserveMib) << MIB_SHIFT,
-            Math.clamp(erasureDeadlineSeconds / 4, 1, MAX_ERASURE_TIMEOUT_SECONDS)));
+            Math.clamp(erasureDeadlineSeconds / 4, 1, MAX_ERASURE_TIMEOUT_SECONDS),
+            node.repairMibPerSecond() == null ? null : node.repairMibPerSecond() << MIB_SHIFT));
     ProviderConfig config = ProviderConfig.load(bundle);
     return new ClusterFile.Node(
         node.name(),

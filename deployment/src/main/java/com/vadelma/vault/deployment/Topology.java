@@ -85,6 +85,7 @@ public record Topology(
       @Nullable String requestLog,
       @Nullable Long capacityMib,
       @Nullable Long reserveMib,
+      @Nullable Long repairMibPerSecond,
       @Nullable PostgresqlConnection postgresql,
       @Nullable Boolean draining) {
     StorageMember toMember(int id) {

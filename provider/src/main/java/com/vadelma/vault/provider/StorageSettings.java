@@ -2,6 +2,7 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.ProviderConfig;
 import java.time.Duration;
+import java.util.Objects;
 
 /**
  * The limits of a storage engine.
@@ -25,7 +26,7 @@ public record StorageSettings(
   private static final int MAX_SEGMENT_BYTES = 16 << 20;
   private static final int MIN_SEGMENTS_PER_CAPACITY = 64;
   private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
-  private static final long REPAIR_BYTES_PER_SECOND = 32 << 20;
+  private static final long DEFAULT_REPAIR_BYTES_PER_SECOND = 32 << 20;
 
   public StorageSettings {
     if (segmentBytes <= 0 || segmentBytes % LogWriter.BLOCK_BYTES != 0) {
@@ -43,6 +44,6 @@ public record StorageSettings(
         config.reserveBytes(),
         Duration.ofSeconds(config.erasureTimeoutSeconds()),
         SCRUB_BYTES_PER_SECOND,
-        REPAIR_BYTES_PER_SECOND);
+        Objects.requireNonNullElse(config.repairBytesPerSecond(), DEFAULT_REPAIR_BYTES_PER_SECOND));
   }
 }
