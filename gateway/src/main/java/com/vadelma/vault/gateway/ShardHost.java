@@ -8,24 +8,33 @@ import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.monitoring.PrometheusShardMetrics;
+import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.LeaderWarmUp;
 import com.vadelma.vault.shard.RecordCache;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardMetrics;
 import com.vadelma.vault.shard.ShardReplica;
+import com.vadelma.vault.shard.ShardStatus;
 import com.vadelma.vault.shard.TinyLfuCache;
 import io.netty.channel.EventLoopGroup;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs each shard replica on a thread of its own, with its own connections to the providers. */
 final class ShardHost implements ReplicaHost, AutoCloseable {
   private static final long PROBE_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long CONNECT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long WARM_UP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Smaller shards, as in trials and tests, are not worth the CPU time of a warm-up. */
+  private static final int MIN_WARM_UP_RECORDS = 50_000;
 
   private final GatewayConfig config;
   private final Instrumentation instrumentation;
@@ -35,6 +44,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   private final RecordCache cache;
   private final ShardMetrics metrics;
   private final Map<Integer, Resources> replicas = new ConcurrentHashMap<>();
+  private final AtomicBoolean isWarm = new AtomicBoolean();
 
   ShardHost(
       GatewayConfig config,
@@ -78,7 +88,29 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
                 task -> Thread.ofPlatform().daemon().name("backup" + shard).start(task)));
     scheduler.execute(() -> maintainConnections(transport, scheduler));
     // A leader with an outdated keyring could meet pages that it cannot open.
-    return frontEnd.getShards().addShard(shard, replica, scheduler, documents::isCurrent);
+    HostedShard hosted =
+        frontEnd.getShards().addShard(shard, replica, scheduler, documents::isCurrent);
+    warmUpIfNeeded(hosted, scheduler);
+    return hosted;
+  }
+
+  /** Runs the warm-up once, when this process follows a large shard and has never led one. */
+  private void warmUpIfNeeded(HostedShard hosted, Scheduler scheduler) {
+    ShardStatus status = hosted.getRecentStatus();
+    if (status == null || status.recordCount() < MIN_WARM_UP_RECORDS) {
+      scheduler.schedule(WARM_UP_POLL_NANOS, () -> warmUpIfNeeded(hosted, scheduler));
+    } else if (!isWarm.getAndSet(true) && !leadsAnyShard()) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("warm-up")
+          .start(new FutureTask<>(LeaderWarmUp::warmUpLeader));
+    }
+  }
+
+  private boolean leadsAnyShard() {
+    return frontEnd.getShards().getShards().stream()
+        .map(HostedShard::getRecentStatus)
+        .anyMatch(status -> status != null && status.leader() != null);
   }
 
   /** Keeps a follower connected to the nodes, so that it needs no handshakes once elected. */

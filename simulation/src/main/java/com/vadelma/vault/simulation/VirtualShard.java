@@ -7,6 +7,7 @@ import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.Mechanism;
+import com.vadelma.vault.shard.MemoryProviders;
 import com.vadelma.vault.shard.RecordLocator;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardMetrics;
@@ -62,7 +63,7 @@ public final class VirtualShard {
                 new SeededSecureRandom(random),
                 () -> keyring,
                 () -> membership,
-                transportDecorator.apply(new MemoryProviders(events)),
+                transportDecorator.apply(new MemoryProviders(new SimulatedProcess(events, 0))),
                 new TinyLfuCache(cacheBytes),
                 metrics,
                 observer,

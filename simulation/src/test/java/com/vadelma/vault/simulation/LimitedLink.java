@@ -5,6 +5,7 @@ import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.MemoryProviders;
 import java.util.function.Consumer;
 
 /**
@@ -35,7 +36,7 @@ final class LimitedLink implements StorageTransport {
 
   LimitedLink(EventQueue events) {
     this.events = events;
-    providers = new MemoryProviders(events);
+    providers = new MemoryProviders(new SimulatedProcess(events, 0));
   }
 
   @Override

@@ -1,7 +1,8 @@
-package com.vadelma.vault.simulation;
+package com.vadelma.vault.shard;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -16,23 +17,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Fault-free providers with fixed latencies. The nodes of a provider share one copy in memory. */
-final class MemoryProviders implements StorageTransport {
+public final class MemoryProviders implements StorageTransport {
   private static final long WRITE_LATENCY_NANOS = 3_000_000;
   private static final long READ_LATENCY_NANOS = 500_000;
   private static final Response.NodeState NODE_STATE = new Response.NodeState(1, false);
 
-  private final EventQueue events;
+  private final Scheduler scheduler;
   private final List<Provider> providers =
       Stream.generate(Provider::new).limit(Membership.PROVIDER_COUNT).toList();
 
-  MemoryProviders(EventQueue events) {
-    this.events = events;
+  public MemoryProviders(Scheduler scheduler) {
+    this.scheduler = scheduler;
   }
 
   @Override
   public void send(
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
-    events.schedule(
+    scheduler.schedule(
         request instanceof Request.Put ? WRITE_LATENCY_NANOS : READ_LATENCY_NANOS,
         () -> callback.accept(providers.get(node.provider()).handleRequest(request)));
   }

@@ -1,0 +1,150 @@
+package com.vadelma.vault.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Makes the JVM load and compile a leader's code before this process first leads. It runs a shard
+ * of its own against {@link MemoryProviders}, with a key that is used for nothing else.
+ */
+public final class LeaderWarmUp {
+  private static final int TERM_COUNT = 3;
+  private static final int OPERATIONS_PER_TERM = 5000;
+  private static final int RECORD_COUNT = 2000;
+  private static final int CONCURRENCY = 200;
+  private static final int MEAN_BODY_BYTES = 2048;
+  private static final int CACHE_BYTES = 1 << 20;
+  private static final int ANSWER_TIMEOUT_SECONDS = 30;
+
+  private record ExecutorScheduler(ScheduledExecutorService executor) implements Scheduler {
+    @Override
+    public long nanoTime() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      var _ = executor.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      executor.execute(task);
+    }
+  }
+
+  private final Keyring keyring = Keyring.generate(new SecureRandom());
+  private final RecordLocator locator = new RecordLocator(keyring);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  private LeaderWarmUp() {}
+
+  /** Blocks for a few seconds, and returns the number of fetches that returned a record. */
+  public static int warmUpLeader() throws InterruptedException {
+    var executor =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().daemon().name("warm-up-shard").factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    try {
+      return new LeaderWarmUp().runShard(new ExecutorScheduler(executor));
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private int runShard(Scheduler scheduler) throws InterruptedException {
+    ShardReplica replica = createReplica(scheduler);
+    var permits = new Semaphore(CONCURRENCY);
+    var foundCount = new AtomicInteger();
+    for (int count = 0;
+        count < TERM_COUNT * OPERATIONS_PER_TERM
+            && permits.tryAcquire(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        count++) {
+      if (count % OPERATIONS_PER_TERM == 0) {
+        long nextTerm = count / OPERATIONS_PER_TERM;
+        scheduler.execute(
+            () ->
+                replica.startLeading(
+                    (term, entry, _) -> scheduler.execute(() -> replica.applyEntry(term, entry)),
+                    nextTerm));
+      }
+      replica.submit(
+          drawOperation(count),
+          outcome -> {
+            foundCount.addAndGet(outcome instanceof Outcome.Found ? 1 : 0);
+            permits.release();
+          });
+    }
+    return foundCount.get();
+  }
+
+  private Operation drawOperation(int index) {
+    boolean isLoading = index < RECORD_COUNT;
+    byte[] id = Integer.toString(isLoading ? index : random.nextInt(RECORD_COUNT)).getBytes(UTF_8);
+    RecordTag tag = locator.computeTag(id);
+    int percentile = random.nextInt(100);
+    if (isLoading || percentile < 25) {
+      byte[] body = new byte[(int) (MEAN_BODY_BYTES * random.nextExponential())];
+      Precondition precondition =
+          percentile < 2 ? new Precondition(new long[] {1}, null) : Precondition.NONE;
+      return new Operation.Store(tag, precondition, null, id, body);
+    }
+    return percentile == 99
+        ? new Operation.Delete(tag, Precondition.NONE, null)
+        : new Operation.Fetch(tag, Precondition.NONE, false);
+  }
+
+  private ShardReplica createReplica(Scheduler scheduler) {
+    var nodes = new ArrayList<StorageMember>();
+    for (int id = 1;
+        id <= Membership.PROVIDER_COUNT * StorageKind.NATIVE.getReplicaCount(1);
+        id++) {
+      String name = "warm-up-" + id;
+      nodes.add(
+          new StorageMember(
+              id,
+              name,
+              id % Membership.PROVIDER_COUNT,
+              "",
+              StorageKind.NATIVE,
+              name,
+              "",
+              0,
+              false));
+    }
+    var membership = new Membership(1, List.of(), nodes);
+    return new ShardReplica(
+        new ShardEnvironment(
+            0,
+            ShardSettings.DEFAULT,
+            scheduler,
+            new SecureRandom(),
+            () -> keyring,
+            () -> membership,
+            new MemoryProviders(scheduler),
+            new TinyLfuCache(CACHE_BYTES),
+            ShardMetrics.NONE,
+            ShardObserver.NONE,
+            Set.of()));
+  }
+}
