@@ -102,28 +102,31 @@ class SharesTest {
                         .bundleDirectory()
                         .resolve(ObservedGatewayMain.HOLD_FILE))
             .toList();
-    for (Path file : holdFiles) {
-      Files.createFile(file);
-    }
-    TestCluster.runForEachId(
-        newer.keySet().stream().limit(100).toList(),
-        id ->
-            cluster
-                .client
-                .sendAsync(0, ApiRequest.forRecord("PUT", id).withBody(newer.get(id)))
-                .thenAccept(
-                    response -> {
-                      // A page whose share at the held provider is a pad written earlier can
-                      // commit.
-                      assertThat(response.getStatus()).isIn(200, 503);
-                      if (response.getStatus() == 200) {
-                        expected.put(id, newer.get(id));
-                      } else {
-                        refusedCount.incrementAndGet();
-                      }
-                    }));
-    for (Path file : holdFiles) {
-      Files.delete(file);
+    try {
+      for (Path file : holdFiles) {
+        Files.createFile(file);
+      }
+      TestCluster.runForEachId(
+          newer.keySet().stream().limit(100).toList(),
+          id ->
+              cluster
+                  .client
+                  .sendAsync(0, ApiRequest.forRecord("PUT", id).withBody(newer.get(id)))
+                  .thenAccept(
+                      response -> {
+                        // A page whose share at the held provider is a pad written earlier can
+                        // commit.
+                        assertThat(response.getStatus()).isIn(200, 503);
+                        if (response.getStatus() == 200) {
+                          expected.put(id, newer.get(id));
+                        } else {
+                          refusedCount.incrementAndGet();
+                        }
+                      }));
+    } finally {
+      for (Path file : holdFiles) {
+        Files.deleteIfExists(file);
+      }
     }
 
     assertThat(refusedCount).hasPositiveValue();

@@ -29,8 +29,6 @@ final class BackupHedger {
   /** The pads suffice for this many batches of the recent size. */
   private static final int RESERVED_BATCH_COUNT = 8;
 
-  private static final int BATCH_SIZE_SMOOTHING = 16;
-
   /** Bounds the rate of replacement while some node fails every write. */
   private static final long MIN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -38,7 +36,7 @@ final class BackupHedger {
   private final StorageNodes nodes;
   private final ShardKeys keys;
   private final List<PadExtent> padExtents = new ArrayList<>();
-  private double meanBatchPageCount;
+  private final MovingAverage batchPageCount = new MovingAverage();
   private int lastProvider;
   private int lastDurableProvider = -1;
 
@@ -70,7 +68,7 @@ final class BackupHedger {
   }
 
   void recordBatchSize(int batchBytes) {
-    meanBatchPageCount += (countPages(batchBytes) - meanBatchPageCount) / BATCH_SIZE_SMOOTHING;
+    batchPageCount.addSample(countPages(batchBytes));
   }
 
   /** Returns whether the pads would cover the entries in progress and a few more batches. */
@@ -188,7 +186,7 @@ final class BackupHedger {
 
   private int getTargetPadCount() {
     return Math.clamp(
-        (long) (RESERVED_BATCH_COUNT * meanBatchPageCount), MIN_PAD_COUNT, MAX_PAD_COUNT);
+        (long) (RESERVED_BATCH_COUNT * batchPageCount.getMean()), MIN_PAD_COUNT, MAX_PAD_COUNT);
   }
 
   private int countPages(int batchBytes) {

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
  */
 final class Barrier {
   private final ArrayDeque<Runnable> waiters = new ArrayDeque<>();
+  private final ArrayDeque<CommitWaiter> commitWaiters = new ArrayDeque<>();
   private final long[] contactedTickets = new long[Membership.PROVIDER_COUNT];
   private long lastTicket;
   private long roundTicket;
@@ -19,9 +20,18 @@ final class Barrier {
   private long commitDueTicket;
   private long committedTicket;
 
+  private record CommitWaiter(long ticket, Runnable action) {}
+
   void await(Runnable action) {
     lastTicket++;
     waiters.add(action);
+  }
+
+  /** Waits only for a log entry, which proves that this leader is current, and for no provider. */
+  void awaitCommit(Runnable action) {
+    await(() -> {});
+    commitDueTicket = lastTicket;
+    commitWaiters.add(new CommitWaiter(lastTicket, action));
   }
 
   long getLastTicket() {
@@ -69,6 +79,9 @@ final class Barrier {
 
   void onEntryCommitted(long ticket) {
     committedTicket = Math.max(committedTicket, ticket);
+    while (!commitWaiters.isEmpty() && commitWaiters.element().ticket() <= committedTicket) {
+      commitWaiters.remove().action().run();
+    }
   }
 
   void releaseWaiters() {

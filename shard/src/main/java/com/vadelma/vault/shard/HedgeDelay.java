@@ -7,18 +7,14 @@ final class HedgeDelay {
   static final long MAX_NANOS = MILLISECONDS.toNanos(200);
   private static final long MIN_NANOS = MILLISECONDS.toNanos(6);
   private static final int LATENCY_MULTIPLE = 3;
-  private static final int LATENCY_SMOOTHING = 32;
 
-  private long meanLatencyNanos;
-  private int sampleCount;
+  private final MovingAverage latency = new MovingAverage();
 
   void recordLatency(long latencyNanos) {
-    // A mean that rose from zero would make a new leader hedge all of its first requests.
-    sampleCount = Math.min(sampleCount + 1, LATENCY_SMOOTHING);
-    meanLatencyNanos += (latencyNanos - meanLatencyNanos) / sampleCount;
+    latency.addSample((double) latencyNanos);
   }
 
   long getNanos() {
-    return Math.clamp(meanLatencyNanos * LATENCY_MULTIPLE, MIN_NANOS, MAX_NANOS);
+    return Math.clamp((long) (latency.getMean() * LATENCY_MULTIPLE), MIN_NANOS, MAX_NANOS);
   }
 }

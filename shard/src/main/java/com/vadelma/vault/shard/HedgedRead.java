@@ -32,6 +32,7 @@ final class HedgedRead {
     private int askedReplicas;
 
     private @Nullable StorageNode nodeLackingShare;
+    private int lackingNodeCount;
 
     private boolean answered;
     private int outstandingRequests;
@@ -49,7 +50,8 @@ final class HedgedRead {
      * Called once.
      *
      * @param share null if no replica returned it
-     * @param nodeLackingShare a node that replied without the share, if any did
+     * @param nodeLackingShare a node that replied without the share, if any did; null for a failed
+     *     read if a quorum of the others may still hold the share
      */
     abstract void onAnswer(byte @Nullable [] share, @Nullable StorageNode nodeLackingShare);
   }
@@ -130,6 +132,7 @@ final class HedgedRead {
           addPiece(share, bytes);
         } else {
           share.nodeLackingShare = node;
+          share.lackingNodeCount++;
         }
       }
       if (!share.answered && (!delivered || share.outstandingRequests == 0)) {
@@ -162,7 +165,11 @@ final class HedgedRead {
   private void answerShare(ShareRead share, byte @Nullable [] bytes) {
     if (!share.answered) {
       share.answered = true;
-      share.onAnswer(bytes, share.nodeLackingShare);
+      int replicaCount = share.replicas.size();
+      boolean isOnlyUnreachable =
+          bytes == null
+              && replicaCount - share.lackingNodeCount >= nodes.computeQuorum(replicaCount);
+      share.onAnswer(bytes, isOnlyUnreachable ? null : share.nodeLackingShare);
       if (--unansweredCount == 0) {
         onAllAnswered.run();
       }

@@ -265,7 +265,7 @@ final class Inventory {
     if (!foundUnknownExtent
         && listing.shareCounts().keySet().stream().anyMatch(this::isUnknownExtent)) {
       foundUnknownExtent = true;
-      proposer.awaitCommit(() -> requestRecovery(node));
+      context.barrier.awaitCommit(() -> requestRecovery(node));
     }
     if (foundUnknownExtent) {
       return;

@@ -4,7 +4,6 @@ import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.LogEntryCodec;
-import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,12 +59,6 @@ final class Proposer {
   /** Makes the next call of {@link #proposeEntries} propose the queued commands without delay. */
   void requireEntry() {
     entryRequired = true;
-  }
-
-  /** Runs {@code action} once a new entry commits, which proves that this leader is current. */
-  void awaitCommit(Runnable action) {
-    // No store has this version, so the command changes nothing.
-    enqueue(new Command.AbortStore(Precondition.ABSENT), _ -> action.run());
   }
 
   /** Enqueues a command that no request waits for, so it causes no entry of its own. */

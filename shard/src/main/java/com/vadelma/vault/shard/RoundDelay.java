@@ -8,24 +8,23 @@ package com.vadelma.vault.shard;
 final class RoundDelay {
   private static final double COMMIT_TIME_FRACTION = 0.75;
   private static final int MAX_MULTIPLE = 2;
-  private static final int SMOOTHING = 32;
 
   private final long minNanos;
-  private long delayNanos;
+  private final MovingAverage delay;
 
   RoundDelay(long minNanos) {
     this.minNanos = minNanos;
-    delayNanos = minNanos;
+    delay = MovingAverage.createWithMean((double) minNanos);
   }
 
   /** Records the time from the departure of a round to the commit of its pages. */
   void recordCommitTime(long nanos) {
-    long targetNanos =
-        Math.clamp((long) (COMMIT_TIME_FRACTION * nanos), minNanos, MAX_MULTIPLE * minNanos);
-    delayNanos += (targetNanos - delayNanos) / SMOOTHING;
+    delay.addSample(
+        Math.clamp(
+            COMMIT_TIME_FRACTION * nanos, (double) minNanos, (double) MAX_MULTIPLE * minNanos));
   }
 
   long getNanos() {
-    return delayNanos;
+    return (long) delay.getMean();
   }
 }

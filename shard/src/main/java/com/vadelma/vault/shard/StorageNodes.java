@@ -188,7 +188,7 @@ final class StorageNodes {
     node.state = reply.state();
     boolean rejected =
         reply instanceof Response.Rejected
-            && request instanceof Request.Put
+            && (request instanceof Request.Put || request instanceof Request.PutHeader)
             && !node.rejectingWrites;
     if (rejected) {
       node.rejectingWrites = true;

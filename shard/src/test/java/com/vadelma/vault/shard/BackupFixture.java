@@ -93,23 +93,7 @@ final class BackupFixture implements Scheduler {
   /** Replaces the leader by one that starts from {@code checkpoint}, or empty if that is null. */
   void startReplica(Checkpoint checkpoint) throws IOException {
     events.clear();
-    var started =
-        new ShardReplica(
-            new ShardEnvironment(
-                0,
-                SETTINGS,
-                this,
-                random,
-                () -> keyring,
-                this::getMembership,
-                (node, request, _, callback) ->
-                    schedule(
-                        LATENCY_NANOS * (1 + random.nextInt(4)),
-                        () -> callback.accept(handleRequest(node, request))),
-                new TinyLfuCache(4096),
-                ShardMetrics.NONE,
-                ShardObserver.NONE,
-                Set.of()));
+    var started = new ShardReplica(createEnvironment());
     if (checkpoint != null) {
       var bytes = new ByteArrayOutputStream();
       checkpoint.writeTo(bytes);
@@ -120,6 +104,24 @@ final class BackupFixture implements Scheduler {
         (entryTerm, entry, _) ->
             schedule(LATENCY_NANOS, () -> started.applyEntry(entryTerm, entry)),
         ++term);
+  }
+
+  ShardEnvironment createEnvironment() {
+    return new ShardEnvironment(
+        0,
+        SETTINGS,
+        this,
+        random,
+        () -> keyring,
+        this::getMembership,
+        (node, request, _, callback) ->
+            schedule(
+                LATENCY_NANOS * (1 + random.nextInt(4)),
+                () -> callback.accept(handleRequest(node, request))),
+        new TinyLfuCache(4096),
+        ShardMetrics.NONE,
+        ShardObserver.NONE,
+        Set.of());
   }
 
   RestoredShard restoreShard() throws IOException {

@@ -92,6 +92,22 @@ class ProviderFaultTest {
     assertThat(load.cluster.metrics.getCount(Counter.RESENT_PAGES)).isZero();
   }
 
+  @Test
+  void pageIsNotUnreadableBecauseAnEmptyNodeAnswersBeforeItsPeersStart() {
+    var load = new LoadedCluster(1, 3);
+    List<SimulatedStorageNode> provider = load.cluster.getProviderNodes(0);
+    provider.forEach(SimulatedStorageNode::crash);
+    provider.getFirst().wipeDisk();
+    provider.getFirst().start();
+    load.runLoad(200);
+    provider.forEach(SimulatedStorageNode::start);
+
+    assertThat(load.takeAnswers())
+        .filteredOn(answer -> answer.operation() instanceof Operation.Fetch)
+        .isNotEmpty()
+        .noneMatch(Answer::isFailure);
+  }
+
   private static long findMaxMillis(List<Answer> answers, Class<? extends Operation> type) {
     return answers.stream()
         .filter(answer -> type.isInstance(answer.operation()))
