@@ -1,10 +1,5 @@
 package com.vadelma.vault.shard;
 
-import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.directory.Extent;
-import com.vadelma.vault.protocol.Request;
-import java.util.List;
-
 /** Creates and connects the parts of one leader. */
 final class LeaderParts {
   final Proposer proposer;
@@ -22,6 +17,7 @@ final class LeaderParts {
   final PageReader reader;
   final RoundCommitter committer;
   final PageWriter writer;
+  final ExtentDeleter deleter;
   final Sweeper sweeper;
   final CopyChecker copyChecker;
   final Repairer repairer;
@@ -42,17 +38,8 @@ final class LeaderParts {
     reader = new PageReader(context, nodes, keys, inventory);
     committer = new RoundCommitter(context, inventory, padPool, proposer);
     writer = new PageWriter(context, nodes, keys, inventory, padPool, committer);
-    sweeper =
-        new Sweeper(
-            context,
-            nodes,
-            proposer,
-            padPool,
-            retirement,
-            extent -> {
-              context.addCount(ShardMetrics.Counter.EXTENTS_DELETED, 1);
-              awaitBackup(() -> deleteExtent(extent));
-            });
+    deleter = new ExtentDeleter(context, nodes, keys, backup);
+    sweeper = new Sweeper(context, nodes, proposer, padPool, retirement, deleter::onExtentReleased);
     copyChecker = new CopyChecker(context, nodes, keys, inventory);
     repairer = new Repairer(context, nodes, keys, copyChecker, proposer, sweeper::markForged);
     inventory.addListener(copyChecker::onNodeListed);
@@ -64,15 +51,5 @@ final class LeaderParts {
   /** Runs {@code action} once everything applied so far would survive the loss of all gateways. */
   void awaitBackup(Runnable action) {
     backup.awaitBackup(action);
-  }
-
-  /** Deletes a released extent. A copy that this misses is found by a later listing. */
-  private void deleteExtent(Extent extent) {
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      var delete = new Request.Delete(List.of(keys.computeExtentLabel(provider, extent)));
-      nodes
-          .findNodes(extent.getReplicas(provider))
-          .forEach(node -> nodes.send(node, delete, _ -> {}));
-    }
   }
 }

@@ -72,6 +72,10 @@ final class RoundScheduler {
     long delayNanos = context.roundDelay.getNanos();
     boolean writable = parts.nodes.isWritable();
     long allowedPages = parts.sweeper.getAllowedPages();
+    if (parts.nodes.isSpaceLow()) {
+      // The pages written until the leader's next tick could exceed a small node's reserve.
+      parts.sweeper.releaseExtents();
+    }
     parts.padPool.updateTargetSize(allowedPages);
     parts.allocator.openExtents(allowedPages);
     parts.committer.proposePagesOfLateRounds(parts.backup);
@@ -128,8 +132,12 @@ final class RoundScheduler {
             || parts.pool.isFlushing()
             || parts.pool.getExcessPages() >= FULL_ROUND_PAGES
             || (getReadRoom() > 0
-                && parts.sweeper.findNextPage((long) SWEEP_SLACK_DIVISOR * sweepSlackPages, true)
-                    != Slots.NONE));
+                && parts.sweeper.findNextPage(getIdleBacklogLimit(), true) != Slots.NONE));
+  }
+
+  /** An idle shard that kept a backlog while space is low would refuse stores indefinitely. */
+  private long getIdleBacklogLimit() {
+    return parts.sweeper.isSpaceLow() ? 0 : (long) SWEEP_SLACK_DIVISOR * sweepSlackPages;
   }
 
   private boolean hasReadWork() {
@@ -177,6 +185,7 @@ final class RoundScheduler {
     if (writable) {
       target = parts.allocator.findExtent(Math.max(1, floor) + GROUP_PAGES);
       if (target == null
+          || parts.deleter.blocksWrites()
           || !window.admitsSlots(
               FULL_ROUND_PAGES, parts.committer.getSlotsInFlight(), context.nanoTime())) {
         return false;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** A node that runs the production storage engine on a disk in memory. */
 final class SimulatedStorageNode implements SimulatedNode {
   private static final int SEGMENT_BYTES = 64 << 10;
-  private static final StorageSettings SETTINGS =
+  private static final StorageSettings DEFAULT_SETTINGS =
       new StorageSettings(
           SEGMENT_BYTES,
           Long.MAX_VALUE,
@@ -34,10 +34,12 @@ final class SimulatedStorageNode implements SimulatedNode {
 
   private final StorageMember member;
   private final SimulatedCluster cluster;
+  private StorageSettings settings = DEFAULT_SETTINGS;
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk diskImage = new MemoryDisk();
   private SimulatedProcess process;
   private @Nullable StorageService service;
+  private long stallEndNanos;
   private boolean failsNextSync;
   private boolean forgesShares;
   private boolean forgesToPeers;
@@ -82,7 +84,7 @@ final class SimulatedStorageNode implements SimulatedNode {
               new StorageEnvironment(
                   member.provider(),
                   cluster.random.nextLong(),
-                  SETTINGS,
+                  settings,
                   disk,
                   new DiskThread(process),
                   new DiskThread(process),
@@ -130,6 +132,20 @@ final class SimulatedStorageNode implements SimulatedNode {
     }
   }
 
+  long getUsedBytes() {
+    return disk.getUsedBytes();
+  }
+
+  /** Takes effect at the next start. */
+  void setSettings(StorageSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Blocks the threads that write to the disk. The node still answers probes and reads. */
+  void stallWrites(long durationNanos) {
+    stallEndNanos = cluster.events.getNowNanos() + durationNanos;
+  }
+
   void setDiskFull(boolean full) {
     long freeBytes = cluster.random.nextInt(4 * SEGMENT_BYTES);
     disk.setCapacityBytes(full ? disk.getUsedBytes() + freeBytes : Long.MAX_VALUE);
@@ -149,9 +165,18 @@ final class SimulatedStorageNode implements SimulatedNode {
   }
 
   boolean holdsShare(Label label) {
+    return getImmediateReply(new Request.Get(List.of(label))) instanceof Response.Shares reply
+        && reply.shares().getFirst() != null;
+  }
+
+  boolean isLowOnSpace() {
+    return getImmediateReply(new Request.Probe()).state().lowSpace();
+  }
+
+  private Response.Reply getImmediateReply(Request request) {
     List<Response.Reply> replies = new ArrayList<>();
-    Objects.requireNonNull(service).handleRequest(new Request.Get(List.of(label)), replies::add);
-    return replies.getFirst() instanceof Response.Shares reply && reply.shares().getFirst() != null;
+    Objects.requireNonNull(service).handleRequest(request, replies::add);
+    return replies.getFirst();
   }
 
   void handleRequest(Request request, boolean isFromGateway, Consumer<Response> callback) {
@@ -195,7 +220,7 @@ final class SimulatedStorageNode implements SimulatedNode {
     public void execute(Runnable task) {
       long nowNanos = cluster.events.getNowNanos();
       long delayNanos = cluster.random.nextLong(cluster.scenario.meanLatencyNanos());
-      lastDueNanos = Math.max(lastDueNanos, nowNanos + delayNanos);
+      lastDueNanos = Math.max(lastDueNanos, Math.max(stallEndNanos, nowNanos + delayNanos));
       schedule(lastDueNanos - nowNanos, task);
     }
 

@@ -1,0 +1,107 @@
+package com.vadelma.vault.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.history.HistoryChecker;
+import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.provider.StorageSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Checks, in virtual time, that a shard does not fill its providers' disks. */
+class DiskSpaceTest {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final int CAPACITY_BYTES = 32 << 20;
+
+  private SimulatedCluster cluster;
+  private HistoryRecorder recorder;
+
+  /** Each fetch rewrites a page of a store that is all live: the worst case for the reserve. */
+  @Test
+  void storeLoadedUntilRefusedIsReadRepeatedlyWithoutFillingDisks() {
+    startCluster(64);
+    List<SimulatedClients> batches = loadUntilRefused();
+
+    for (int pass = 0; pass < 2; pass++) {
+      for (SimulatedClients batch : batches) {
+        assertThat(batch.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
+        assertThat(getMaxUsedBytes()).isLessThan(CAPACITY_BYTES);
+      }
+    }
+
+    assertThat(HistoryChecker.findViolations(recorder.getHistory())).isEmpty();
+  }
+
+  @Test
+  void idleShardSweepsUntilNodesHaveTheirReserve() {
+    startCluster(512);
+    int lowSpaceCount = 0;
+
+    for (SimulatedClients batch : loadUntilRefused()) {
+      assertThat(batch.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
+      if (isProviderLowOnSpace()) {
+        lowSpaceCount++;
+        cluster.events.runUntil(TIMEOUT_NANOS, () -> !isProviderLowOnSpace());
+        assertThat(isProviderLowOnSpace()).isFalse();
+      }
+    }
+
+    assertThat(lowSpaceCount).isPositive();
+  }
+
+  private void startCluster(int minPadPoolSize) {
+    var settings = new ShardSettings(4608, 3, 2000, 86_400, 60, minPadPoolSize, 16);
+    var scenario =
+        new Scenario(
+            Scenario.Kind.SURVIVABLE_FAULTS,
+            settings,
+            3,
+            3,
+            100,
+            8,
+            0,
+            500_000,
+            MILLISECONDS.toNanos(20));
+    cluster = new SimulatedCluster(1, _ -> scenario);
+    recorder = new HistoryRecorder(1, cluster.events::getNowNanos);
+    cluster.startNodes();
+    for (SimulatedStorageNode node : cluster.storageNodes) {
+      node.crash();
+      node.setSettings(
+          new StorageSettings(
+              CAPACITY_BYTES / 64,
+              CAPACITY_BYTES,
+              CAPACITY_BYTES / 32,
+              Duration.ofMinutes(10),
+              1 << 18,
+              8 << 20));
+      node.start();
+    }
+  }
+
+  private List<SimulatedClients> loadUntilRefused() {
+    var batches = new ArrayList<SimulatedClients>();
+    do {
+      batches.add(new SimulatedClients(cluster, recorder, "batch" + batches.size() + "-"));
+      cluster.events.runFor(MILLISECONDS.toNanos(100));
+    } while (batches.getLast().storeAllRecords(TIMEOUT_NANOS));
+    return batches;
+  }
+
+  private boolean isProviderLowOnSpace() {
+    return cluster.getProviderNodes(0).stream().filter(SimulatedStorageNode::isLowOnSpace).count()
+        > 1;
+  }
+
+  private long getMaxUsedBytes() {
+    return cluster.storageNodes.stream()
+        .mapToLong(SimulatedStorageNode::getUsedBytes)
+        .max()
+        .orElseThrow();
+  }
+}
