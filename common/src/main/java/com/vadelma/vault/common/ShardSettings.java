@@ -38,7 +38,7 @@ public record ShardSettings(
     int forwardWrites,
     int dataPieces,
     double padPoolFraction) {
-  public static final double DEFAULT_PAD_POOL_FRACTION = 0.125;
+  public static final double DEFAULT_PAD_POOL_FRACTION = 0.16;
   public static final int PAD_SEED_BYTES = 32;
   public static final int MAX_DATA_PIECES = 4;
   public static final int PARITY_PIECES = 2;

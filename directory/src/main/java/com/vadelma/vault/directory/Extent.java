@@ -140,6 +140,19 @@ public final class Extent {
     return isPage(offset) && !hasFlag(offset, RETIRED_FLAG);
   }
 
+  /** Returns the provider that holds the closing share of the page at {@code offset}. */
+  public int findClosingProvider(int offset) {
+    int provider = 0;
+    while (shareDistances[offset * Slots.SHARE_COUNT + provider] != 0) {
+      provider++;
+    }
+    return provider;
+  }
+
+  public int getLiveEntryCount(int offset) {
+    return liveEntryCounts[offset];
+  }
+
   public boolean hasUnusedPad(int offset, int provider) {
     return hasFlag(offset, 1 << provider);
   }

@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.Outcome.Found;
 import com.vadelma.vault.shard.Outcome.RefusalCause;
 import com.vadelma.vault.shard.ShardMetrics.Counter;
+import com.vadelma.vault.shard.WriteCauses.Cause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -148,6 +149,8 @@ final class FetchTable {
   /** Takes a live entry of a page that has just been read. */
   void onEntryRead(RecordTag tag, PageEntry entry) {
     RecordRead read = reads.get(tag);
+    context.writeCauses.ensureCapacity(context.records.getRecordCount());
+    context.writeCauses.setCause(tag, read == null ? Cause.UNRELATED_READ : Cause.MISS);
     if (read != null && read.location.version() == entry.version()) {
       read.addEntry(entry);
     }
@@ -155,6 +158,7 @@ final class FetchTable {
 
   /** A store has made {@code record} current, or with null a delete has been applied. */
   void onRecordChanged(RecordTag tag, @Nullable Found record) {
+    context.writeCauses.setCause(tag, Cause.STORE);
     RecordRead read = reads.get(tag);
     if (read != null) {
       read.answerWaiters(record);

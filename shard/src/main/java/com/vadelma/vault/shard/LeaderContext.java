@@ -25,6 +25,7 @@ final class LeaderContext {
   final int pageCapacity;
   final RoundDelay roundDelay;
   final Barrier barrier = new Barrier();
+  final WriteCauses writeCauses = new WriteCauses();
 
   private Runnable afterEvent = () -> {};
   private boolean active = true;

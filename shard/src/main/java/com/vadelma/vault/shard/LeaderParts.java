@@ -14,6 +14,7 @@ final class LeaderParts {
   final PageRetirement retirement;
   final PadPool padPool;
   final ExtentAllocator allocator;
+  final DeferredShares deferredShares;
   final PageReader reader;
   final RoundCommitter committer;
   final PageWriter writer;
@@ -35,11 +36,20 @@ final class LeaderParts {
     retirement = new PageRetirement(context, proposer, pool, fetches);
     padPool = new PadPool(context, inventory);
     allocator = new ExtentAllocator(context, nodes, inventory, proposer);
+    deferredShares = new DeferredShares(context.random, context::nanoTime);
     reader = new PageReader(context, nodes, keys, inventory);
     committer = new RoundCommitter(context, inventory, padPool, proposer);
     writer = new PageWriter(context, nodes, keys, inventory, padPool, committer);
     deleter = new ExtentDeleter(context, nodes, keys, backup);
-    sweeper = new Sweeper(context, nodes, proposer, padPool, retirement, deleter::onExtentReleased);
+    sweeper =
+        new Sweeper(
+            context,
+            nodes,
+            proposer,
+            padPool,
+            retirement,
+            deferredShares,
+            deleter::onExtentReleased);
     copyChecker = new CopyChecker(context, nodes, keys, inventory);
     repairer = new Repairer(context, nodes, keys, copyChecker, proposer, sweeper::markForged);
     inventory.addListener(copyChecker::onNodeListed);

@@ -23,9 +23,13 @@ public enum Mechanism {
   FRAGMENT_SPREADING,
   /** Takes cover reads from the fixed group of 8 pages that the requested page belongs to. */
   PAGE_GROUPS,
+  /** Reads a second closing share of the same age with the page of a cache miss. */
+  DECOY_READS,
+  /** Reads the four shares of a page that no client waits for in different rounds. */
+  STAGGERED_READS,
   /** Sweeps pages in write order, live or dead, and not as soon as they die. */
   WRITE_ORDER_SWEEP,
-  /** Reads pages that have no live entry, at random times or in the sweep. */
+  /** Reads pages that have no live entry, as decoys or in the sweep. */
   DEAD_PAGE_READS,
   /** Asks the other replicas when a read is slow. */
   HEDGED_READS

@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Orders each provider's durable, unused pads. A pad is used after a uniformly random delay of up
- * to twice the pool size, so the shares of a page have unrelated ages. The directory records which
- * pads are unused; the order is drawn anew by each leader.
+ * Orders each provider's durable, unused pads. A pad is used after a uniformly random delay, so the
+ * shares of a page have unrelated ages. The directory records which pads are unused; the order is
+ * drawn anew by each leader.
  */
 final class PadPool {
 
@@ -75,6 +75,11 @@ final class PadPool {
     return targetSize;
   }
 
+  /** Three slots in four add a pad at a provider, so the mean delay is 4/3 of the pool size. */
+  long getMaxDelaySlots() {
+    return 8L * targetSize / 3;
+  }
+
   /** Returns the pads of the provider that has fewest. */
   int size() {
     if (hasUnusablePads) {
@@ -103,7 +108,7 @@ final class PadPool {
       if (extent.hasUnusedPad(offset, provider)
           && !inventory.isDegraded(extent.getNumber(), provider)
           && queue.size() < targetSize + targetSize / 2) {
-        long due = earliestDue + context.random.nextLong(2L * targetSize + 1);
+        long due = earliestDue + context.random.nextLong(getMaxDelaySlots() + 1);
         queue.addPad(due, Slots.of(extent.getNumber(), offset));
       }
     }

@@ -7,6 +7,8 @@ import com.vadelma.vault.crypto.XorShares;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.HedgedRead.ShareRead;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +25,10 @@ final class PageReader {
   private final Inventory inventory;
   private final List<HedgeDelay> hedgeDelays =
       Stream.generate(HedgeDelay::new).limit(Membership.PROVIDER_COUNT).toList();
+
+  /** The pages for which only some providers have been asked. */
+  private final Long2ObjectMap<PageRead> partialReads = new Long2ObjectOpenHashMap<>();
+
   private int pagesInFlight;
 
   /** Receives exactly one call for each page. */
@@ -44,23 +50,21 @@ final class PageReader {
     return pagesInFlight;
   }
 
-  void readPages(LongCollection slots, Listener listener) {
+  /**
+   * Reads the shares of {@code slots} at one provider. Call it once for each provider of a page, in
+   * any rounds.
+   */
+  void readShares(int provider, LongCollection slots, Listener listener) {
     if (slots.isEmpty()) {
       return;
     }
-    pagesInFlight += slots.size();
-    context.addCount(ShardMetrics.Counter.PAGES_READ, slots.size());
-    List<PageRead> reads =
-        slots.longStream().mapToObj(slot -> new PageRead(slot, listener)).toList();
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      readShares(provider, reads);
-    }
-  }
-
-  private void readShares(int provider, List<PageRead> reads) {
-    var shares = new ArrayList<ShareRead>(reads.size());
-    for (PageRead read : reads) {
+    var shares = new ArrayList<ShareRead>(slots.size());
+    for (long slot : slots) {
+      PageRead read = partialReads.computeIfAbsent(slot, _ -> new PageRead(slot, listener));
       shares.add(read.sources.get(provider));
+      if (++read.requestCount == Slots.SHARE_COUNT) {
+        partialReads.remove(slot);
+      }
     }
     long startNanos = context.nanoTime();
     Runnable recordLatency =
@@ -81,12 +85,15 @@ final class PageReader {
     private final PageCipher cipher;
     private final List<ShareRead> sources = new ArrayList<>(Slots.SHARE_COUNT);
     private final List<byte[]> shares = new ArrayList<>(Slots.SHARE_COUNT);
+    private int requestCount;
     private int answerCount;
     private boolean damaged;
 
     PageRead(long slot, Listener listener) {
       this.slot = slot;
       this.listener = listener;
+      pagesInFlight++;
+      context.addCount(ShardMetrics.Counter.PAGES_READ, 1);
       cipher = keys.getPageCipher(context.pages.getExtentOf(slot));
       for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
         long shareSlot = context.pages.getShareSlot(slot, provider);

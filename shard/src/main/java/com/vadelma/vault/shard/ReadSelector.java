@@ -4,6 +4,8 @@ import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.ShardMetrics.Counter;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -11,10 +13,11 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
- * Chooses the pages that one round reads: those that clients need, then the sweep's, then random
- * unread pages as cover.
+ * Chooses the pages that one round reads: those that clients need, their decoys, then the sweep's,
+ * then random unread pages as cover.
  *
  * <p>On a quiet shard, where cover would be sent anyway, it reads aligned groups of 8 pages. Their
  * closing shares have one age, so ranking labels by age pairs nothing across providers. It also
@@ -25,22 +28,31 @@ final class ReadSelector implements FetchTable.PageRequester {
   /** Smaller records close at most one fragment at each provider, which hides them enough. */
   private static final int MIN_GROUPED_FRAGMENTS = 5;
 
+  /** Live decoys fill a round to this many reads, not counting the sweep's, whose age shows. */
+  private static final int MIN_ANONYMOUS_READS = 12;
+
+  private static final int ALL_PROVIDERS = (1 << Slots.SHARE_COUNT) - 1;
   private static final int RANDOM_ATTEMPTS = 32;
 
   private final LeaderContext context;
   private final PageRetirement retirement;
   private final Sweeper sweeper;
   private final boolean quiet;
+  private final DecoySelector decoys;
   private int requestLimit;
   private final LongLinkedOpenHashSet batch = new LongLinkedOpenHashSet();
   private final LongSet sweptPages = new LongOpenHashSet();
   private final Long2ObjectMap<List<RecordTag>> requestedTags = new Long2ObjectOpenHashMap<>();
+
+  /** For each page that may be staggered, the bit mask of the providers that cannot wait. */
+  private final Long2IntMap urgentProviders = new Long2IntOpenHashMap();
 
   ReadSelector(LeaderContext context, PageRetirement retirement, Sweeper sweeper, boolean quiet) {
     this.context = context;
     this.retirement = retirement;
     this.sweeper = sweeper;
     this.quiet = quiet;
+    decoys = new DecoySelector(context, retirement, this::addDecoy);
   }
 
   LongSet getBatch() {
@@ -49,13 +61,8 @@ final class ReadSelector implements FetchTable.PageRequester {
 
   /** Adds the pages of waiting fetches, about {@code maxPages}, and returns the records served. */
   int addRequestedPages(FetchTable fetches, int maxPages, int fragmentQuota) {
-    int previousSize = batch.size();
-    requestLimit = previousSize + maxPages;
-    int recordCount = fetches.requestPages(fragmentQuota, this);
-    if (!quiet && context.isEnabled(Mechanism.DEAD_PAGE_READS)) {
-      addDeadPages(batch.size() - previousSize);
-    }
-    return recordCount;
+    requestLimit = batch.size() + maxPages;
+    return fetches.requestPages(fragmentQuota, this);
   }
 
   @Override
@@ -67,21 +74,21 @@ final class ReadSelector implements FetchTable.PageRequester {
   public void requestPage(long slot, RecordTag tag, int fragmentCount) {
     requestedTags.computeIfAbsent(slot, _ -> new ArrayList<>(1)).add(tag);
     retirement.onPageRequested(slot);
-    addPage(slot, false, quiet || fragmentCount >= MIN_GROUPED_FRAGMENTS);
+    boolean withGroup = quiet || fragmentCount >= MIN_GROUPED_FRAGMENTS;
+    if (!withGroup && retirement.isUnread(slot)) {
+      decoys.addMiss(slot, tag);
+    }
+    addPage(slot, false, withGroup);
   }
 
-  /**
-   * Draws {@code drawCount} unread pages and adds those that have no live entry. With one draw for
-   * each requested page, dead pages are read as early as others, so they do not collect ahead of
-   * the sweep. This relocates nothing, and the sweep would read them anyway.
-   */
-  private void addDeadPages(int drawCount) {
-    for (int draw = 0; draw < drawCount; draw++) {
-      long slot = drawUnreadPage();
-      if (slot != Slots.NONE && !context.pages.hasLiveEntry(slot)) {
-        addPage(slot, false, false);
-      }
-    }
+  void addDecoys(int floor) {
+    decoys.selectDecoys(
+        MIN_ANONYMOUS_READS - (batch.size() - sweptPages.size()), floor - batch.size());
+  }
+
+  private void addDecoy(long slot, int closingProvider) {
+    addPage(slot, false, false);
+    urgentProviders.put(slot, 1 << closingProvider);
   }
 
   /**
@@ -117,6 +124,38 @@ final class ReadSelector implements FetchTable.PageRequester {
     }
   }
 
+  /** Reads the batch, exchanging the shares that can wait for as many of earlier rounds. */
+  void sendBatch(DeferredShares deferredShares, PageReader reader) {
+    // A quiet round would show a single share beside its group.
+    boolean flushes =
+        deferredShares.needsFlush()
+            || (quiet && deferredShares.streamPages().anyMatch(requestedTags::containsKey));
+    int shareCount = batch.size();
+    if (quiet
+        || flushes
+        || !context.isEnabled(Mechanism.STAGGERED_READS)
+        || !context.isEnabled(Mechanism.READ_ONCE)) {
+      urgentProviders.clear();
+    } else {
+      addCoverPages(
+          shareCount + Math.min(RoundScheduler.GROUP_PAGES, deferredShares.countMissingShares()));
+    }
+    reportBatch();
+    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+      int providerMask = 1 << provider;
+      LongPredicate isUrgent =
+          slot ->
+              flushes
+                  || requestedTags.containsKey(slot)
+                  || (batch.contains(slot)
+                      && (urgentProviders.getOrDefault(slot, ALL_PROVIDERS) & providerMask) != 0);
+      reader.readShares(
+          provider,
+          deferredShares.exchangeShares(provider, batch, isUrgent, shareCount),
+          retirement);
+    }
+  }
+
   /** Counts the batch and shows it to the observer. */
   void reportBatch() {
     int coverCount = 0;
@@ -145,6 +184,9 @@ final class ReadSelector implements FetchTable.PageRequester {
     for (long member = first; member < first + groupSize; member++) {
       if (retirement.isUnread(member)) {
         batch.add(member);
+        if (!grouped) {
+          urgentProviders.put(member, 0);
+        }
         if (swept) {
           sweptPages.add(member);
         }

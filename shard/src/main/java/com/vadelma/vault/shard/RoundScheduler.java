@@ -123,7 +123,7 @@ final class RoundScheduler {
   }
 
   private boolean hasDataWork(boolean writable) {
-    if (hasReadWork()) {
+    if (hasReadWork() || parts.deferredShares.needsFlush()) {
       return true;
     }
     return writable
@@ -242,7 +242,9 @@ final class RoundScheduler {
       var selector = new ReadSelector(context, parts.retirement, parts.sweeper, false);
       parts.retirement.takeRereads(selector.getBatch(), getReadRoom());
       selector.reportBatch();
-      parts.reader.readPages(selector.getBatch(), parts.retirement);
+      for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+        parts.reader.readShares(provider, selector.getBatch(), parts.retirement);
+      }
     }
   }
 
@@ -258,6 +260,7 @@ final class RoundScheduler {
     int recordCount =
         selector.addRequestedPages(
             parts.fetches, room, computeFragmentQuota(Math.max(floor, expectedPages)));
+    selector.addDecoys(floor);
     if (target != null) {
       if (parts.stores.size() > 0) {
         selector.addStoreCover();
@@ -269,8 +272,7 @@ final class RoundScheduler {
           behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0, true);
     }
     selector.addCoverPages(floor);
-    selector.reportBatch();
-    parts.reader.readPages(selector.getBatch(), parts.retirement);
+    selector.sendBatch(parts.deferredShares, parts.reader);
     return recordCount;
   }
 

@@ -8,10 +8,10 @@ import java.util.List;
  * Decides how many slots may lie ahead of the sweep: the space factor times the live pages, or
  * fewer if the providers' disks would not hold them.
  *
- * <p>An extent stays until the sweep has passed the last page that uses its pads, which is two pad
- * pools later. A freshly loaded store has no such extents yet, so it grows even if it is only read.
- * The budget allows for that growth before it happens. Each shard may grow by the fraction by which
- * the fullest provider may, so shards need no coordination.
+ * <p>An extent stays until the sweep has passed the last page that uses its pads, up to the longest
+ * pad delay later. A freshly loaded store has no such extents yet, so it grows even if it is only
+ * read. The budget allows for that growth before it happens. Each shard may grow by the fraction by
+ * which the fullest provider may, so shards need no coordination.
  */
 final class SpaceBudget {
   /** A store smaller than this many pad pools would fence its pads before they are used. */

@@ -34,6 +34,7 @@ final class Sweeper {
   private final Proposer proposer;
   private final PadPool padPool;
   private final PageRetirement retirement;
+  private final DeferredShares deferredShares;
   private final Consumer<Extent> onReleased;
   private final LongSet forgedExtents = new LongOpenHashSet();
   private final SpaceBudget budget;
@@ -57,12 +58,14 @@ final class Sweeper {
       Proposer proposer,
       PadPool padPool,
       PageRetirement retirement,
+      DeferredShares deferredShares,
       Consumer<Extent> onReleased) {
     this.context = context;
     this.nodes = nodes;
     this.proposer = proposer;
     this.padPool = padPool;
     this.retirement = retirement;
+    this.deferredShares = deferredShares;
     this.onReleased = onReleased;
     budget = new SpaceBudget(context, nodes);
     startNanos = context.nanoTime();
@@ -92,9 +95,8 @@ final class Sweeper {
       storedSlots += extent.getWrittenSlotCount();
       padSlotsAhead += extent.getNumber() >= cursorExtent ? countPadSlots(extent) : 0;
     }
-    long targetPadCount = padPool.getTargetSize();
-    budget.updateLimits(
-        storedSlots, getSlotsAhead(), targetPadCount + Math.max(targetPadCount, padPool.size()));
+    long surplusPadCount = Math.max(0, padPool.size() - padPool.getTargetSize());
+    budget.updateLimits(storedSlots, getSlotsAhead(), padPool.getMaxDelaySlots() + surplusPadCount);
   }
 
   private static int countPadSlots(Extent extent) {
@@ -215,13 +217,18 @@ final class Sweeper {
     }
   }
 
-  /** Releases the oldest extents behind the cursor, passing over any that a quarantine pins. */
+  /**
+   * Releases the oldest extents behind the cursor, passing over any that a quarantine pins. It
+   * stops at the first that a deferred read needs.
+   */
   void releaseExtents() {
     if (uncommittedReleases > 0) {
       return;
     }
+    long endExtent =
+        deferredShares.streamPages().map(this::findOldestExtentOf).reduce(cursorExtent, Math::min);
     for (Extent extent : context.pages.getExtents()) {
-      if (extent.getNumber() >= cursorExtent
+      if (extent.getNumber() >= endExtent
           || (extent.isReferenced() && context.pages.getQuarantinedPageCount() == 0)) {
         return;
       }
@@ -232,6 +239,14 @@ final class Sweeper {
             result -> finishRelease(extent, result));
       }
     }
+  }
+
+  private long findOldestExtentOf(long pageSlot) {
+    long oldestSlot = pageSlot;
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      oldestSlot = Math.min(oldestSlot, context.pages.getShareSlot(pageSlot, provider));
+    }
+    return Slots.getExtentNumber(oldestSlot);
   }
 
   private void finishRelease(Extent extent, Result result) {

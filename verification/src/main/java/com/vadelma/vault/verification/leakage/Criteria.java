@@ -1,6 +1,7 @@
 package com.vadelma.vault.verification.leakage;
 
 import static com.vadelma.vault.verification.leakage.LinkingTest.BACKUP_LABELS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.DELAYED_STORES;
 import static com.vadelma.vault.verification.leakage.LinkingTest.DISK_ORDER;
 import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_DETAILS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_TIME;
@@ -10,8 +11,10 @@ import static com.vadelma.vault.verification.leakage.LinkingTest.LIVE_LABELS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.OPERATION_TYPE;
 import static com.vadelma.vault.verification.leakage.LinkingTest.OVERWRITTEN_PAGES;
 import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS_READ;
 import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS_SHUFFLED;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RELOCATION;
+import static com.vadelma.vault.verification.leakage.LinkingTest.REQUESTED_LABELS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RETIRED_LABELS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RETIRED_LABELS_TRAINED;
 import static com.vadelma.vault.verification.leakage.LinkingTest.ROUND_TYPE;
@@ -20,6 +23,7 @@ import static com.vadelma.vault.verification.leakage.LinkingTest.STORE_DETAILS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.STORE_TIME;
 import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES;
 import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES_SELECTIVE;
+import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES_WORST_INTERVAL;
 import static com.vadelma.vault.verification.leakage.LinkingTest.VERSIONS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.WRITE_ORDER;
 import static com.vadelma.vault.verification.leakage.Workload.BUSY;
@@ -34,6 +38,7 @@ import static com.vadelma.vault.verification.leakage.Workload.QUIET;
 import static com.vadelma.vault.verification.leakage.Workload.ZIPFIAN;
 
 import com.vadelma.vault.shard.Mechanism;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -64,6 +69,7 @@ final class Criteria {
           createRow(POPULAR_RECORDS_SHUFFLED, BUSY, NO_LIMIT),
           createRow(STORE_TIME, QUIET, 0.10),
           createRow(STORE_DETAILS, QUIET, 0.10),
+          createRow(DELAYED_STORES, QUIET, NO_LIMIT),
           createRow(FETCH_TIME, QUIET, 0.20),
           createRow(FETCH_TIME, FAILOVER, 0.20),
           createRow(FETCH_DETAILS, QUIET, 0.20),
@@ -132,8 +138,8 @@ final class Criteria {
           createSmallRow(OVERWRITTEN_PAGES, ZIPFIAN, 0.35),
           createSmallRow(OVERWRITTEN_PAGES, FRAGMENTED, 0.75),
           createSmallRow(FRAGMENTS, FRAGMENTED, NO_LIMIT),
-          createSmallRow(TWO_TIMES, ZIPFIAN, 0.60),
-          createSmallRow(RETIRED_LABELS_TRAINED, ZIPFIAN, 0.60));
+          createSmallRow(TWO_TIMES, ZIPFIAN, 0.45),
+          createSmallRow(RETIRED_LABELS_TRAINED, ZIPFIAN, 0.30));
 
   private static final List<Row> CONTROLS =
       List.of(
@@ -148,17 +154,56 @@ final class Criteria {
           createControl(Mechanism.ROUND_FLOOR, FETCH_TIME, QUIET),
           createControl(Mechanism.LABEL_ORDER, RETIRED_LABELS_TRAINED, ZIPFIAN),
           createControl(Mechanism.PAGE_GROUPS, RETIRED_LABELS, QUIET),
-          createControl(Mechanism.PAGE_GROUPS, SPREAD_FRAGMENTS, LARGE_BUSY),
           createControl(Mechanism.WRITE_ORDER_SWEEP, OVERWRITTEN_PAGES, ZIPFIAN),
           createControl(Mechanism.DEAD_PAGE_READS, OVERWRITTEN_PAGES, FRAGMENTED));
+
+  /** The operations per round at which a shard leaks most. */
+  private static final int WORST_LOAD = 20;
+
+  private static final List<Row> SMALL_LOAD_ROWS =
+      List.of(
+          createLoadRow(TWO_TIMES, Scale.SMALL, WORST_LOAD, 0.33),
+          createLoadRow(TWO_TIMES, Scale.SMALL, WORST_LOAD, 0.33, Mechanism.DECOY_READS),
+          createLoadRow(RETIRED_LABELS, Scale.SMALL, WORST_LOAD, 0.12),
+          createLoadRow(RETIRED_LABELS, Scale.SMALL, WORST_LOAD, 0.12, Mechanism.STAGGERED_READS),
+          createFragmentRow(Set.of()),
+          createFragmentRow(Set.of(Mechanism.PAGE_GROUPS)));
 
   private Criteria() {}
 
   /** The full suite includes the small one, which has the controls. */
   static List<Row> listRows(Scale scale) {
-    return Stream.of(SMALL_ROWS, CONTROLS, scale == Scale.FULL ? FULL_ROWS : List.<Row>of())
+    return Stream.of(SMALL_ROWS, CONTROLS, SMALL_LOAD_ROWS, FULL_ROWS, listFullLoadRows())
         .flatMap(List::stream)
+        .filter(row -> scale == Scale.FULL || row.experiment.scale() == Scale.SMALL)
         .toList();
+  }
+
+  /** The limits of the busy run hold at every load. */
+  private static List<Row> listFullLoadRows() {
+    var rows = new ArrayList<Row>();
+    for (int load : List.of(10, 20, 30, 60, 100)) {
+      rows.add(createLoadRow(TWO_TIMES, Scale.FULL, load, 0.33));
+      rows.add(createLoadRow(RETIRED_LABELS, Scale.FULL, load, 0.12));
+      rows.add(createLoadRow(POPULAR_RECORDS, Scale.FULL, load, 0.35));
+      rows.add(createLoadRow(SPREAD_FRAGMENTS, Scale.FULL, load, 0.05));
+      for (LinkingTest test :
+          List.of(
+              TWO_TIMES_WORST_INTERVAL,
+              TWO_TIMES_SELECTIVE,
+              REQUESTED_LABELS,
+              POPULAR_RECORDS_READ,
+              DELAYED_STORES)) {
+        rows.add(createLoadRow(test, Scale.FULL, load, NO_LIMIT));
+      }
+    }
+    rows.add(createLoadRow(POPULAR_RECORDS, Scale.FULL, 100, 0.35, Mechanism.CACHE));
+    return rows;
+  }
+
+  private static Row createLoadRow(
+      LinkingTest test, Scale scale, int load, double limit, Mechanism... disabledMechanisms) {
+    return new Row(test, new Experiment(BUSY, scale, Set.of(disabledMechanisms), load), limit);
   }
 
   /**
@@ -170,6 +215,12 @@ final class Criteria {
         .filter(test -> test != DISK_ORDER || experiment.workload().isSequential())
         .map(test -> new Row(test, experiment, NO_LIMIT))
         .toList();
+  }
+
+  /** In virtual time, because the larger rounds of a slow machine would weaken the control. */
+  private static Row createFragmentRow(Set<Mechanism> disabledMechanisms) {
+    return new Row(
+        SPREAD_FRAGMENTS, new Experiment(LARGE_BUSY, Scale.SMALL, disabledMechanisms, 100), 0.05);
   }
 
   private static Row createRow(LinkingTest test, Workload workload, double limit) {

@@ -8,10 +8,13 @@ enum LinkingTest {
   POPULAR_RECORDS("Label to the most popular 1% of records", RecordLinking::measurePopularRecords),
   POPULAR_RECORDS_SHUFFLED(
       "Most popular 1%, trained on a random half", RecordLinking::measurePopularRecordsShuffled),
+  POPULAR_RECORDS_READ(
+      "Most popular 1%, among retired labels", RecordLinking::measurePopularRecordsAmongRead),
   OVERWRITTEN_PAGES(
       "Label to a page of overwritten records", RecordLinking::measureOverwrittenPages),
   STORE_TIME("Label to record by a known store time", RecordLinking::measureStoreTime),
   STORE_DETAILS("Store time, with request order and repair", RecordLinking::measureStoreDetails),
+  DELAYED_STORES("Store time, knowing the closing provider", RecordLinking::measureDelayedStores),
   FETCH_TIME("Label to record by a known fetch time", RecordLinking::measureFetchTime),
   FETCH_DETAILS("Fetch time, with request order and hedges", RecordLinking::measureFetchDetails),
   TWO_TIMES("Label to record by two known times", RecordLinking::measureTwoTimes),

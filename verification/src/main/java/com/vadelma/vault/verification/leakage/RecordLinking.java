@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Tests in which one provider names a label of a given record. */
@@ -36,6 +37,17 @@ final class RecordLinking {
   /** The same, with folds that are random halves, so that both have items of every age. */
   static Score measurePopularRecordsShuffled(Observation run) {
     var items = new ArrayList<>(run.listItems());
+    Collections.shuffle(items, run.random());
+    return guessLabelsOf(run, items, findPopularRecords(run));
+  }
+
+  /**
+   * The same among the labels that were read. The others include unused pads, which hold no record
+   * and lower the chance rate.
+   */
+  static Score measurePopularRecordsAmongRead(Observation run) {
+    var items = new ArrayList<>(run.listItems());
+    items.removeIf(item -> item.reads.isEmpty());
     Collections.shuffle(items, run.random());
     return guessLabelsOf(run, items, findPopularRecords(run));
   }
@@ -77,13 +89,31 @@ final class RecordLinking {
 
   /** Knows the round of one store, and uses the later history of that round's labels. */
   static Score measureStoreTime(Observation run) {
-    return guessStores(run, item -> new long[] {run.view().computeLifetime(item)});
+    return guessStores(run, _ -> true, item -> new long[] {run.view().computeLifetime(item)});
+  }
+
+  /** Also knows that it holds the closing share, as a provider does that delayed the store. */
+  static Score measureDelayedStores(Observation run) {
+    return guessStores(
+        run,
+        store -> holdsClosingShare(run.view(), store),
+        item -> new long[] {run.view().computeLifetime(item)});
+  }
+
+  private static boolean holdsClosingShare(ProviderView view, Access store) {
+    return view.getPuts(store.round()).stream()
+        .anyMatch(
+            item ->
+                item.page != null
+                    && item.page.round == store.round()
+                    && item.holdsRecord(store.record()));
   }
 
   /** Also uses each label's position in the request, and how often repair copied it. */
   static Score measureStoreDetails(Observation run) {
     return guessStores(
         run,
+        _ -> true,
         item ->
             new long[] {
               item.putPosition,
@@ -195,9 +225,12 @@ final class RecordLinking {
         read.item.byteCount);
   }
 
-  private static Score guessStores(Observation run, Function<Item, long[]> features) {
+  private static Score guessStores(
+      Observation run, Predicate<Access> filter, Function<Item, long[]> features) {
     var candidates = new Candidates(run.random());
-    List<Access> stores = run.sampleValues(run.listAccesses(Access::isStore), MAX_QUERY_COUNT);
+    List<Access> stores =
+        run.sampleValues(
+            run.listAccesses(access -> access.isStore() && filter.test(access)), MAX_QUERY_COUNT);
     double chanceSum = 0;
     for (int query = 0; query < stores.size(); query++) {
       Access store = stores.get(query);
