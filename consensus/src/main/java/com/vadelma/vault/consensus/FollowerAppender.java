@@ -40,8 +40,9 @@ final class FollowerAppender extends LogAppenderBase {
   private static final Duration COMMIT_INTERVAL = Duration.ofMillis(20);
 
   /**
-   * The pause after a batch that committed without this follower. It then gets fewer, larger
-   * batches, and a stall of a faster follower delays a commit by at most this much.
+   * The least time from sending a batch that commits without this follower to the next. It then
+   * gets fewer, larger batches, and a stall of a faster follower delays a commit by at most this
+   * much.
    */
   private static final Duration REDUNDANT_FOLLOWER_DELAY = Duration.ofMillis(6);
 
@@ -202,6 +203,7 @@ final class FollowerAppender extends LogAppenderBase {
     if (!isRunning() || (previous == null && entries.isEmpty())) {
       return;
     }
+    long sentNanos = System.nanoTime();
     var reply = AppendEntriesReplyProto.parseFrom(sendRequest(FrameType.APPEND_ENTRIES, request));
     switch (reply.getResult()) {
       case SUCCESS -> {
@@ -214,7 +216,7 @@ final class FollowerAppender extends LogAppenderBase {
           getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
         if (wasRedundant) {
-          Thread.sleep(REDUNDANT_FOLLOWER_DELAY);
+          Thread.sleep(REDUNDANT_FOLLOWER_DELAY.minusNanos(System.nanoTime() - sentNanos));
         }
       }
       case INCONSISTENCY ->
