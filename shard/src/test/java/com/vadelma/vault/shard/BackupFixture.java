@@ -33,6 +33,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -69,8 +70,8 @@ final class BackupFixture implements Scheduler {
   ShardReplica replica;
   Predicate<BackupName> isWriteDropped = _ -> false;
 
-  /** The provider that drops every write of the backup, or -1. */
-  int droppingProvider = -1;
+  /** The provider at which every put times out, or -1. */
+  int hangingProvider = -1;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
@@ -114,10 +115,7 @@ final class BackupFixture implements Scheduler {
         random,
         () -> keyring,
         this::getMembership,
-        (node, request, _, callback) ->
-            schedule(
-                LATENCY_NANOS * (1 + random.nextInt(4)),
-                () -> callback.accept(handleRequest(node, request))),
+        this::sendRequest,
         new TinyLfuCache(4096),
         ShardMetrics.NONE,
         ShardObserver.NONE,
@@ -214,6 +212,17 @@ final class BackupFixture implements Scheduler {
     }
   }
 
+  private void sendRequest(
+      StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
+    if (node.provider() == hangingProvider && request instanceof Request.Put) {
+      schedule(timeoutNanos, () -> callback.accept(new Response.Unreachable("timeout")));
+    } else {
+      schedule(
+          LATENCY_NANOS * (1 + random.nextInt(4)),
+          () -> callback.accept(handleRequest(node, request)));
+    }
+  }
+
   private Response handleRequest(StorageMember node, Request request) {
     if (stoppedNodes.contains(node)) {
       return new Response.Unreachable("stopped");
@@ -246,7 +255,7 @@ final class BackupFixture implements Scheduler {
   private boolean handlePut(StorageMember node, Request.Put put) {
     ItemId id = keys.decodeExtentLabel(node.provider(), put.extent());
     if (id.kind() == ItemId.KIND_BACKUP) {
-      if (isWriteDropped.test(BackupName.fromItemId(id)) || node.provider() == droppingProvider) {
+      if (isWriteDropped.test(BackupName.fromItemId(id))) {
         return false;
       } else if (node.id() == 1 && !BackupName.fromItemId(id).isCheckpoint()) {
         logWriteNanos.add(nowNanos);

@@ -94,7 +94,7 @@ class BackupTest {
   @ValueSource(ints = {0, 1, 2, 3})
   void deletesAreHedgedWhilePadsLastAndThenRefused(int provider) throws Exception {
     BackupFixture shard = createLoadedShard();
-    shard.droppingProvider = provider;
+    shard.hangingProvider = provider;
     var outcomes = new ArrayList<Outcome>();
     for (int id = 0; id < RECORD_COUNT; id++) {
       outcomes.add(shard.deleteRecord(id));
@@ -105,7 +105,7 @@ class BackupTest {
         .map(Class::getSimpleName)
         .containsOnly("Deleted", "Refused");
 
-    shard.droppingProvider = -1;
+    shard.hangingProvider = -1;
     recoverShard(shard);
     for (int id = 0; id < RECORD_COUNT; id++) {
       assertThat(shard.fetchRecord(id))
@@ -116,7 +116,7 @@ class BackupTest {
   @Test
   void lostHedgeBeforeAnotherIsReported() throws Exception {
     BackupFixture shard = createLoadedShard();
-    shard.droppingProvider = 0;
+    shard.hangingProvider = 0;
     for (int id = 0; id < 10; id++) {
       shard.deleteRecord(id);
       shard.runFor(Duration.ofMillis(200));
