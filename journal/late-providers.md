@@ -29,3 +29,6 @@ With 1% of requests delayed by 200 ms at 35,000 operations/s, one shard committe
 - Missed at first, and found by `SharesTest`: when a provider's puts hang for good, an early store
   committed, waited for the stalled backup and ended as "outcome unknown" where it used to be refused.
   No page is now proposed early while the backup lags.
+
+The quarter of the pages that close at the late provider now moves to other nodes; see
+[unknown-outcomes.md](unknown-outcomes.md).
