@@ -19,6 +19,15 @@ final class StorageNode {
   /** Whether the node rejected a recent write. It is tried again after a delay. */
   boolean rejectingWrites;
 
+  /** When the first of the puts was sent that have all failed without a reply; null if none. */
+  @Nullable Long putsLostSinceNanos;
+
+  /**
+   * Whether puts were lost for seconds, and the node has not shown since that its write queue
+   * moves. Each round that fails at its provider leaves useless shares at the other three.
+   */
+  boolean hasHungWrites;
+
   /** Whether the node returned a forged share. Reads then prefer its peers. */
   boolean suspect;
 
@@ -72,7 +81,7 @@ final class StorageNode {
   }
 
   boolean acceptsWrites() {
-    return reachable && !rejectingWrites;
+    return reachable && !rejectingWrites && !hasHungWrites;
   }
 
   boolean isSlow() {

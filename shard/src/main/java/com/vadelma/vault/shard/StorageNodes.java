@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -24,8 +26,12 @@ final class StorageNodes {
   private static final long IDLE_PROBE_NANOS = MILLISECONDS.toNanos(1000);
   private static final long UNREACHABLE_PROBE_NANOS = MILLISECONDS.toNanos(100);
   private static final long REJECTION_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  private static final long HUNG_WRITES_NANOS = MILLISECONDS.toNanos(3000);
   private static final int MAX_IDLE_PROBES_PER_TICK = 2;
   private static final int BARRIER_PROBE_NODES = 2;
+
+  /** Unlike a probe, a listing is answered only after the puts that arrived before it. */
+  private static final Request WRITE_QUEUE_PROBE = new Request.ListLabels(new Label(0, 0));
 
   private final LeaderContext context;
   private final PutForwarder forwarder;
@@ -167,6 +173,9 @@ final class StorageNodes {
             node.reachable = false;
             summarizeHealth();
           }
+          if (isPut(request)) {
+            recordPutOutcome(node, response instanceof Response.Reply, sentNanos);
+          }
           callback.accept(response);
         };
     context
@@ -179,6 +188,23 @@ final class StorageNodes {
             response -> context.execute(() -> handler.accept(response)));
   }
 
+  private static boolean isPut(Request request) {
+    return request instanceof Request.Put || request instanceof Request.PutHeader;
+  }
+
+  private void recordPutOutcome(StorageNode node, boolean hasReplied, long sentNanos) {
+    long lostSinceNanos = Objects.requireNonNullElse(node.putsLostSinceNanos, sentNanos);
+    node.putsLostSinceNanos = hasReplied ? null : lostSinceNanos;
+    setHungWrites(node, !hasReplied && context.nanoTime() - lostSinceNanos > HUNG_WRITES_NANOS);
+  }
+
+  private void setHungWrites(StorageNode node, boolean hasHungWrites) {
+    if (node.hasHungWrites != hasHungWrites) {
+      node.hasHungWrites = hasHungWrites;
+      summarizeHealth();
+    }
+  }
+
   private void recordReply(StorageNode node, Request request, Response.Reply reply) {
     node.lastReplyNanos = context.nanoTime();
     node.awaitedSinceNanos = node.lastReplyNanos;
@@ -187,9 +213,7 @@ final class StorageNodes {
         node.state == null || node.state.incarnation() != reply.state().incarnation();
     node.state = reply.state();
     boolean rejected =
-        reply instanceof Response.Rejected
-            && (request instanceof Request.Put || request instanceof Request.PutHeader)
-            && !node.rejectingWrites;
+        reply instanceof Response.Rejected && isPut(request) && !node.rejectingWrites;
     if (rejected) {
       node.rejectingWrites = true;
       context.schedule(
@@ -224,7 +248,7 @@ final class StorageNodes {
     long now = context.nanoTime();
     for (StorageNode node : nodes.values()) {
       boolean due =
-          node.reachable
+          (node.reachable && !node.hasHungWrites)
               ? !context.barrier.hasContacted(node.getProvider(), overdueTicket)
               : now - node.lastProbeNanos > UNREACHABLE_PROBE_NANOS;
       if (due && !node.probing) {
@@ -243,7 +267,16 @@ final class StorageNodes {
   private void probeNode(StorageNode node) {
     node.probing = true;
     node.lastProbeNanos = context.nanoTime();
-    send(node, new Request.Probe(), _ -> node.probing = false);
+    boolean checksWriteQueue = node.hasHungWrites && node.reachable;
+    send(
+        node,
+        checksWriteQueue ? WRITE_QUEUE_PROBE : new Request.Probe(),
+        response -> {
+          node.probing = false;
+          if (checksWriteQueue && response instanceof Response.Reply) {
+            setHungWrites(node, false);
+          }
+        });
   }
 
   void refreshMembership() {

@@ -54,6 +54,26 @@ class DiskSpaceTest {
     assertThat(lowSpaceCount).isPositive();
   }
 
+  @Test
+  void stalledWritesAtOneProviderDoNotFillTheOthers() {
+    startCluster(64);
+    var clients = new SimulatedClients(cluster, recorder, "r");
+    assertThat(clients.storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    clients.startClients();
+    cluster.getProviderNodes(3).forEach(node -> node.stallWrites(SECONDS.toNanos(25)));
+    // The stall takes 3 s to detect, and the backup then writes hedges until its pads are spent.
+    cluster.events.runFor(SECONDS.toNanos(10));
+    long usedBytes = getMaxUsedBytes();
+
+    cluster.events.runFor(SECONDS.toNanos(14));
+
+    assertThat(getMaxUsedBytes()).isLessThanOrEqualTo(usedBytes);
+    clients.stopClients();
+    assertThat(clients.storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    assertThat(clients.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
+    assertThat(HistoryChecker.findViolations(recorder.getHistory())).isEmpty();
+  }
+
   private void startCluster(int minPadPoolSize) {
     var settings = new ShardSettings(4608, 3, 2000, 86_400, 60, minPadPoolSize, 16);
     var scenario =
