@@ -30,6 +30,14 @@ The alternatives below were reasoned through, not built.
 - Two gateways that each restored a shard could read different last batches, and start from different states under one
   Raft index. Only the preferred leader restores; the vote floor keeps the others from being elected.
 
+## Checkpoints under repeated faults
+
+A checkpoint cannot be resumed. At a fixed rate of under 1 MB/s, changes of leader or failed batches that recur faster
+than one checkpoint kept every old backup, so the log grew without bound and tags of deleted records stayed.
+`BackupCheckpointTest` shows it with 30,000 records and a fault every 0.9 s; the earlier rate of 5 MB/s passed. Now each
+aborted checkpoint doubles the rate, up to about that earlier one. A new leader counts the checkpoints in its listings,
+so the directory holds no new state. The first attempt stays slow, because it coincides with a cold cache.
+
 ## Results
 
 `RecoveryTest` kills all gateways under 16 writers and deletes their disks, twice. In one run it lost 3 and 7 stores, the

@@ -2,6 +2,7 @@ package com.vadelma.vault.shard;
 
 import com.vadelma.vault.directory.Snapshot;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,7 +14,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Copies one snapshot of the directory to the providers. Each byte goes to 12 nodes over the link
- * that rounds use, so it sends under 1 MB/s, unless the backup cannot continue without it.
+ * that rounds use, so it sends under 1 MB/s, unless the backup cannot continue without it or {@link
+ * CheckpointPacer} raises the rate.
  */
 final class BackupCheckpoint {
   private static final int TARGET_BATCH_BYTES = 32 << 10;
@@ -21,17 +23,27 @@ final class BackupCheckpoint {
 
   private final LeaderContext context;
   private final BackupExtent extent;
+  private final CheckpointPacer pacer;
   private final BooleanConsumer onComplete;
 
-  private BackupCheckpoint(LeaderContext context, BackupExtent extent, BooleanConsumer onComplete) {
+  private BackupCheckpoint(
+      LeaderContext context,
+      BackupExtent extent,
+      CheckpointPacer pacer,
+      BooleanConsumer onComplete) {
     this.context = context;
     this.extent = extent;
+    this.pacer = pacer;
     this.onComplete = onComplete;
   }
 
   /** Writes the present state to {@code extent}, and tells {@code onComplete} if it is durable. */
-  static void start(LeaderContext context, BackupExtent extent, BooleanConsumer onComplete) {
-    var checkpoint = new BackupCheckpoint(context, extent, onComplete);
+  static void start(
+      LeaderContext context,
+      BackupExtent extent,
+      CheckpointPacer pacer,
+      BooleanConsumer onComplete) {
+    var checkpoint = new BackupCheckpoint(context, extent, pacer, onComplete);
     Snapshot snapshot = context.directory.createSnapshot();
     int pageCapacity = BackupFormat.getPageCapacity(context.settings.pageBytes());
     context
@@ -48,7 +60,7 @@ final class BackupCheckpoint {
 
   private void writeNextBatch(ArrayDeque<byte[]> batches) {
     extent.writeBatch(
-        batches.remove(),
+        takeMergedBatch(batches),
         isDurable -> {
           if (isDurable && !batches.isEmpty()) {
             BackupTail tail = context.backupTail;
@@ -58,6 +70,17 @@ final class BackupCheckpoint {
             onComplete.accept(isDurable);
           }
         });
+  }
+
+  /** The empty batch that ends a checkpoint is never merged. */
+  private byte[] takeMergedBatch(ArrayDeque<byte[]> batches) {
+    var merged = new ByteArrayOutputStream();
+    for (int count = Math.clamp(batches.size() - 1L, 1, pacer.getRateMultiple());
+        count > 0;
+        count--) {
+      merged.writeBytes(batches.remove());
+    }
+    return merged.toByteArray();
   }
 
   /** Returns the snapshot in batches of {@code batchBytes}, followed by the empty one. */

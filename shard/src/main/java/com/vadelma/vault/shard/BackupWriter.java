@@ -1,7 +1,6 @@
 package com.vadelma.vault.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
@@ -47,9 +46,6 @@ final class BackupWriter {
   /** A checkpoint is due after this many pages of log, and twice the pages of the last one. */
   private static final int MIN_LOG_PAGE_COUNT = 256;
 
-  /** Checkpoints take at most a third of the time, and are at least this far apart. */
-  private static final long MIN_REWRITE_DELAY_NANOS = SECONDS.toNanos(2);
-
   private static final long MIN_SEGMENT_LIFETIME_NANOS = MILLISECONDS.toNanos(500);
 
   private record Waiter(long position, Runnable action) {}
@@ -61,6 +57,7 @@ final class BackupWriter {
   private final Proposer proposer;
   private final BackupTail tail;
   private final BackupHedger hedger;
+  private final CheckpointPacer pacer;
   private final HedgeDelay hedgeDelay = new HedgeDelay();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deleteProposals = new ArrayDeque<>();
@@ -79,7 +76,6 @@ final class BackupWriter {
 
   private long batchNanos;
   private boolean isWritingBatch;
-  private boolean isWritingCheckpoint;
 
   /** The position of the last checkpoint that was started. No log segment continues past it. */
   private long boundaryPosition = -1;
@@ -92,7 +88,6 @@ final class BackupWriter {
   /** The last time at which the backup held every change. */
   private long completeNanos;
 
-  private long nextRewriteNanos;
   private long confirmationNanos;
 
   BackupWriter(
@@ -108,6 +103,7 @@ final class BackupWriter {
     this.proposer = proposer;
     tail = context.backupTail;
     hedger = new BackupHedger(context, nodes, keys);
+    pacer = new CheckpointPacer(context.nanoTime());
     inventory.addListener(this::onNodeListed);
   }
 
@@ -118,7 +114,6 @@ final class BackupWriter {
     requiredPosition = tail.getPosition();
     completeNanos = context.nanoTime() - MAX_LAG_NANOS;
     confirmationNanos = context.nanoTime() - CONFIRMATION_PERIOD_NANOS;
-    nextRewriteNanos = context.nanoTime();
     context.repeat(PERIOD_NANOS, this::runTick);
   }
 
@@ -208,7 +203,7 @@ final class BackupWriter {
     if (nodes.isWritable()) {
       closeBadlyPlacedSegment();
       writeLogBatch();
-      if (!isWritingCheckpoint && isCheckpointDue()) {
+      if (pacer.canStartCheckpoint(context.nanoTime()) && isCheckpointDue()) {
         writeCheckpoint();
       }
     }
@@ -345,14 +340,12 @@ final class BackupWriter {
   }
 
   private boolean isCheckpointDue() {
-    long now = context.nanoTime();
     if (checkpoint == null || isInterrupted()) {
-      return now - nextRewriteNanos >= 0;
+      return true;
     }
     long pageCount = liveExtents.stream().mapToLong(BackupExtent::getDurablePageCount).sum();
     long logPageCount = pageCount - checkpoint.getDurablePageCount();
-    return now - nextRewriteNanos >= 0
-        && tail.getPosition() > boundaryPosition
+    return tail.getPosition() > boundaryPosition
         && (logPageCount > Math.max(MIN_LOG_PAGE_COUNT, 2L * checkpoint.getDurablePageCount())
             || checkpoint.isExpired()
             || checkpoint.hasOldKey()
@@ -360,22 +353,21 @@ final class BackupWriter {
   }
 
   private void writeCheckpoint() {
-    isWritingCheckpoint = true;
     context.addCount(ShardMetrics.Counter.BACKUP_CHECKPOINTS, 1);
     boundaryPosition = tail.getPosition();
-    long startNanos = context.nanoTime();
     var extent = new BackupExtent(context, nodes, keys, boundaryPosition, Kind.CHECKPOINT);
+    pacer.onCheckpointStarted(extent.name, context.nanoTime());
     BackupCheckpoint.start(
         context,
         extent,
+        pacer,
         isDurable -> {
           long now = context.nanoTime();
-          isWritingCheckpoint = false;
           if (!isDurable) {
-            nextRewriteNanos = now + CONFIRMATION_PERIOD_NANOS;
+            pacer.onCheckpointFailed(now);
             return;
           }
-          nextRewriteNanos = now + Math.max(MIN_REWRITE_DELAY_NANOS, 2 * (now - startNanos));
+          pacer.onCheckpointCompleted(extent.name, now);
           checkpoint = extent;
 
           liveExtents.removeIf(live -> live.name.position() <= extent.name.position());
@@ -390,6 +382,7 @@ final class BackupWriter {
   }
 
   private void onNodeListed(StorageNode node, Inventory.Listing listing) {
+    pacer.onNodeListed(listing);
     streamNeededExtents().forEach(extent -> extent.checkListing(node, listing));
     BackupExtent current = checkpoint;
     if (current == null
