@@ -219,16 +219,8 @@ final class Inventory {
     }
     var expectedCounts = new Long2IntOpenHashMap();
     var closedExtents = new LongOpenHashSet();
-    List<Extent> extentsToCheck = new ArrayList<>(findExtentsOf(node));
-    if (node.verified) {
-      // The listing may overtake a slow put, whose own answer tells whether the copy is complete.
-      for (Label label : Set.copyOf(node.extentsBeingWritten)) {
-        ItemId id = keys.decodeExtentLabel(node.getProvider(), label);
-        extentsToCheck.removeIf(
-            extent -> id.kind() == ItemId.KIND_DATA && extent.getNumber() == id.sequence());
-      }
-    }
-    for (Extent extent : extentsToCheck) {
+    Set<Label> extentsBeingWritten = Set.copyOf(node.extentsBeingWritten);
+    for (Extent extent : findExtentsOf(node)) {
       expectedCounts.put(extent.getNumber(), extent.getWrittenSlotCount());
       if (extent.getState() != Extent.State.OPEN) {
         closedExtents.add(extent.getNumber());
@@ -240,6 +232,15 @@ final class Inventory {
         response -> {
           nodesBeingListed.remove(node.getId());
           if (response instanceof Response.Extents extents) {
+            // The listing may overtake a slow put, whose own answer tells whether the copy is
+            // complete. That answer says nothing about the shares from before a restart.
+            for (Label label : extentsBeingWritten) {
+              ItemId id = keys.decodeExtentLabel(node.getProvider(), label);
+              if (node.verified && id.kind() == ItemId.KIND_DATA) {
+                expectedCounts.remove(id.sequence());
+                closedExtents.remove(id.sequence());
+              }
+            }
             checkListing(node, decodeListing(node, extents, closedExtents), expectedCounts);
           }
           var deferred = List.copyOf(node.deferredAcknowledgements);
