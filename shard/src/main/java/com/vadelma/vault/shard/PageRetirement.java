@@ -3,10 +3,12 @@ package com.vadelma.vault.shard;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.RecordTag;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,7 +105,10 @@ final class PageRetirement implements PageReader.Listener {
 
   /** Queues the pages whose nodes did not answer, and the next part of the quarantine. */
   void scheduleRetries() {
-    rereadQueue.addAll(unansweredPages);
+    // A page with deferred shares fails later, so the order of failure would show cover reads.
+    var shuffledPages = new LongArrayList(unansweredPages);
+    Collections.shuffle(shuffledPages, context.random);
+    rereadQueue.addAll(shuffledPages);
     unansweredPages.clear();
     quarantinedPages.removeIf(slot -> !context.pages.hasLiveEntry(slot));
     for (int count = Math.min(QUARANTINE_RETRY_PAGES, quarantinedPages.size());
