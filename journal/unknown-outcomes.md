@@ -98,4 +98,8 @@ pads of any extent that may hold uncommitted shares are dropped: after a failed 
 ## Left
 
 - A checkpoint starts again from its beginning when one batch fails.
+- A store that the directory has rejected counts as proposed while it is written again, so an outage in
+  that round leaves it unknown. Refusing it would be safe, but invariant 4 forbids that. The promise check
+  met this with two concurrent stores under one idempotency key; those are now both written.
+- No leakage test covers hedges or resent entries, which a provider can provoke by delaying its puts.
 - With three nodes in a provider, writes have nowhere to move.

@@ -13,7 +13,7 @@ public record IdempotencyKey(long high, int low, long fingerprint) {
   public static final long RETENTION_MILLIS = 300_000;
 
   /** Returns whether {@code other} is the same key, whatever its fingerprint. */
-  boolean hasSameHash(@Nullable IdempotencyKey other) {
+  public boolean hasSameHash(@Nullable IdempotencyKey other) {
     return other != null && high == other.high && low == other.low;
   }
 }

@@ -83,6 +83,11 @@ final class PendingStore implements LargeTransfers.Transfer {
     return pending.finished;
   }
 
+  boolean hasKeyOf(Operation.Store other) {
+    return request.idempotencyKey() != null
+        && request.idempotencyKey().hasSameHash(other.idempotencyKey());
+  }
+
   boolean isFinished() {
     return pending.finished;
   }

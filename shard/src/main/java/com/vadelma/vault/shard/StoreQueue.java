@@ -89,7 +89,10 @@ final class StoreQueue {
     pending.onAbandoned = store::discard;
     QueuedStore previous = latestStores.get(request.tag());
     boolean unconditional = request.precondition().isUnconditional();
-    if (!unconditional
+    if (previous != null && previous.write.hasKeyOf(request)) {
+      // Unwritten, one of the two would be rejected, and could then no longer be refused.
+      store.enqueueStore();
+    } else if (!unconditional
         && !request
             .precondition()
             .allowsWrite(

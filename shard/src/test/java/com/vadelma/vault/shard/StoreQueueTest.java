@@ -73,6 +73,21 @@ class StoreQueueTest {
     assertThat(fixture.fetchRecord(1)).isEqualTo("b".repeat(BODY_LENGTH));
   }
 
+  @Test
+  void concurrentRepetitionIsNotLeftUnknownByAnOutage() {
+    var outcomes = new ArrayList<Outcome>();
+    for (int index = 0; index < STORE_COUNT; index++) {
+      int id = index / 2;
+      fixture.replica.submit(
+          createStore(id, "a", Precondition.NONE, new IdempotencyKey(id, 2, 3)), outcomes::add);
+    }
+    fixture.runFor(Duration.ofMillis(2));
+    fixture.hangingProvider = 0;
+    fixture.runFor(Duration.ofSeconds(4));
+
+    assertThat(outcomes).hasSize(STORE_COUNT).doesNotContain(new Outcome.Unknown());
+  }
+
   private Operation.Store createStore(
       int id, String pattern, Precondition precondition, IdempotencyKey key) {
     return new Operation.Store(
