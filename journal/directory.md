@@ -26,5 +26,8 @@ garbage collection.
 
 The first guess was that looking up about 1,400 extents in a tree would not matter. Loading a
 checkpoint does it for every record in random order, and a hash map halved that time. One giant shard
-misses the memory goal, probably because G1 rounds its 10 MB arrays up to whole regions. Nine gateways
-have 18 shards, so the last row is the one that a full-size cluster sees.
+misses the memory goal, probably because G1 rounds its 10 MB arrays up to whole regions.
+
+Those rows came from a scratch program. `simulation/run directory-cost` replaces it, and uses the
+gateways' ZGC. [docs/scaling.md](../docs/scaling.md#the-directory) has its figures for 32 shards: the memory
+per record is the same, and the collector's longest pause was 0.13 ms.

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -33,7 +34,11 @@ import org.jspecify.annotations.Nullable;
 public final class Benchmark {
   private static final int DEFAULT_MAX_CONNECTIONS = 4096;
   private static final int MAX_ROUTE_CACHE_SIZE = 1 << 26;
-  private static final int STEADY_WINDOW_SECONDS = 10;
+  private static final int STEADY_SAMPLE_SECONDS = 10;
+
+  /** A store of millions of records can grow by a third at under 2% per sample. */
+  private static final int STEADY_WINDOW_SAMPLES = 6;
+
   private static final int TRIAL_WARMUP_SECONDS = 3;
   private static final int STALL_TIMEOUT_SECONDS = 30;
   private static final int PROGRESS_INTERVAL_SECONDS = 5;
@@ -261,19 +266,20 @@ public final class Benchmark {
             seeds,
             Load.closedLoop(options.loadClientCount),
             this::createTraffic);
-    ClusterCounters previous = ClusterCounters.read(monitoringClient);
+    var samples = new ArrayDeque<>(List.of(ClusterCounters.read(monitoringClient)));
     boolean steady = false;
     for (int elapsed = 0;
         !steady && elapsed < options.steadyTimeoutSeconds && !stopRequested.getAsBoolean();
-        elapsed += STEADY_WINDOW_SECONDS) {
+        elapsed += STEADY_SAMPLE_SECONDS) {
       observeSeconds(
-          "saturation, " + previous.storedSlots() + " pages stored",
+          "saturation, " + samples.getLast().storedSlots() + " pages stored",
           driver.getMeasurement(),
-          STEADY_WINDOW_SECONDS,
+          STEADY_SAMPLE_SECONDS,
           List.of());
-      ClusterCounters current = ClusterCounters.read(monitoringClient);
-      steady = current.isSteadySince(previous);
-      previous = current;
+      samples.add(ClusterCounters.read(monitoringClient));
+      steady =
+          samples.size() > STEADY_WINDOW_SAMPLES
+              && samples.getLast().isSteadySince(samples.removeFirst());
     }
     driver.stopAndDrain();
     progress.println(
