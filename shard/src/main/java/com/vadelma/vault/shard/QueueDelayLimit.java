@@ -11,12 +11,17 @@ final class QueueDelayLimit {
 
   private boolean isCongested;
   private long congestedSinceNanos;
+  private long lastBacklogNanos;
 
   /** Call for each operation that reaches the head and has not started. */
   boolean shouldDrop(long arrivalNanos, long nowNanos) {
     long delayNanos = nowNanos - arrivalNanos;
+    // One short delay does not end congestion: a superseding store inherits an older position.
+    isCongested &= nowNanos - lastBacklogNanos < INTERVAL_NANOS;
+    if (delayNanos > MAX_DELAY_NANOS / 2) {
+      lastBacklogNanos = nowNanos;
+    }
     if (delayNanos < MAX_DELAY_NANOS) {
-      isCongested &= delayNanos > MAX_DELAY_NANOS / 2;
       return false;
     }
     if (!isCongested) {

@@ -68,7 +68,7 @@ class FailoverTest {
   }
 
   @ParameterizedTest(name = "fetch share {0}")
-  @CsvSource({"0, 500", "1, 1500"})
+  @CsvSource({"0, 1000", "1, 1800"})
   void goodputHoldsWhenTheLinkIsOverloaded(double fetchShare, int minGoodput) {
     shard.link.outbound.bytesPerSecond = 40e6;
     shard.sendOperations(3000, 4, fetchShare);

@@ -30,7 +30,7 @@ final class LimitedLink implements StorageTransport {
       long now = events.getNowNanos();
       totalBytes += byteCount;
       idleNanos = Math.max(idleNanos, now) + (long) (1e9 * byteCount / bytesPerSecond);
-      events.schedule(ONE_WAY_NANOS + (shareCount == 0 ? 0 : idleNanos - now), onArrival);
+      events.schedule(ONE_WAY_NANOS + idleNanos - now, onArrival);
     }
   }
 
