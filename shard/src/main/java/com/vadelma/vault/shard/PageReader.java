@@ -55,6 +55,16 @@ final class PageReader {
    * any rounds.
    */
   void readShares(int provider, LongCollection slots, Listener listener) {
+    requestShares(provider, slots, listener, 0);
+  }
+
+  /** As {@link #readShares}, for batches so large that the usual delay would hedge them all. */
+  void rereadShares(int provider, LongCollection slots, Listener listener) {
+    requestShares(provider, slots, listener, HedgeDelay.MAX_NANOS);
+  }
+
+  private void requestShares(
+      int provider, LongCollection slots, Listener listener, long minHedgeNanos) {
     if (slots.isEmpty()) {
       return;
     }
@@ -75,7 +85,7 @@ final class PageReader {
         };
 
     new HedgedRead(context, nodes, shares, recordLatency)
-        .start(hedgeDelays.get(provider).getNanos());
+        .start(Math.max(minHedgeNanos, hedgeDelays.get(provider).getNanos()));
   }
 
   /** The read of one page. It takes what it needs at the start: a dead page's extents may go. */

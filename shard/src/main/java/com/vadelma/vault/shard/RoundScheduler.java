@@ -243,7 +243,7 @@ final class RoundScheduler {
       parts.retirement.takeRereads(selector.getBatch(), getReadRoom());
       selector.reportBatch();
       for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
-        parts.reader.readShares(provider, selector.getBatch(), parts.retirement);
+        parts.reader.rereadShares(provider, selector.getBatch(), parts.retirement);
       }
     }
   }
