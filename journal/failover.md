@@ -33,13 +33,104 @@ division's monitor, and waits 5 s for appenders that want that monitor. The caus
 duration; no thread dump was taken. `FollowerAppender.stopAsync` no longer waits.
 
 **A cold process.** In a loop by themselves, the ciphers took 286 ms for a process's first 1,000 pages, and 13 ms after
-`CipherWarmUp`. Followers also keep their connections to the providers open. The take-back was not measured again.
+`CipherWarmUp`. Followers also keep their connections to the providers open.
 
-## Still missed
+## The successor's load
 
-On separate machines with full-size shards, fetches that missed the cache stalled for up to 6 s after the loss of a
-gateway, and stores for 2 to 3 s. The new leader's pool refill and its backup checkpoint share one link; neither was
-isolated as the cause.
+### What the full-size run showed
+
+After the loss of a gateway, misses stalled for up to 6 s and 0.5 to 1% of all requests stayed refused. The machines'
+counters showed two different causes.
+
+- After the destroyed machine, two groups were left with one follower, the same one, and its steal time rose to 45 to 53%.
+  Nearly all their requests took over 50 ms, even at a tenth of the load, while their provider writes were fast.
+  Nothing below changes that; five replicas should.
+- In two other failovers the successor's sending stayed at 150 to 180 MB/s, and up to 46% of its fetches took over a second,
+  in one case still after 10 minutes. A backup checkpoint alone sent 56 MB/s.
+
+### Reproduction
+
+`FailoverFixture` ran one shard in virtual time: 1.9 million records, space factor 2, 3,300 fetches and stores a second
+with the `hospital` keys, and a 4 ms round trip. The link has one queue in each direction. A warm shard sends about 80 MB/s
+at a p99 of 20 ms. CPU time and the election are not modelled. Each cell is one run, and gives the p99 in ms and the
+failed share, by seconds since the new leader started.
+
+| Link, MB/s | Build | 0 to 2 | 2 to 5 | 5 to 15 | 15 to 30 |
+| --- | --- | --- | --- | --- | --- |
+| 160 | Before | 903 | 252 | 164 | 44 |
+| | After | 174 | 41 | 37 | 34 |
+| 110 | Before | 1,557 | 1,285 | 1,350 | 1,145 |
+| | After | 629 | 883 | 170 | 49 |
+| | Only the new refill | 1,169 | 9% | 17% | 8% |
+| | After, without window and head drop | 483 | 572 | 58 | 48 |
+| 90 | Before | 17% | 52% | 48% | 46% |
+| | After | 960 | 4.9% | 0.9% | 70 |
+| | After, without the deferred sweep | 4.7% | 22% | 9.2% | 2.4% |
+| | After, without the paced checkpoint | 3.3% | 5.1% | 2.1% | 90 |
+| | After, without the head drop | 956 | 4.4% | 6.3% | 1,090 |
+| | After, without the window | 787 | 1.7% | 0.3% | 3.8% |
+
+The "after" rows precede the last change to the refill's hedges, and the decoy reads of [unlinkability.md](unlinkability.md).
+
+| Cause | Change |
+| --- | --- |
+| The refill sent 2,000 pages at once, before any read for a client. The hedge delay started at 6 ms, so each was read three times. | `PoolRefill` reads 32 at a time beside the clients' reads, and hedges after 200 ms. With a 15 MB/s inbound link, at most 12 of the first 30 requests succeeded; now all do, in 183 ms (1,021 with the usual hedge delay). |
+| The sweep keeps pace with writes, so each extra miss of a cold cache cost sweep work too. | For two minutes a new leader lets it fall behind by 2% while 64 slots are in flight. This was the largest gain. |
+| Each checkpoint, periodic ones included, took 56 MB/s of the link. | About 10 MB/s. Checkpoints then never finished if leaders changed often enough, so `CheckpointPacer` speeds up after unfinished ones. |
+| 512 slots in flight queued for up to 0.7 s. Reads behind them exceeded the longest hedge delay, and were all tripled. | `WriteWindow` keeps 0.2 s in flight. |
+| In a full queue each operation started just before its timeout. | `QueueDelayLimit` drops at the head. |
+
+The last two only matter on a saturated link, and at 110 MB/s the run without them was better. With 3,000 small stores a
+second on 40 MB/s, 125 succeeded without either, 425 with the window, 628 with the head drop and 1,560 with both.
+
+Wrong guesses:
+
+- The refill was the main suspect, but fixing it alone turned slow requests into failed ones.
+- The first link model let reads overtake writes, and then the head drop showed no gain. It also had a bug: one
+  superseding store, whose delay is short, ended the congestion, so no store was ever dropped.
+- Loading the pad pool takes 40 to 100 ms of CPU time, and freezing the checkpoint 5 ms. Both stay.
+- A cold cache does not cost 2.5 times as much for long. With the checkpoint, the shard sent twice its usual bytes for 2 s, 1.6 times
+  until 15 s, and 1.4 times until 30 s.
+
+### Standbys, and a cold JVM
+
+With as many shards as gateways, some gateway must lead two after a loss. Gateways beyond the number of shards now join up
+to six groups each and take over. A chain of transfers around the ring to one spare was rejected unbuilt, since each step
+empties another cache. So were warm caches on followers: they count against the 5% of memory, and a standby has the
+whole link, as in the 160 MB/s rows.
+
+A standby, like a restarted gateway, has never run a leader's code. `LeaderWarmUp` runs 15,000 operations on a shard in
+memory, once the process follows one with 50,000 records. A local cluster had 3 shards on 4 gateways, a 3 to 4.5 ms round
+trip, 9,900 operations/s on 150-byte records, and no retries. Each cell is one run.
+
+| Longest successful request | Without the warm-up | With it |
+| --- | --- | --- |
+| SIGSTOP of a leader | 2.8 s (1.2 million records) | 1.6 s (600,000) |
+| The restarted gateway takes its shard back (600,000) | 2.3 s | 1.3 s |
+
+With it, the p99 was as before within 5 s of the stop. No take-back failed a request. The stop failed 2,343: those sent
+or forwarded to the silent gateway before it was noticed. The HTTP and storage transport code is still cold.
+
+Routers now wait up to 6 s for a planned transfer, which the former leader announces in its heartbeats.
+
+## Retry storms
+
+One shard on a local cluster, 2 KiB stores over HTTP/2 in a closed loop, with all traffic through one 200 MB/s `tbf`
+queue. Stores a second, one 10 s run each. The builds also differ in the first version of the changes above, and the
+mechanisms were not timed apart.
+
+| Clients | Before | After |
+| --- | --- | --- |
+| 1,500, none refused | 4,823 | 4,817 |
+| 20,000 that repeat at once | 1,466 | 3,645 |
+| 20,000 with the client's retries | 954 | 2,794 |
+
+A small body is on the wire before any refusal can stop it, so the gateway delays refusals beyond 500 a second and thread,
+and the client has a retry budget. Large bodies are refused from their headers, and the client cancels the upload; that was
+tested but not timed. Goodput still falls by a quarter to two fifths.
+
+`computeTag` takes about 0.7 µs for its two HMACs, against 280 µs of gateway CPU time per operation. One HMAC would need
+a new tag format, so both stay.
 
 ## Two contended cores
 
@@ -49,7 +140,7 @@ The tests ran under `taskset` on two cores of a machine with a load average of 1
 | --- | --- |
 | `FaultSuiteTest` | isolated-leader hung because of the test's own proxy. It scanned `/proc` once per connection on the carriers of its virtual threads, so all proxies stalled, and each timeout opened another connection. One scan now serves all connections. The suite passed in 541 s. |
 | `AvailabilityTest` | Passed in 250 s. The JIT compilers of its JVMs were the largest user of CPU time. |
-| `DrainTest` | **Failed.** A gateway that had just started took 1.6 s to win the election of a transfer, and then lost the leadership again. A client without retries was refused, since routing gives up after 1.75 s. Not fixed. |
+| `DrainTest` | **Failed.** A gateway that had just started took 1.6 s to win the election of a transfer, and then lost the leadership again. A client without retries was refused, since routing gave up after 1.75 s. Routers now wait for a transfer. |
 | 24 groups in one process | The stall of 90 s that was seen once did not recur in 16 starts and 32 failovers, which took 1.0 to 1.6 s. |
 
 A new test of `recover` with five replicas, `--shard` and `--accept-damage` found that a refusal for one bundle left
