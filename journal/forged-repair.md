@@ -11,7 +11,8 @@ valid checksum could be copied. The cluster then reported full redundancy with o
 | Read from one more source than needed, and skip shares on which the sources disagree | Spreads nothing, but restores nothing either: the directed test still failed for k = 1, 2 and 4. |
 | The same, and the leader then makes the extent urgent for the sweep | Chosen. The sweep authenticates and rewrites the pages in write order, and finds the node at fault. |
 
-With three copies, repair now reads twice the bytes inside the provider. One forged share can cause a
+With three copies, repair then sent twice the bytes inside the provider, until the second source
+sent only digests ([repair.md](repair.md)). One forged share can cause a
 sweep of everything older than its extent, as a key rotation does.
 
 The test has one node of each provider forge, wipes a second, waits, stops a third and reads every

@@ -55,3 +55,34 @@ In these runs live chunks took 31 times the record bytes, and files 36 to 40 tim
 An entry in the relocation pool pins its extent, and its deadline counts written pages, so it never ended on an idle
 shard. Entries now leave once the pages behind the sweep exceed those allowed ahead of it. `IdleShardTest` ends with
 1,473 pages without that rule, and with fewer than 640 with it.
+
+## A third deadlock
+
+The regression test for the thin margin failed at once. In the simulation, a store was loaded until it was refused and
+then read three times, on nodes of 16, 32 and 64 MiB. Extents were released every 50 ms and deleted after the next
+backup batch, and the fetches wrote more than the reserve in that time. The backup could then not be written, so
+released extents stayed for good. A delayed backup could do the same to a large node.
+
+| While a provider is low on space | Deadlocks in 7 runs | Peak use at 32 and 64 MiB |
+| --- | --- | --- |
+| As before | 4 | 100% |
+| Rounds wait for pending deletions | 5 | 100% |
+| **The same, and extents are released at once** | 0 | 89–93% |
+| The same, and swept entries leave the relocation pool at once | 0 | 90–93% |
+
+A node of 16 MiB still touched 100% in one run, and recovered. A disk that something else fills still needs added space.
+
+## Low on space while idle
+
+A fault run left its nodes at 80% full and just below their reserve for 120 s, until records were deleted. An idle shard
+swept only a backlog of over 1,024 pages, and the budget asks for just 4% less than is stored. The simulation reached
+the same state at 81% full. While space is low, an idle shard now sweeps any backlog. The watched node was still low
+after 5 idle seconds in about half of the trials before, and in 9 of about 140 after. Those 9 were not traced; the rule
+does not apply to one low node of three.
+
+## Shares of failed rounds
+
+Nodes whose disks hang still answer probes, so the shard kept sending rounds, and the other three providers kept their
+shares. In 90 simulated seconds a healthy node grew from 2 to 34 MiB. A node that has answered no put for 3 s now counts
+as unwritable until it answers a listing, and the same node stays under 3 MiB. A node that answers listings but drops
+puts still causes the growth.

@@ -63,6 +63,7 @@ was 1.067: surviving extents are copied again each time their new neighbours die
 **No index file and no tombstones.** Recovery reads only chunk headers. For 6 million shares in 300,000
 chunks, with 8-byte shares and a warm cache, it took 12 s of CPU on a loaded machine and 237 MB of
 heap. A cold 25 GB node adds 300,000 random reads, about 5 s at the rate above; that was not run.
+That estimate was wrong: see [segment summaries](#segment-summaries).
 Leaders delete orphans anyway, for rolled-back disks, so tombstones would be a second mechanism.
 
 ## Bugs found
@@ -90,3 +91,28 @@ the oldest free file first, and so none reached the age at which it is unlinked.
 The cleaner now unlinks the files that stayed free for a whole 10 s window. The same run, with 25 s of
 load between restarts, gave 3,649, 3,841, 4,033 and 3,841 MiB. The gateways held 81 to 212 MiB, mostly
 Raft logs, which are cut at 64 MiB per replica.
+
+That removal zeroed a 16 MiB file every 500 ms: up to 400 MB/s from twelve nodes, on a disk that
+sustains 425 to 570 MB/s. It now zeroes 2 MiB/s per node and syncs every MiB, not every four. The
+effect on latency was not timed.
+
+## Segment summaries
+
+A one-core node with 23 GB took 53 s to restart. The guess was that it verified shares, but it read only
+headers: 12 KiB for each chunk of about 60 KB. The kernel's readahead (8 MiB here) multiplied that.
+
+Recovery of 4.9 million shares in 22.8 GB, on one core of the development machine with a cold page cache:
+
+| Design | Reads | Read from disk | Time |
+| --- | --- | --- | --- |
+| Every header, one run | 392,000 | 12.9 GB | 17.0 s |
+| **A summary per segment and one header per MiB**, two runs | 27,000 | 0.23 GB | 4.7 and 4.0 s |
+
+The machine that took 53 s was not measured again. Direct I/O was not built: it ends the readahead, but
+keeps 370,000 disk requests. A separate index file was rejected, because a segment could be truncated or
+rolled back without it.
+
+The summary is part of a segment's last commit and takes 0.5% of it. Recycling or erasing in place must
+first invalidate it, at one more sync. Missing, truncated and rolled-back files are still found at the
+start, and so is a damaged range of over 1 MiB plus a chunk. A smaller range that covers a header used to be
+found at the start too. It is now found by the scrub's header pass, within 3 minutes for 23 GB.

@@ -105,6 +105,7 @@ public final class ProviderNode implements Closeable {
       resources.addLast(requestLog);
     }
     startListener(config, network, tls, service, requestLog);
+    new PeerPathWarmUp(network, tls, config).start();
     LOG.info(
         "Node {} of provider {} listens on {}:{} after {} ms",
         config.name(),
