@@ -74,6 +74,18 @@ An earlier run, without the warm-up, killed a node in all four providers, with a
 user-space tunnel that added 3 ms. The 32 remaining nodes took 10 of the 16 cores, and 45% of the requests
 took over 250 ms during the 25 s of repair. The old code was not run that way.
 
+## On one-core machines
+
+One run had 6 nodes of 10 GB per provider, 4 shards and 13,126 operations/s, without the warm-up. One
+machine of each provider was destroyed. No request failed, and three copies were back after 253 s. But
+**the p99 was 83–103 / 74–117 ms while copying**, against 42 / 49–54 before.
+
+The busiest sources ran out of CPU: they were 2 to 10% idle, not about 48%, with up to 23% steal time.
+With six nodes they were also targets, and wrote about 10 MB/s more than before; with 48 they would not.
+Reads cannot avoid them, since a third of the lost extents have only the two nearest neighbors left.
+A lower limit would help, but at 23 GB the model needs over 16 MiB/s to end within 10 minutes. A limit
+that follows the node's idle time was not built.
+
 ## Smaller changes, not timed alone
 
 - Adjacent shares are read from disk at once, also by the scrub and by compaction.
