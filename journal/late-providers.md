@@ -32,3 +32,21 @@ With 1% of requests delayed by 200 ms at 35,000 operations/s, one shard committe
 
 The quarter of the pages that close at the late provider now moves to other nodes; see
 [unknown-outcomes.md](unknown-outcomes.md).
+
+## What an early page tells the late provider
+
+In virtual time, one provider withheld its put replies for 60 ms, 100 times. Of 2,000 stores sent in the
+first 20 ms, it held the closing share of 495, and none of those was answered during the delay. Of the
+other 1,505, 1,491 were. So a provider that also times clients learns where a store closed, 99.3% of the time.
+
+The test "Store time, knowing the closing provider" measures what that is worth. For the stores that close
+there, the provider names the label 0.17 of the time on a quiet shard (chance 0.12), and 0.25, 0.19 and 0.09 at 15, 30
+and 100 operations per round (chance 0.12, 0.09, 0.03). That is four times the passive score, so it names no more
+labels; it learns which quarter of its guesses to keep. It could not be hidden by a delay, since the provider
+chooses how long it waits.
+
+| Option | Verdict |
+| --- | --- |
+| No early pages | Four times the slow stores, which misses the goal above. |
+| Write every store of a late round again, closing elsewhere | Not built. The provider could then force its share to be a pad, and each late round is written twice. |
+| State it in `docs/security.md` | Chosen. |

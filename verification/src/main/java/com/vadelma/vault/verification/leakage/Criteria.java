@@ -186,6 +186,7 @@ final class Criteria {
       rows.add(createLoadRow(TWO_TIMES, Scale.FULL, load, 0.33));
       rows.add(createLoadRow(RETIRED_LABELS, Scale.FULL, load, 0.12));
       rows.add(createLoadRow(POPULAR_RECORDS, Scale.FULL, load, 0.35));
+      rows.add(createLoadRow(VERSIONS, Scale.FULL, load, 0.05));
       rows.add(createLoadRow(SPREAD_FRAGMENTS, Scale.FULL, load, 0.05));
       for (LinkingTest test :
           List.of(
