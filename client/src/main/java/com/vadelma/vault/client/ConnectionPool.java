@@ -111,10 +111,10 @@ final class ConnectionPool {
     }
   }
 
-  /** Fails the attempts that their callers will repeat at another gateway. */
-  void abortRetriedExchanges() {
+  /** Fails the attempts that need not wait any longer for this silent gateway. */
+  void abortSilentExchanges() {
     for (Exchange exchange : List.copyOf(outstandingExchanges)) {
-      if (exchange.isRetried.getAsBoolean()) {
+      if (exchange.mayAbort.getAsBoolean()) {
         abortExchange(exchange, "the gateway is silent");
       }
     }

@@ -24,8 +24,8 @@ final class Exchange {
   /** Aborts the transfer. Null until the request is handed to a connection. */
   @Nullable Runnable abortAction;
 
-  /** Whether the caller repeats the request at another gateway if this attempt fails now. */
-  BooleanSupplier isRetried = () -> false;
+  /** Whether the attempt should fail now, ahead of its timeout, if its gateway is silent. */
+  BooleanSupplier mayAbort = () -> false;
 
   boolean timedOut;
 

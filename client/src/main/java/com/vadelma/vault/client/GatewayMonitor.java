@@ -57,7 +57,7 @@ final class GatewayMonitor {
       }
       if (silentTickCount >= ABORT_AFTER_TICKS
           && gateways.stream().anyMatch(other -> other.reachable)) {
-        transport.abortRetriedExchanges(gateway);
+        transport.abortSilentExchanges(gateway);
       }
       if (!probeInFlight[index]
           && (index == routingSource

@@ -53,7 +53,8 @@ final class RetryingCall {
   private void sendAttempt() {
     gatewayIndex = router.chooseGateway(request, gatewayIndex);
     var exchange = new Exchange(request, expectedResponseBytes);
-    exchange.isRetried = this::hasTimeForRetry;
+    boolean isSentToLeader = router.findLeader(request.recordId()) == gatewayIndex;
+    exchange.mayAbort = () -> hasTimeForRetry() || (isSentToLeader && isLeaderReplaced());
     transport
         .send(gatewayIndex, exchange)
         .whenComplete(
@@ -106,6 +107,11 @@ final class RetryingCall {
     return seconds != null && seconds.matches("[0-9]{1,6}")
         ? TimeUnit.SECONDS.toNanos(Long.parseLong(seconds))
         : 0;
+  }
+
+  private boolean isLeaderReplaced() {
+    int leaderIndex = router.findLeader(request.recordId());
+    return leaderIndex >= 0 && leaderIndex != gatewayIndex;
   }
 
   private boolean hasTimeForRetry() {

@@ -70,7 +70,8 @@ final class Router {
     }
   }
 
-  private int findLeader(@Nullable String id) {
+  /** Returns the index of the gateway that leads the shard of {@code id}, or -1 if unknown. */
+  int findLeader(@Nullable String id) {
     int[] leaders = leaderByShard;
     if (id == null || leaders.length == 0 || shardCache.length == 0) {
       return -1;

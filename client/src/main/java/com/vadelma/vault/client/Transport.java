@@ -88,11 +88,11 @@ final class Transport implements AutoCloseable {
     return exchange.result;
   }
 
-  void abortRetriedExchanges(Gateway gateway) {
+  void abortSilentExchanges(Gateway gateway) {
     forEachPool(
         pool -> {
           if (pool.gateway == gateway) {
-            pool.abortRetriedExchanges();
+            pool.abortSilentExchanges();
           }
         });
   }

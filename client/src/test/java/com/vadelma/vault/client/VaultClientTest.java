@@ -196,18 +196,49 @@ class VaultClientTest {
 
   private void assertRoutesToLeader(String routing, String id) throws Exception {
     try (var leader = new MockGateway(authority)) {
-      gateway.routing = routing.replace("URL", leader.getUrl().toString());
-      leader.routing = gateway.routing;
-      openClient(config -> config, gateway, leader);
-      // Random choices reach 40 in a row once in a trillion times; the test's timeout bounds this.
-      while (leader.recordRequests.size() < 40) {
-        client.put(id, BODY);
-        if (!gateway.recordRequests.isEmpty()) {
-          gateway.recordRequests.clear();
-          leader.recordRequests.clear();
-        }
-      }
+      openClientAndLearnLeader(leader, routing, id);
+
       assertThat(gateway.recordRequests).isEmpty();
+    }
+  }
+
+  private void openClientAndLearnLeader(MockGateway leader, String routing, String id)
+      throws IOException {
+    gateway.routing = routing.replace("URL", leader.getUrl().toString());
+    leader.routing = gateway.routing;
+    openClient(
+        config -> config.disableRetries().setAttemptTimeout(Duration.ofHours(1)), gateway, leader);
+
+    // Random choices reach 40 in a row once in a trillion times; the test's timeout bounds this.
+    while (leader.recordRequests.size() < 40) {
+      client.put(id, BODY);
+      if (!gateway.recordRequests.isEmpty()) {
+        gateway.recordRequests.clear();
+        leader.recordRequests.clear();
+      }
+    }
+  }
+
+  @Test
+  void callWithoutRetriesFailsOnceItsSilentLeaderIsReplaced() throws Exception {
+    try (var leader = new MockGateway(authority)) {
+      String routing = "{\"leaders\": [null, \"URL\"]}";
+      openClientAndLearnLeader(leader, routing, "a");
+      leader.handler =
+          _ -> {
+            leader.probeHandler = _ -> {};
+            gateway.routing = routing.replace("URL", gateway.getUrl().toString());
+          };
+
+      assertThatThrownBy(
+              () -> {
+                // A slow mock is avoided for a moment, so the first store may go elsewhere.
+                while (true) {
+                  client.put("a", BODY);
+                }
+              })
+          .isInstanceOf(OutcomeUnknownException.class)
+          .hasMessageContaining("silent");
     }
   }
 
