@@ -24,6 +24,11 @@ final class RoundDelay {
             COMMIT_TIME_FRACTION * nanos, (double) minNanos, (double) MAX_MULTIPLE * minNanos));
   }
 
+  /** Returns whether the delay is at least one and a half times the configured one. */
+  boolean isLengthened() {
+    return getNanos() >= minNanos + minNanos / 2;
+  }
+
   long getNanos() {
     return (long) delay.getMean();
   }

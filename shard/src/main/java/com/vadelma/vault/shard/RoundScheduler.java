@@ -26,6 +26,9 @@ final class RoundScheduler {
   /** The floor while a large record moves. Its cover per fragment is the same, in fewer rounds. */
   static final int BULK_FLOOR_PAGES = GROUP_PAGES * MAX_FRAGMENTS_PER_ROUND;
 
+  /** While rounds are far apart, one is padded up to this size to spare a store another round. */
+  private static final int MAX_PADDED_ROUND_PAGES = 3 * GROUP_PAGES;
+
   private static final int QUIET_BULK_FRAGMENTS = 32;
   private static final int BUSY_BULK_FRAGMENTS = 256;
   private static final int FULL_ROUND_PAGES = 64;
@@ -289,6 +292,16 @@ final class RoundScheduler {
     }
   }
 
+  /**
+   * Returns how many pages a round may add so that a record of a few fragments needs fewer rounds.
+   * Relocations that are written early cost nothing; see journal/round-latency.md for padding.
+   */
+  private int countAllowedExtraPages(int expectedPages, int maxPages) {
+    int paddedPages =
+        context.roundDelay.isLengthened() ? Math.min(maxPages, MAX_PADDED_ROUND_PAGES) : 0;
+    return Math.max(parts.pool.getEarlyPages(), paddedPages - expectedPages);
+  }
+
   private int sendWrites(int floor, boolean quiet, OpenExtent target) {
     int windowSlots = window.getLimitSlots() - parts.committer.getSlotsInFlight();
     int maxSlots = Math.min(target.getFreeSlots(), Math.min(MAX_ROUND_PAGES, windowSlots));
@@ -298,16 +311,15 @@ final class RoundScheduler {
     int maxPages = Math.min(maxSlots - reservedPadSlots, parts.padPool.getAvailablePages());
     // Relocation gets up to three quarters of a round, so that stores cannot starve reads.
     int relocationPages = Math.min(parts.pool.getExcessPages(), maxPages * 3 / 4);
-    // Relocations that are written early let a record of a few fragments finish in fewer rounds.
-    int earlyPages = quiet || floor == 0 ? 0 : parts.pool.getEarlyPages();
     int expectedPages = parts.stores.estimatePages() + relocationPages;
-    int fragmentQuota = computeFragmentQuota(Math.max(floor, expectedPages + earlyPages));
+    int extraPages = quiet || floor == 0 ? 0 : countAllowedExtraPages(expectedPages, maxPages);
+    int fragmentQuota = computeFragmentQuota(Math.max(floor, expectedPages + extraPages));
     var pages = new ArrayList<PageDraft>();
     var packer =
         new StorePacker(pages, context.pageCapacity, maxPages - relocationPages, relocationPages);
     int recordCount = parts.stores.fillPages(packer, fragmentQuota);
     int minPages =
-        earlyPages > 0 && context.isEnabled(Mechanism.FRAGMENT_SPREADING)
+        extraPages > 0 && context.isEnabled(Mechanism.FRAGMENT_SPREADING)
             ? Math.max(floor, GROUP_PAGES * parts.stores.getMaxSuppliedFragments())
             : floor;
     pages.forEach(parts.pool::fillPage);

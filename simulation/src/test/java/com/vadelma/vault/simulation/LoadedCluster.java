@@ -17,10 +17,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * One simulated shard with a mean round trip of 4 ms, under the hospital mix in an open loop and
- * without retries. Pages and records have about a quarter of their default size.
+ * One simulated shard under the hospital mix in an open loop and without retries. Pages and records
+ * have about a quarter of their default size.
  */
 final class LoadedCluster {
+  private static final int DEFAULT_ROUND_TRIP_MILLIS = 4;
   private static final int OPERATIONS_PER_SECOND = 3300;
   private static final int RECORD_COUNT = 3000;
   private static final int HOT_RECORD_COUNT = 60;
@@ -42,6 +43,10 @@ final class LoadedCluster {
 
   /** Starts the cluster and stores the records. */
   LoadedCluster(long seed, int nodesPerProvider) {
+    this(seed, nodesPerProvider, DEFAULT_ROUND_TRIP_MILLIS);
+  }
+
+  LoadedCluster(long seed, int nodesPerProvider, int roundTripMillis) {
     var scenario =
         new Scenario(
             Scenario.Kind.SURVIVABLE_FAULTS,
@@ -51,7 +56,7 @@ final class LoadedCluster {
             RECORD_COUNT,
             0,
             RECORD_COUNT / 10,
-            MILLISECONDS.toNanos(2),
+            MILLISECONDS.toNanos(roundTripMillis) / 2,
             0);
     cluster = new SimulatedCluster(seed, _ -> scenario);
     random = cluster.random.split();
