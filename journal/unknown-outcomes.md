@@ -95,6 +95,18 @@ wrong 8. Its lost pads stayed in the pool, where they could have made an acknowl
 Comparing digests would cost a new leader about two million label computations at full size. Instead the
 pads of any extent that may hold uncommitted shares are dropped: after a failed round, and at a new epoch.
 
+## Outages after a key rotation
+
+The promise check stopped a provider 0.8 s after a rotation and got 19 unknown outcomes. In virtual time,
+135 outages within a second of a rotation gave 48 for deletes and 19 for stores, from two causes:
+
+- Hedge pads of the old key were unusable at once. They now serve until new ones are durable, and the
+  checkpoint that releases the old key waits for that.
+- The sweep fenced extents whose pads were in rounds in flight. The directory rejected those stores, which
+  could then not be refused. The leader now rewrites such a page without proposing its stores.
+
+The same 135 outages then gave none.
+
 ## Left
 
 - A checkpoint starts again from its beginning when one batch fails.

@@ -76,6 +76,14 @@ final class BackupHedger {
     return countUnusedPads() >= getTargetPadCount() / 2;
   }
 
+  /** Returns whether a later hedge may take pads whose labels need an old key generation. */
+  boolean hasPadsOfOldKey() {
+    return padExtents.stream()
+        .anyMatch(
+            pads ->
+                pads.extent.hasOldKey() && (pads.isBeingWritten || !pads.unusedSlots.isEmpty()));
+  }
+
   /** Discards the pads that nothing after {@code durablePosition} needs, and writes new ones. */
   void renewPads(long durablePosition) {
     int intactCount =
@@ -174,10 +182,8 @@ final class BackupHedger {
     return slots;
   }
 
-  /** The directory does not record the key generation of pads, so an old one may be retired. */
   private Stream<PadExtent> streamUsablePads() {
-    return padExtents.stream()
-        .filter(pads -> !pads.extent.hasOldKey() && pads.extent.hasCompleteQuorums());
+    return padExtents.stream().filter(pads -> pads.extent.hasCompleteQuorums());
   }
 
   private int countUnusedPads() {

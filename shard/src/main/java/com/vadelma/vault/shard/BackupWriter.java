@@ -340,6 +340,10 @@ final class BackupWriter {
   }
 
   private boolean isCheckpointDue() {
+    // A checkpoint lets older keys be retired, so no hedge after it may need them.
+    if (hedger.hasPadsOfOldKey()) {
+      return false;
+    }
     if (checkpoint == null || isInterrupted()) {
       return true;
     }

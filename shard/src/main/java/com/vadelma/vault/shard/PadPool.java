@@ -3,6 +3,8 @@ package com.vadelma.vault.shard;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Slots;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +24,10 @@ final class PadPool {
   private final LeaderContext context;
   private final Inventory inventory;
   private final List<PadQueue> pads = new ArrayList<>();
+
+  /** The extents with unused pads whose fence is proposed and not yet applied. */
+  private final LongSet extentsBeingFenced = new LongOpenHashSet();
+
   private final boolean enabled;
   private long slotCount;
   private int targetSize;
@@ -122,8 +128,26 @@ final class PadPool {
     return enabled ? pads.get(provider).removeFirst() : pageSlot;
   }
 
-  /** Notes that a fence or a degraded extent has made some pads unusable. */
-  void invalidatePads() {
+  /** The pool keeps the pads for now: the round that is being built has counted on them. */
+  void onFenceProposed(Extent extent) {
+    if (extent.getWrappedSeed() != null) {
+      extentsBeingFenced.add(extent.getNumber());
+    }
+  }
+
+  void onFenceApplied(long extentNumber) {
+    hasUnusablePads |= extentsBeingFenced.remove(extentNumber);
+  }
+
+  /** Returns whether the directory would accept a page with this pad if it were proposed now. */
+  boolean isUsable(long slot, int provider) {
+    long extentNumber = Slots.getExtentNumber(slot);
+    return context.pages.hasUnusedPad(slot, provider)
+        && !extentsBeingFenced.contains(extentNumber)
+        && !inventory.isDegraded(extentNumber, provider);
+  }
+
+  private void invalidatePads() {
     hasUnusablePads = true;
   }
 
@@ -132,12 +156,7 @@ final class PadPool {
     long oldestSlot = Slots.of(context.pages.getNextExtentNumber(), 0) - MAX_PAD_DISTANCE;
     for (int index = 0; index < pads.size(); index++) {
       int provider = index;
-      pads.get(provider)
-          .removeSlotsIf(
-              slot ->
-                  slot < oldestSlot
-                      || !context.pages.hasUnusedPad(slot, provider)
-                      || inventory.isDegraded(Slots.getExtentNumber(slot), provider));
+      pads.get(provider).removeSlotsIf(slot -> slot < oldestSlot || !isUsable(slot, provider));
     }
   }
 }

@@ -168,7 +168,10 @@ final class RoundCommitter {
       for (int index = 0; !finished && index < slots.size(); index++) {
         SentSlot sent = slots.get(index);
         long[] shareSlots = sent.shareSlots();
-        if (shareSlots != null && isUnsettled(index) && isPageDurable(sent.slot(), shareSlots)) {
+        if (shareSlots != null
+            && isUnsettled(index)
+            && isPageDurable(sent.slot(), shareSlots)
+            && !hasUnusablePad(sent)) {
           settledPages.set(index);
           context.addCount(Counter.EARLY_PAGES, 1);
           proposer.requireEntry();
@@ -209,7 +212,7 @@ final class RoundCommitter {
         } else {
           slotsInFlight--;
         }
-        if (usable && !hasDegradedShare(sent.shareSlots())) {
+        if (usable && !hasUnusablePad(sent)) {
           entries.forEach(entry -> entry.onPageDurable(sent.slot()));
         } else {
           entries.forEach(OutgoingEntry::onPageFailed);
@@ -232,9 +235,11 @@ final class RoundCommitter {
     }
   }
 
-  private boolean hasDegradedShare(long @Nullable [] shareSlots) {
+  private boolean hasUnusablePad(SentSlot sent) {
+    long[] shareSlots = sent.shareSlots();
     for (int provider = 0; shareSlots != null && provider < PROVIDERS; provider++) {
-      if (inventory.isDegraded(Slots.getExtentNumber(shareSlots[provider]), provider)) {
+      if (shareSlots[provider] != sent.slot()
+          && !padPool.isUsable(shareSlots[provider], provider)) {
         return true;
       }
     }

@@ -200,14 +200,13 @@ final class Sweeper {
     Extent extent = first;
     while (extent != null && extent.getState() == State.CLOSED) {
       uncommittedFences++;
-      boolean hasUnusedPads = extent.getWrappedSeed() != null;
+      long number = extent.getNumber();
+      padPool.onFenceProposed(extent);
       proposer.enqueue(
-          new Command.AdvanceExtent(extent.getNumber(), State.FENCED),
+          new Command.AdvanceExtent(number, State.FENCED),
           _ -> {
             uncommittedFences--;
-            if (hasUnusedPads) {
-              padPool.invalidatePads();
-            }
+            padPool.onFenceApplied(number);
           });
       remainingPages -= extent.getWrittenSlotCount();
       extent =

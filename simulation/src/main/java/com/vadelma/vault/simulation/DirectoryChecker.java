@@ -30,6 +30,7 @@ final class DirectoryChecker {
   private final Set<Long> fencedExtents = new HashSet<>();
 
   private long relocationCount;
+  private long rejectedStoreCount;
 
   private long releaseCount;
 
@@ -42,6 +43,10 @@ final class DirectoryChecker {
     this.committed = committed;
     this.traffic = traffic;
     this.names = names;
+  }
+
+  long getRejectedStoreCount() {
+    return rejectedStoreCount;
   }
 
   long getRelocationCount() {
@@ -81,6 +86,7 @@ final class DirectoryChecker {
     List<Result> results = committed.get().applyEntry(term, entry);
     for (int index = 0; results != null && index < results.size(); index++) {
       if (results.get(index).status() == Result.Status.REJECTED) {
+        rejectedStoreCount += entry.commands().get(index) instanceof Command.Store ? 1 : 0;
         continue;
       }
       recovery.onCommandCommitted(entry.commands().get(index), results.get(index));

@@ -39,6 +39,29 @@ class ProviderFaultTest {
   }
 
   @Test
+  void outageRightAfterAKeyRotationLeavesNoOutcomeUnknown() {
+    var load = new LoadedCluster(1, 3);
+    load.runLoad(100, HIGH_DELETE_SHARE);
+    load.cluster.rotateKey();
+    load.cluster.getProviderNodes(0).forEach(node -> node.getProcess().pause());
+
+    assertThat(load.takeAnswers())
+        .extracting(Answer::outcome)
+        .doesNotContain(new Outcome.Unknown());
+  }
+
+  /** A rejected store can no longer be refused, so an outage would leave its outcome unknown. */
+  @Test
+  void sweepAfterAKeyRotationMakesTheDirectoryRejectNoStore() {
+    var load = new LoadedCluster(1, 3);
+    load.cluster.rotateKey();
+    load.runLoad(2500);
+
+    assertThat(load.cluster.directoryChecker.getReleaseCount()).isPositive();
+    assertThat(load.cluster.directoryChecker.getRejectedStoreCount()).isZero();
+  }
+
+  @Test
   void writesMoveAwayFromTwoPausedNodes() {
     var load = new LoadedCluster(1, 5);
     for (int provider = 0; provider < 2; provider++) {
