@@ -1,5 +1,6 @@
 package com.vadelma.vault.acceptance;
 
+import static com.vadelma.vault.acceptance.TestCluster.runRecover;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Destroys every gateway's disk under load, and restores the store from keys and providers. */
@@ -41,12 +41,13 @@ class RecoveryTest {
       Map<String, byte[]> records = TestCluster.generateRecords("old", 500, 2000, 1);
       records.putAll(TestCluster.generateRecords("large", 2, 300_000, 2));
       cluster.storeRecords(records);
-      assertThat(runRecover(cluster).assertExitCode(2).errorText()).contains("stop all gateways");
+      assertThat(runRecover(cluster.nodes).assertExitCode(2).errorText())
+          .contains("stop all gateways");
 
       destroyGatewaysUnderLoad(cluster);
       cluster.nodes.killNode(cluster.nodes.getProviderNodeNames(1).getFirst());
       assertThat(
-              runRecover(cluster)
+              runRecover(cluster.nodes)
                   .assertSuccess()
                   .getText()
                   .lines()
@@ -57,8 +58,9 @@ class RecoveryTest {
 
       destroyGatewaysUnderLoad(cluster);
       startEmptyGatewaysUntilTheyRefuse(cluster);
-      assertThat(runRecover(cluster).assertExitCode(2).errorText()).contains("--replace-state");
-      runRecover(cluster, "--replace-state").assertSuccess();
+      assertThat(runRecover(cluster.nodes).assertExitCode(2).errorText())
+          .contains("--replace-state");
+      runRecover(cluster.nodes, "--replace-state").assertSuccess();
       cluster.nodes.startAll();
       checkRecords(cluster, records);
 
@@ -88,13 +90,14 @@ class RecoveryTest {
       }
       cluster.nodes.killNodes(List.of("p1-n0", "p1-n1"));
 
-      assertThat(runRecover(cluster, "--shard=2").assertExitCode(2).errorText())
+      assertThat(runRecover(cluster.nodes, "--shard=2").assertExitCode(2).errorText())
           .contains("from 0 to 1");
-      assertThat(runRecover(cluster, "--shard=1").assertExitCode(1).errorText())
+      assertThat(runRecover(cluster.nodes, "--shard=1").assertExitCode(1).errorText())
           .contains("--accept-damage");
       assertThat(raftDirectories)
           .noneMatch(directory -> Files.exists(directory.resolve("shard-1")));
-      assertThat(runRecover(cluster, "--shard=1", "--accept-damage").assertSuccess().getText())
+      assertThat(
+              runRecover(cluster.nodes, "--shard=1", "--accept-damage").assertSuccess().getText())
           .contains("shard 1: ", "loss window: unknown")
           .doesNotContain("shard 0");
 
@@ -214,17 +217,5 @@ class RecoveryTest {
                 }))
         .isTrue();
     cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
-  }
-
-  private static CommandResult runRecover(TestCluster cluster, String... options)
-      throws IOException {
-    Stream<String> bundles =
-        cluster.nodes.getGatewayNames().stream()
-            .map(name -> cluster.nodes.getNode(name).bundleDirectory().toString());
-    return TestCluster.runVadelma(
-        new byte[0],
-        Stream.of(Stream.of("recover"), Stream.of(options), bundles)
-            .flatMap(part -> part)
-            .toList());
   }
 }

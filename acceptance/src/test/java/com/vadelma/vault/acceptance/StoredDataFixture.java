@@ -18,7 +18,18 @@ import java.util.Set;
  */
 final class StoredDataFixture {
   static final Path DIRECTORY = Path.of("acceptance/src/test/fixtures");
-  static final Set<String> DELETED_IDS = Set.of("Patient/3", "Binary/1");
+  static final String DELETED_ID = "Patient/3";
+
+  /** A hedge made the delete of this record durable in the backup. */
+  static final String HEDGED_DELETE_ID = "Binary/1";
+
+  /** The only node of provider 0 that has the log batch with the hedged delete. */
+  static final String UNPAUSED_NODE_NAME = "p0-n2";
+
+  static final Set<String> DELETED_IDS = Set.of(DELETED_ID, HEDGED_DELETE_ID);
+
+  /** Gives segment files of 256 KiB, so that some are full and end with a summary. */
+  private static final long PROVIDER_CAPACITY_MIB = 31;
 
   private static final String CLUSTER_ID_FILE = "cluster-id";
   private static final String CLUSTER_ID_KEY = "cluster_id";
@@ -28,6 +39,7 @@ final class StoredDataFixture {
   static LocalClusterOptions createOptions() {
     return TestCluster.createOptions()
         .setShardCount(2)
+        .setProviderCapacityMib(PROVIDER_CAPACITY_MIB)
         .setShardSettings(new ShardSettings(512, 3, 4000, Integer.MAX_VALUE, 60, 64, 16));
   }
 
@@ -52,15 +64,15 @@ final class StoredDataFixture {
         archive);
   }
 
-  /** Creates a cluster with new certificates and ports, and starts it on the archive's data. */
-  static TestCluster startCluster(Path archive) throws IOException {
+  /** Returns the directory of a cluster with new certificates and ports, and the archive's data. */
+  static Path extractCluster(Path archive) throws IOException {
     Path directory = TestCluster.createDirectory();
     LocalCluster.open(directory, createOptions());
     runTar(directory, "--extract --no-same-owner", archive);
     ObjectNode state = readState(directory);
     state.put(CLUSTER_ID_KEY, Files.readString(directory.resolve(CLUSTER_ID_FILE)));
     Json.writeFileDurably(getStateFile(directory), state);
-    return TestCluster.start(directory, createOptions());
+    return directory;
   }
 
   private static ObjectNode readState(Path directory) {

@@ -2,6 +2,8 @@ package com.vadelma.vault.acceptance;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -19,10 +21,22 @@ class StoredDataFixtureWriter {
       // The archive then holds records under two key generations.
       cluster.runCli("keys", "rotate").assertSuccess();
       cluster.storeRecords(StoredDataFixture.generateRecords());
-      StoredDataFixture.DELETED_IDS.forEach(cluster.client::delete);
+      cluster.client.delete(StoredDataFixture.DELETED_ID);
+      deleteThroughHedge(cluster);
       cluster.nodes.stopAll();
       StoredDataFixture.writeArchive(
           directory, StoredDataFixture.DIRECTORY.resolve(release + ".tar.xz"));
     }
+  }
+
+  /** One node answers the barrier for provider 0, but is no quorum for the log batch. */
+  private static void deleteThroughHedge(TestCluster cluster) throws IOException {
+    List<String> nodeNames = new ArrayList<>(cluster.nodes.getProviderNodeNames(0));
+    nodeNames.remove(StoredDataFixture.UNPAUSED_NODE_NAME);
+    for (String name : nodeNames) {
+      cluster.nodes.pauseNode(name);
+    }
+    cluster.client.delete(StoredDataFixture.HEDGED_DELETE_ID);
+    cluster.nodes.killNodes(nodeNames);
   }
 }

@@ -2,6 +2,8 @@ package com.vadelma.vault.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.deployment.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +21,36 @@ class StoredDataTest {
   @ParameterizedTest
   @MethodSource("listArchives")
   void archivedClusterServesEveryRecordAndAcceptsNewOnes(Path archive) throws IOException {
-    try (var cluster = StoredDataFixture.startCluster(archive)) {
+    checkCluster(StoredDataFixture.extractCluster(archive));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void archivedBackupRestoresEveryRecordAndDelete(Path archive) throws IOException {
+    Path directory = StoredDataFixture.extractCluster(archive);
+    try (var nodes = LocalCluster.open(directory, StoredDataFixture.createOptions())) {
+      for (String name : nodes.getGatewayNames()) {
+        DurableFiles.deleteRecursively(nodes.getDataDirectory(name));
+      }
+      // Without UNPAUSED_NODE_NAME, only the hedge holds the last delete.
+      var providerNodes =
+          nodes.getNodes().stream()
+              .filter(node -> !node.hasGatewayRole())
+              .filter(node -> !node.name().equals(StoredDataFixture.UNPAUSED_NODE_NAME))
+              .toList();
+      for (var node : providerNodes) {
+        nodes.startNode(node.name());
+      }
+      for (var node : providerNodes) {
+        nodes.waitUntilListening(node.name());
+      }
+      TestCluster.runRecover(nodes).assertSuccess();
+    }
+    checkCluster(directory);
+  }
+
+  private static void checkCluster(Path directory) throws IOException {
+    try (var cluster = TestCluster.start(directory, StoredDataFixture.createOptions())) {
       cluster.assertRecords(StoredDataFixture.generateRecords());
       for (String id : StoredDataFixture.DELETED_IDS) {
         assertThat(cluster.client.get(id)).as(id).isEmpty();

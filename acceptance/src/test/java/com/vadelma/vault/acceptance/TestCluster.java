@@ -89,6 +89,16 @@ final class TestCluster implements AutoCloseable {
     return runVadelma(new byte[0], appendOption(arguments, "--dir", directory));
   }
 
+  /** Runs {@code vadelma recover OPTION...} on the bundles of all gateways. */
+  static CommandResult runRecover(LocalCluster nodes, String... options) throws IOException {
+    var arguments = new ArrayList<>(List.of("recover"));
+    arguments.addAll(List.of(options));
+    for (String name : nodes.getGatewayNames()) {
+      arguments.add(nodes.getNode(name).bundleDirectory().toString());
+    }
+    return runVadelma(new byte[0], arguments);
+  }
+
   private static List<String> appendOption(String[] arguments, String option, Path value) {
     return Stream.concat(Stream.of(arguments), Stream.of(option, value.toString())).toList();
   }
