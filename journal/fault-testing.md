@@ -155,3 +155,35 @@ or tail latency, and SIGKILL does not test fsync.
 | `FaultyCluster.endAllFaults` killed each gateway whose disk was full | Looser: it hid a gateway that neither halts nor recovers. Only mixed does so now, and full-gateway-disks is as before. |
 | The proxy looks up a connection's owner only if its server is partitioned, in shared scans | As strict: the same directions are blocked. |
 | The stored-data fixture was regenerated; `LayeringTest` has the module `network` | As strict; nothing was released. |
+
+## The independent check of standbys, hedged backups and segment summaries
+
+A model that wrote none of the code extended the client and checker above. The old checker accepted any 422 for a
+reused key and two accepted requests with one key, and it had no failing exit code. The cluster has 5 gateways for
+3 shards, 6 nodes in each provider and 1 MiB caches. The machine was heavily overloaded. One run has, under load:
+
+- Pauses of two nodes of a provider; a silent leader with a silent node in each provider; old and empty disks.
+- Five changes of leader, after each of which idempotency keys are repeated and reused.
+- A provider that is silent for 30 s, and bursts of 12,000 small or 80 large requests at one shard.
+- The loss of one node in each provider, repair, then the loss of two more.
+- Three losses of all gateway disks while a provider is silent: one in steady state, one after a change of leader and
+  one after a key rotation. Each `recover` runs with one node of each provider down.
+- A restart with flipped summary bits, flipped share bits, truncation or a zeroed range in full segments.
+- A search of all provider files for over 5,000 sampled shares, after an erasure deadline of 40 s.
+
+In each full run the checker rejected every corruption of each of 21 kinds, up to 20 of a kind.
+
+| Commit | Run | Calls | 504s when a provider fell silent | Other violations |
+| --- | --- | --- | --- | --- |
+| ba879f7 | Full | 264,004 | **4** duplicates of a keyed store, **19** after the rotation, **1** other | 0 |
+| fb96f6f | Full | 334,096 | **3** after the rotation | 0 |
+| 2604eb5 | Full | 313,666 | **1** store beside repetitions of completed stores of its record | 0 |
+| 14c5d8d | Two outages of 30 s, three recoveries | 112,264 | 0 | 0 |
+| 14c5d8d | Three recoveries after a rotation | 57,709 | **1** store beside other writes of its record | 0 |
+
+fb96f6f addresses the duplicates and 14c5d8d the rotation. The last two 504s are consistent with the documented
+exception for a store that the directory rejected, but a client cannot see that cause. In the third and fourth runs
+the gateways died before the 1.5 s timeout after a rotation, so those say nothing about that case.
+
+No recovery lost an acknowledged store, so the bound of one second was never approached. The check does not cover
+Unlinkable, fsync, partitions, full disks, forwarding or erasure coding.
