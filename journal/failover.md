@@ -74,7 +74,7 @@ The "after" rows precede the last change to the refill's hedges, and the decoy r
 
 | Cause | Change |
 | --- | --- |
-| The refill sent 2,000 pages at once, before any read for a client. The hedge delay started at 6 ms, so each was read three times. | `PoolRefill` reads 32 at a time beside the clients' reads, and hedges after 200 ms. With a 15 MB/s inbound link, at most 12 of the first 30 requests succeeded; now all do, in 183 ms (1,021 with the usual hedge delay). |
+| The refill sent 2,000 pages at once, before any read for a client. The hedge delay started at 6 ms, so each was read three times. | `PoolRefill` read 32 at a time ([now 64](moderate-load.md)) beside the clients' reads, and hedges after 200 ms. With a 15 MB/s inbound link, at most 12 of the first 30 requests succeeded; now all do, in 183 ms (1,021 with the usual hedge delay). |
 | The sweep keeps pace with writes, so each extra miss of a cold cache cost sweep work too. | For two minutes a new leader lets it fall behind by 2% while 64 slots are in flight. This was the largest gain. |
 | Each checkpoint, periodic ones included, took 56 MB/s of the link. | About 10 MB/s. Checkpoints then never finished if leaders changed often enough, so `CheckpointPacer` speeds up after unfinished ones. |
 | 512 slots in flight queued for up to 0.7 s. Reads behind them exceeded the longest hedge delay, and were all tripled. | `WriteWindow` keeps 0.2 s in flight. |

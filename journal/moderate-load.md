@@ -77,7 +77,9 @@ busy row has a control: without the cache it scores 0.91.
   interval. That would be tuning to the test, so the suite now also reports the worst fifth, with finer ages.
 - Staggering made the refill leak. Its batches were consecutive in order of retirement, so a label that had been
   read rounds after its neighbors was cover. A wholly random refill failed `FailoverTest`: 2 of 30 fetches
-  failed on a slow link. Now only a batch that a fetch waits for is consecutive.
+  failed on a slow link. Keeping only the batch that a fetch waits for consecutive still broke invariant 7.
+  The refill is now wholly random, and its progress restarts the timeout of the fetches that wait for it.
+  Batches of 128 or 256 pages were hedged on a 15 MB/s link, and up to 10 of 30 operations failed; 64 are not.
 - The mechanisms weakened four controls. Without sorted requests, the trained pairing fell from 1.00 to 0.50, and without
   read-once, two known times fell from 0.86 to 0.64; their limits were tightened from 0.60 to 0.30 and 0.45.
   The control of page groups fell to 0.078 on an overloaded machine and now runs in virtual time (0.13 to 0.16).

@@ -86,6 +86,11 @@ public final class Directory {
     };
   }
 
+  /** Returns whether a write with {@code key} would only repeat an earlier result. */
+  public boolean hasResultFor(IdempotencyKey key) {
+    return idempotentResults.findResult(key) != null;
+  }
+
   public PageTable getPages() {
     return pages;
   }

@@ -166,10 +166,17 @@ final class FetchTable {
     updateCache(tag, record);
   }
 
+  /** Restarts the timeout of the fetches whose next entry is in a page that is on its way. */
+  void recordProgressOf(LongPredicate isPending) {
+    reads.values().stream()
+        .filter(read -> isPending.test(read.findAwaitedSlot()))
+        .forEach(RecordRead::recordProgress);
+  }
+
   /** Refuses the fetches whose next entry is in an unreadable page. */
   void refuseFetchesOf(LongPredicate isUnreadable) {
     for (RecordRead read : List.copyOf(reads.values())) {
-      if (isUnreadable.test(read.findSlot(read.received.nextClearBit(0)))) {
+      if (isUnreadable.test(read.findAwaitedSlot())) {
         read.refuseWaiters(RefusalCause.PAGE_UNREADABLE);
       }
     }
@@ -233,6 +240,15 @@ final class FetchTable {
       return !finished && nextIndex < location.getEntryCount();
     }
 
+    void recordProgress() {
+      long now = context.nanoTime();
+      waiters.forEach(waiter -> waiter.lastProgressNanos = now);
+    }
+
+    long findAwaitedSlot() {
+      return findSlot(received.nextClearBit(0));
+    }
+
     long findSlot(int index) {
       return context.records.findEntrySlot(tag, location.version(), toFragmentIndex(index));
     }
@@ -260,8 +276,7 @@ final class FetchTable {
             PageCipher.getFragmentCapacity(context.settings.pageBytes(), entry.id().length);
         System.arraycopy(
             entry.data(), 0, body, entry.fragmentIndex() * capacity, entry.data().length);
-        long now = context.nanoTime();
-        waiters.forEach(waiter -> waiter.lastProgressNanos = now);
+        recordProgress();
       } else {
         body = entry.data();
       }

@@ -62,11 +62,6 @@ final class PageRetirement implements PageReader.Listener {
     return refill.isBatchDue();
   }
 
-  /** Notes that a fetch waits for {@code slot}, which may be part of the refill. */
-  void onPageRequested(long slot) {
-    refill.requestPage(slot);
-  }
-
   boolean hasRereads() {
     return !rereadQueue.isEmpty();
   }
@@ -86,6 +81,9 @@ final class PageRetirement implements PageReader.Listener {
 
   /** Adds the refill's next pages to {@code batch}, and then retries up to {@code maxPages}. */
   void takeRereads(LongCollection batch, int maxPages) {
+    if (refill.isBatchDue()) {
+      fetches.recordProgressOf(refill::isPending);
+    }
     for (long slot : refill.takeBatch()) {
       beginReread(slot, batch);
     }

@@ -73,7 +73,7 @@ final class ReadSelector implements FetchTable.PageRequester {
   @Override
   public void requestPage(long slot, RecordTag tag, int fragmentCount) {
     requestedTags.computeIfAbsent(slot, _ -> new ArrayList<>(1)).add(tag);
-    retirement.onPageRequested(slot);
+
     boolean withGroup = quiet || fragmentCount >= MIN_GROUPED_FRAGMENTS;
     if (!withGroup && retirement.isUnread(slot)) {
       decoys.addMiss(slot, tag);

@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard;
 
 import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import java.util.ArrayDeque;
@@ -89,8 +90,8 @@ final class StoreQueue {
     pending.onAbandoned = store::discard;
     QueuedStore previous = latestStores.get(request.tag());
     boolean unconditional = request.precondition().isUnconditional();
-    if (previous != null && previous.write.hasKeyOf(request)) {
-      // Unwritten, one of the two would be rejected, and could then no longer be refused.
+    if (isRepetition(request, previous)) {
+      // A store that it superseded would be rejected, and could then no longer be refused.
       store.enqueueStore();
     } else if (!unconditional
         && !request
@@ -110,6 +111,12 @@ final class StoreQueue {
         store.enqueueStore();
       }
     }
+  }
+
+  private boolean isRepetition(Operation.Store request, @Nullable QueuedStore previous) {
+    IdempotencyKey key = request.idempotencyKey();
+    return (previous != null && previous.write.hasKeyOf(request))
+        || (key != null && leader.context().directory.hasResultFor(key));
   }
 
   /** Without a waiting store it is written: the round's floor has room for it. */

@@ -88,6 +88,25 @@ class StoreQueueTest {
     assertThat(outcomes).hasSize(STORE_COUNT).doesNotContain(new Outcome.Unknown());
   }
 
+  @Test
+  void repetitionOfACompletedStoreLeavesNoOtherUnknownInAnOutage() {
+    List<Operation.Store> completedStores =
+        IntStream.range(0, STORE_COUNT / 2)
+            .mapToObj(id -> createStore(id, "a", Precondition.NONE, new IdempotencyKey(id, 2, 3)))
+            .toList();
+    submitTogether(completedStores);
+    var outcomes = new ArrayList<Outcome>();
+    for (int id = 0; id < completedStores.size(); id++) {
+      fixture.replica.submit(createStore(id, "b", Precondition.NONE, null), outcomes::add);
+      fixture.replica.submit(completedStores.get(id), outcomes::add);
+    }
+    fixture.runFor(Duration.ofMillis(2));
+    fixture.hangingProvider = 0;
+    fixture.runFor(Duration.ofSeconds(4));
+
+    assertThat(outcomes).hasSize(STORE_COUNT).doesNotContain(new Outcome.Unknown());
+  }
+
   private Operation.Store createStore(
       int id, String pattern, Precondition precondition, IdempotencyKey key) {
     return new Operation.Store(

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.ShardObserver;
 import com.vadelma.vault.simulation.FailoverFixture.Results;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +43,18 @@ class FailoverTest {
   }
 
   @Test
+  void fetchThatWaitsForASlowRefillDoesNotTimeOut() throws IOException {
+    shard.link.oneWayNanos = 40_000_000;
+    shard.replaceLeader(ShardObserver.NONE);
+
+    Results results = shard.sendOperations(200, 1, 1);
+    shard.sendOperations(10, 6, 1);
+
+    assertThat(results.successCount).isEqualTo(200);
+    assertThat(results.getLatencyMillis(1)).isGreaterThan(1500);
+  }
+
+  @Test
   void refillReadsEachPageOnceAndDoesNotCountAsCover() throws IOException {
     Set<Long> retiredPages = new LongOpenHashSet(shard.getRecentlyRetiredPages());
     var rounds = new ArrayList<List<Long>>();
@@ -65,6 +79,31 @@ class FailoverTest {
         .filteredOn(pages -> !pages.isEmpty())
         .allMatch(
             pages -> pages.stream().filter(slot -> !retiredPages.contains(slot)).count() >= 8);
+  }
+
+  @Test
+  void refillOrderIgnoresFetchesAndTheOrderOfRetirement() throws IOException {
+    List<Long> retiredPages = LongList.of(shard.getRecentlyRetiredPages());
+    var retirementIndexes = new ArrayList<Integer>();
+    shard.replaceLeader(
+        new ShardObserver() {
+          @Override
+          public void onPageRead(int shardIndex, long slot, List<RecordTag> tags, boolean swept) {
+            if (retiredPages.contains(slot)) {
+              retirementIndexes.add(retiredPages.indexOf(slot));
+            }
+          }
+        });
+    shard.sendOperations(3000, 1);
+
+    assertThat(retirementIndexes).hasSameSizeAs(retiredPages);
+    long neighborCount =
+        IntStream.range(1, retirementIndexes.size())
+            .filter(
+                index ->
+                    Math.abs(retirementIndexes.get(index) - retirementIndexes.get(index - 1)) == 1)
+            .count();
+    assertThat(neighborCount).as("neighbors read in turn; chance gives 2").isLessThan(12);
   }
 
   @ParameterizedTest(name = "fetch share {0}")

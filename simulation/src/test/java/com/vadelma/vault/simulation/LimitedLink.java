@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * as a page of the default size, so a run may store smaller ones.
  */
 final class LimitedLink implements StorageTransport {
-  private static final long ONE_WAY_NANOS = 2_000_000;
+  long oneWayNanos = 2_000_000;
 
   final Direction outbound = new Direction();
   final Direction inbound = new Direction();
@@ -30,7 +30,7 @@ final class LimitedLink implements StorageTransport {
       long now = events.getNowNanos();
       totalBytes += byteCount;
       idleNanos = Math.max(idleNanos, now) + (long) (1e9 * byteCount / bytesPerSecond);
-      events.schedule(ONE_WAY_NANOS + idleNanos - now, onArrival);
+      events.schedule(oneWayNanos + idleNanos - now, onArrival);
     }
   }
 
