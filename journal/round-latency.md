@@ -38,9 +38,19 @@ operations per round.
 | CUBIC without slow start after idling, in place of BBR | None. The guess was that BBR's pacing stretches a round's burst. | no |
 | Pad a round so that a three-page record fits | Store p99 38–39 to 35–36 ms, for 3% more pages (1% at space factor 2) | no |
 | The same for two-page records too | 31–32 ms, for 25% more pages (6% at space factor 2) | no |
+| Both, only while the round delay is at least 1.5 times its setting | See below | yes |
 | Keep the early relocations for records of three pages | Stores of three rounds fall from 0.44% to 0.12–0.17%, and those of two rise from 4.3% to 5%. Not timed. | no |
 | Pipeline Raft appends | Not built: with one entry per round, an append is rarely in flight when the next is due. | no |
 
-Padding was dropped because the disk limits one machine, and because at space factor 2 only 2% of stores
-take a second round anyway. Its first count showed a cost of 1%, which was a mistake in the scratch
+Padding was first dropped, because the disk limits one machine, and at space factor 2 only 2% of stores
+take a second round. Then separate machines gave a store p99 of 49 to 54 ms, where a few milliseconds
+decide. A slow network has fewer, larger rounds, so padding costs less there and gains more. Three
+alternating runs of 20 s each, with a round trip of 4 to 6 ms and space factor 2:
+
+| Operations/s per shard | Store p99 ms without, with | Pages per operation without, with |
+| --- | --- | --- |
+| 3,300 | 42–43, 37–38 | 0.30–0.32, 0.33–0.35 |
+| 6,600 | 38–45, 38–43 | 0.26–0.27, 0.26–0.28 |
+
+The first count of padding showed a cost of 1%, which was a mistake in the scratch
 build: it raised the quota without padding the round.
