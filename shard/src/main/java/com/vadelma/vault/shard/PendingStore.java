@@ -83,11 +83,6 @@ final class PendingStore implements LargeTransfers.Transfer {
     return pending.finished;
   }
 
-  boolean hasKeyOf(Operation.Store other) {
-    return request.idempotencyKey() != null
-        && request.idempotencyKey().hasSameHash(other.idempotencyKey());
-  }
-
   boolean isFinished() {
     return pending.finished;
   }

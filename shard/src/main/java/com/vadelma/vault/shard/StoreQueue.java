@@ -34,6 +34,9 @@ final class StoreQueue {
   /** For each record, the last store in progress that is expected to take effect soon. */
   private final Map<RecordTag, QueuedStore> latestStores = new HashMap<>();
 
+  /** The stores in progress, by the high bits of their idempotency keys. */
+  private final Map<Long, QueuedStore> storesByKey = new HashMap<>();
+
   private final LargeTransfers largeTransfers = new LargeTransfers();
   private final QueueDelayLimit delayLimit = new QueueDelayLimit();
   private long nextVersion;
@@ -90,7 +93,7 @@ final class StoreQueue {
     pending.onAbandoned = store::discard;
     QueuedStore previous = latestStores.get(request.tag());
     boolean unconditional = request.precondition().isUnconditional();
-    if (isRepetition(request, previous)) {
+    if (!tryClaimKey(store)) {
       // A store that it superseded would be rejected, and could then no longer be refused.
       store.enqueueStore();
     } else if (!unconditional
@@ -113,10 +116,11 @@ final class StoreQueue {
     }
   }
 
-  private boolean isRepetition(Operation.Store request, @Nullable QueuedStore previous) {
-    IdempotencyKey key = request.idempotencyKey();
-    return (previous != null && previous.write.hasKeyOf(request))
-        || (key != null && leader.context().directory.hasResultFor(key));
+  /** Returns false if {@code store} repeats the idempotency key of a finished or pending store. */
+  private boolean tryClaimKey(QueuedStore store) {
+    return store.key == null
+        || (!leader.context().directory.hasResultFor(store.key)
+            && storesByKey.putIfAbsent(store.key.high(), store) == null);
   }
 
   /** Without a waiting store it is written: the round's floor has room for it. */
@@ -196,6 +200,7 @@ final class StoreQueue {
 
   private final class QueuedStore implements PendingStore.Owner {
     private final RecordTag tag;
+    private final @Nullable IdempotencyKey key;
     private final PendingStore write;
     private @Nullable QueueNode node;
 
@@ -206,6 +211,7 @@ final class StoreQueue {
 
     QueuedStore(PendingOperation pending, Operation.Store request, long version) {
       tag = request.tag();
+      key = request.idempotencyKey();
       write = new PendingStore(leader, this, pending, request, version);
     }
 
@@ -228,6 +234,9 @@ final class StoreQueue {
     @Override
     public void releaseResources() {
       latestStores.remove(tag, this);
+      if (key != null) {
+        storesByKey.remove(key.high(), this);
+      }
       largeTransfers.removeTransfer(write);
     }
 

@@ -81,9 +81,7 @@ class StoreQueueTest {
       fixture.replica.submit(
           createStore(id, "a", Precondition.NONE, new IdempotencyKey(id, 2, 3)), outcomes::add);
     }
-    fixture.runFor(Duration.ofMillis(2));
-    fixture.hangingProvider = 0;
-    fixture.runFor(Duration.ofSeconds(4));
+    runOutageAfterOneRound();
 
     assertThat(outcomes).hasSize(STORE_COUNT).doesNotContain(new Outcome.Unknown());
   }
@@ -100,11 +98,31 @@ class StoreQueueTest {
       fixture.replica.submit(createStore(id, "b", Precondition.NONE, null), outcomes::add);
       fixture.replica.submit(completedStores.get(id), outcomes::add);
     }
+    runOutageAfterOneRound();
+
+    assertThat(outcomes).hasSize(STORE_COUNT).doesNotContain(new Outcome.Unknown());
+  }
+
+  @Test
+  void repetitionAfterAnotherStoreIsNotLeftUnknownByAnOutage() {
+    var outcomes = new ArrayList<Outcome>();
+    int recordCount = STORE_COUNT / 2;
+    for (int id = 0; id < recordCount; id++) {
+      Operation.Store repeated =
+          createStore(id, "a", Precondition.NONE, new IdempotencyKey(id, 2, 3));
+      fixture.replica.submit(repeated, outcomes::add);
+      fixture.replica.submit(createStore(id, "b", Precondition.NONE, null), outcomes::add);
+      fixture.replica.submit(repeated, outcomes::add);
+    }
+    runOutageAfterOneRound();
+
+    assertThat(outcomes).hasSize(3 * recordCount).doesNotContain(new Outcome.Unknown());
+  }
+
+  private void runOutageAfterOneRound() {
     fixture.runFor(Duration.ofMillis(2));
     fixture.hangingProvider = 0;
     fixture.runFor(Duration.ofSeconds(4));
-
-    assertThat(outcomes).hasSize(STORE_COUNT).doesNotContain(new Outcome.Unknown());
   }
 
   private Operation.Store createStore(
