@@ -1,7 +1,7 @@
 # Scaling out
 
 [docs/scaling.md](../docs/scaling.md) has the machines and the main figures. This page has what
-changed because of them, the other runs, and what was not run. Every figure is one run, and most are
+changed because of them, the other runs, and what was not run. Every figure here is one run, and most are
 20 to 30 s long. Latencies are the fetch / store p99 in ms.
 
 ## First attempt: 12 million records
@@ -56,10 +56,15 @@ package now fixes and touches each node's heap at start.
 A functional run put 3 gateways on each of 3 machines and 9 nodes on each of 12 machines with 2 vCPUs.
 The cluster was healthy after 86 s, and the history check passed on 35,028 calls. The four exact
 leakage checks for a run with faults passed. The two that assume no faults did not: 83,376 of 1.8
-million labels were written, and 44,362 of 522,000 read, in more than one round. That run had changes
-of leader, timeouts and lagging nodes, and the checker has since learned to tell hedges from repeated
-reads, but the repeats were not traced to these causes. A later run without faults, on 3 gateways and
-12 nodes, had no repeat in 1.2 million written and 901,000 read labels.
+million labels were written, and 44,362 of 522,000 read, in more than one round. Its logs are gone.
+[unlinkability.md](unlinkability.md#labels-in-two-rounds) reproduces both kinds: the checker of that time
+took a replica's copy that arrived 5 s late for a second round, and a new leader reads pages again.
+
+The run was later repeated on one machine, where every repeat could be traced. No label was written
+twice. All 15,899 labels that were read twice were read first by a shard's old leader and then by its new
+one: 1,539 and 3,832 after the two kills, and 5,116 and 5,412 when the restarted gateways took their shards
+back. Nothing broke, but 117 JVMs on 16 cores loaded only 695 records/s, and over a quarter of their CPU
+time went to the JIT compilers.
 
 ## Second attempt: wake-ups, not bytes
 
@@ -170,12 +175,64 @@ slower than the slowest of 4. It also showed repair saturating a lost node's fou
 only five possible targets. A shard now runs two repairs at most from the same sources; that limit was
 not timed against the old code. Wider placement would spread repair, at more requests per round.
 
+## The full-size run
+
+32 gateways, 192 provider nodes and 20 generators with 10,240 connections, in steady state. Three
+provider machines had already been lost and repaired. The providers held 4.4 TB, or 35 bytes per live
+byte. Each generator ran:
+
+```sh
+vadelma bench --records 60000000 --partition-count 20 --partition INDEX --reuse --allow-missing \
+  --http2 --connections 500 --threads 2 --limit-ms 50 --rate RATE
+```
+
+| Workload | Offered/s | Seconds | Served/s | Failed | Fetch p50 / p99 ms | Store p50 / p99 ms | Hit rate |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `hospital` | 105,000 | 120 | 104,902 | 0 | 20 / 56 | 28 / 81 | 0.72 |
+| `hospital` | 210,000 | 120 | 205,411 | 170,553 | 39 / 264 | 79 / refused | 0.74 |
+| `uniform` | 19,000 | 25 | 18,939 | 0 | 19 / 56 | 23 / 60 | 0.05 |
+| `uniform` | 38,000 | 25 | 37,872 | 0 | 23 / 71 | 27 / 75 | 0.05 |
+| `uniform` | 57,000 | 25 | 56,808 | 0 | 30 / 104 | 36 / 122 | 0.05 |
+| `uniform` | 76,000 | 25 | 74,983 | 2 | 42 / 641 | 52 / 272 | 0.05 |
+| `uniform` | 99,750 | 25 | 90,213 | 102,416 | 152 / refused | 161 / 436 | 0.05 |
+
+The `uniform` rows are only indicative. They ran on 19 generators during a repair, while the store still
+grew slowly. They lacked `--allow-missing` after an interrupted run, and reported 9 absent records; see
+[below](#what-went-wrong-at-full-size).
+
+| Per operation, gateways + providers | `hospital`, 105,000/s | `hospital`, 210,000/s | `uniform`, 76,000/s |
+| --- | --- | --- | --- |
+| CPU µs, whole machines | 893 + 873 | 547 + 576 | 1,280 + 1,614 |
+| CPU µs, JVMs | 469 + 407 | 280 + 275 | 656 + 763 |
+| KB sent | 28 + 8 | 27 + 8 | 67 + 26 |
+| KB written to disk | 1 + 37 | 1 + 33 | 2 + 69 |
+
+### Faults at 60 million records
+
+`hospital` at 105,000/s, with clients that do not retry. The last four faults came during the repair, and
+one more provider machine failed by itself. Latencies are for fetches / stores.
+
+| Fault | Goal | Result |
+| --- | --- | --- |
+| A gateway joins with an empty disk, while all caches are cold | | 67,906 failed requests in 120 s. |
+| Every provider node pauses for 200 ms, 1% of the time | p99.9 of 100 ms | **Missed**: 126 / 346 ms, against 85 / 125 without pauses. 39 refusals. |
+| One machine in each provider is destroyed | No error, p99 of 50 ms, three copies in 10 minutes | **Missed**: 73 unknown outcomes in the next 25 million requests, and a p99 of up to 85 / 142 ms. The backlog fell from 5,356 extents to 715 in 10 minutes, and was 428 when the run ended. |
+| A provider node with 23 GB is killed and restarted | Serving in 60 s | Met: 53 s, and no error. |
+| A gateway is killed and restarted | Serving in 60 s | Met: it answered within 18 s and led its shard within 33 s. 40,666 requests failed meanwhile. |
+| A provider is cut off for 30 s | Only refusals, full rate in 10 s | Full rate within 4 s of its return, and the last refusal after 10 s. Beside 3.2 million refusals, 376 writes had an unknown outcome. |
+| A gateway machine is destroyed | A stall of 2 s, p99 of 50 ms in 15 s | **Missed**: 861 requests failed in the first 3 s. Later 0.5 to 1% of all requests were refused, and the p99 stayed at 170 to 680 ms. |
+
+These runs had no wrong answer. The history check passed on 538,747 calls beside the last six faults. A
+read-back of 1.2 million records found no wrong one; it accepted the absence of a record that the run had
+not written. The directory ended with 59,999,961 records, after generators had been killed between deleting
+records and creating them again. All six exact leakage checks passed on the request logs of a separate
+48-core run with 559,347 labels.
+
 ## What went wrong at full size
 
 - **The load phase made a retry storm.** 20,000 closed-loop clients all ended up at the slowest shard,
   which got 75,000 requests/s and stored 2,800. With the client's own retries it was worse: 700 per shard.
   Refused bodies filled the tunnel that the providers' replies also use. The load phase now backs off.
-  The gateway still reads every body that it refuses, so a storm like that still lowers its throughput.
 - **The mixed workloads made another.** A refused creation of a deleted record went back into the queue
   that each store polls first. After a gateway machine was lost, its successor got 3,800 stores/s instead
   of 1,400, and 3% of all requests were refused in two later runs at 105,000/s. Those runs were stopped
@@ -193,12 +250,53 @@ not timed against the old code. Wider placement would spread repair, at more req
 
 The mean record size of a 600,000-record store fell by 9% in ten minutes, which looked like an error in
 the directory's accounting. On a local cluster of 40,000 records it went from 2,041 to 1,797 bytes in 45 s,
-and back to 2,116 with `--no-conditional`. A conditional store replaces the record of the latest fetch,
-and large records probably finish last. This is not fixed. At 60 million records the mean stayed above 2,060.
+and back to 2,116 with `--no-conditional`. The cause was the generator's choice of
+records for conditional stores; [load-generator.md](load-generator.md) has the fix. At 60 million records the
+mean stayed above 2,060.
 
+## Two slices after the fixes
+
+The budget allowed no second full-size run, so the fixes ran on an eighth of it, with a standby gateway.
+Full-size nodes have no room for the copies of a lost one when a provider has only six, and more nodes would
+have lowered the load on each. So the slices kept 24 nodes and held fewer records.
+
+The first ran `c734483` with 3 million records at 13,126 operations/s:
+
+| Phase | Result |
+| --- | --- |
+| No fault, two periods of 30 s | 43 / 54 and 42 / 50. The median was 22 / 30, with rounds 11 ms apart. |
+| Pauses, 60 s | p99.9 of 63 / 72 |
+| A provider cut off | Only refusals, and full rate 2 s after its return |
+| Restarts | The gateway led after 18 s, and the node was in service after 11 s. |
+| Four provider machines destroyed | No error, and three copies after 253 s, but 91 / 84 while they copied. The other nodes were 70% busy, with 11% steal time. |
+| A gateway machine destroyed | A stall of 1.1 s, and 42 / 44 in the 28 s that began about 15 s later. 1,663 requests that had been sent to it failed only at the client's 10 s timeout. |
+
+- **Steady state came much later than the generator said.** Stored slots grew by under 2% in 10 s at 1.03
+  per record, and stopped only 500 s later at 1.33. `--until-steady` now looks at 60 s.
+- **A read-back is slow**: 7,200 records/s, since every fetch rewrites a page. That set the size of the
+  second slice.
+
+The second ran `5037efc`; [docs/scaling.md](../docs/scaling.md#the-slice) has its main runs. Its client fails the
+requests to a silent gateway within 2 s.
+
+- **105,000/s was the wrong guess** for the highest rate within 50 ms. The first slice had reached 42 / 50,
+  but the second had 49 / 62 to 56 / 74, in the order of the gateways' mean steal time: 5, 7 and 9%, against 4%.
+  The code had changed too, and the two causes were not separated. Half the rate got only 120 s.
+- **The load** ran at 20,933 records/s. Four minutes of `uniform` with 1,200 clients then served 13,973, 11,279,
+  10,303 and 9,163/s as the sweep began, and two fetches got no response. `hospital` saturated near 32,000/s. The
+  earlier code had reached 42,578 with full disks, on other hosts.
+- **Trials of `uniform`**, 20 s each, just before steady state: 71 / 78 at 6,000/s, 61 / 71 at 4,000, 49 / 55 at
+  2,400 and 48 / 52 at 1,200.
+- **The three runs at one rate** shared a generator process, and so a working set. A new generator's first
+  30 s had a p99 of over a second, and served as warm-up.
+- **The standby lost the election** after the gateway was killed, so that shard changed leader three times in 12 s.
+- **The destroyed gateway** was chosen during the run: it had the most steal time, and had nearly finished its repairs.
+- **The read-back** ran at 6,500 records/s with 1,800 clients, and saturated the provider that had four nodes
+  left. It repeated 2,951 requests: about 2,340 refusals for overload, 600 connections to the destroyed gateway,
+  and 6 fetches that a running gateway had not answered after 10 s. Those 6 were not traced.
+- **The machine that failed by itself** took its statistics with it. Provider costs are those of the other 23, times 24/23.
 ## Not run
 
-- Three runs of 120 s without a fault at one rate, and any `uniform` run of 120 s.
-- `hospital` in a closed loop at full size, and rates between 105,000 and 210,000/s.
+- The present code, or the strict read-back, at full size.
 - Leakage checks, and with them the check for label collisions, on the logs of the largest cluster.
 - Any run on dedicated machines or a real network.
