@@ -187,3 +187,13 @@ the gateways died before the 1.5 s timeout after a rotation, so those say nothin
 
 No recovery lost an acknowledged store, so the bound of one second was never approached. The check does not cover
 Unlinkable, fsync, partitions, full disks, forwarding or erasure coding.
+
+## An unexplained failure of `DrainTest`
+
+On 6e9c7ff, at a load average of about 350 on 32 cores, a store without retries got no response for 10 s, probably
+while a restarted gateway took its shard back. That gateway had needed 30 s to start. The client with retries saw no error.
+The test passed in two earlier runs of the whole suite, and on that code twice by itself and once on two cores.
+
+The likely cause is a new leader that was starved of CPU; the logs do not prove it. A gateway can hold a request for 6 s
+of transfer, 1.75 s of routing and 1.5 s in the shard, which is 0.75 s short of the client's timeout. A shorter wait
+would give a refusal instead of an unknown outcome, and the test would still fail. Nothing was changed.
