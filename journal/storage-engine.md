@@ -93,8 +93,9 @@ load between restarts, gave 3,649, 3,841, 4,033 and 3,841 MiB. The gateways held
 Raft logs, which are cut at 64 MiB per replica.
 
 That removal zeroed a 16 MiB file every 500 ms: up to 400 MB/s from twelve nodes, on a disk that
-sustains 425 to 570 MB/s. It now zeroes 2 MiB/s per node and syncs every MiB, not every four. The
-effect on latency was not timed.
+sustains 425 to 570 MB/s. It now zeroes 2 MiB/s per node and syncs every MiB, not every four. Three
+alternating runs at 14,000 operations/s showed no gain: the store p99 was 20, 24 and 28 ms (the last with
+heavy steal time), against 19, 19 and 21 at 32 MiB/s.
 
 ## Segment summaries
 

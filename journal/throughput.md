@@ -168,6 +168,30 @@ The † options change nothing that a gateway sends, so the leakage suite was no
 the early log entry. [unlinkability.md](unlinkability.md), [pages-per-operation.md](pages-per-operation.md),
 [erasure-coding.md](erasure-coding.md) and [write-forwarding.md](write-forwarding.md) have the others' effects.
 
+## Sustained runs before decoy reads
+
+At commit bd5fb10, with the generator that shrank the dataset. Decoys, the larger pad pool and the
+corrected generator together raised the disk bytes at 21,000/s from 17.4 to 19.8 KB per operation, and
+that rate then failed in all three runs.
+
+| Workload | Operations/s | Fetch p50 / p99 ms | Store p50 / p99 ms | Within 25 ms | Node CPU µs/op | Disk, network KB/op |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hospital` | 20,939 | 7.8 / 21 | 9.9 / 39 | no | 402 | 16.9, 21.7 |
+| `hospital` | 20,981 | 7.6 / 14.7 | 9.1 / 21 | yes | 385 | 17.4, 21.7 |
+| `hospital` | 21,012 | 7.7 / 14.4 | 9.4 / 21 | yes | 390 | 17.4, 21.9 |
+| `hospital` | 25,982 | 7.8 / 14.2 | 9.8 / 19.1 | yes | 349 | 16.6, 21.5 |
+| `hospital` | 25,986 | 8.3 / 143 | 10.9 / 319 | no | 362 | 16.6, 21.5 |
+| `hospital` | 25,991 | 8.2 / 100 | 10.7 / 195 | no | 355 | 16.9, 22.2 |
+| `hospital` | 25,986 | 8.1 / 88 | 10.2 / 190 | no | 344 | 17.1, 22.3 |
+| `uniform` | 4,994 | 7.3 / 20 | 8.8 / 24 | yes | 1,392 | 63.9, 74.6 |
+| `uniform` | 4,993 | 7.3 / 16.2 | 8.6 / 17.3 | yes | 1,380 | 64.9, 75.9 |
+| `uniform` | 4,998 | 7.1 / 15.8 | 8.2 / 16.4 | yes | 1,293 | 64.6, 75.3 |
+| `uniform` | 6,995 | 7.4 / 41 | 8.7 / 74 | no | 1,001 | 58.8, 72.9 |
+
+Three alternating runs of bd5fb10 and ba879f7 on 120,000 records also showed the loss: at 10,000/s the store
+p99 went from 19–21 to 24–28 ms. On tmpfs it was 17 ms with and without decoys, so the guess of an extra
+round was wrong. The larger footprint on disk is the remaining suspect, and is not proven.
+
 ## Open
 
 Right after saturating `uniform`, `hospital` at 10,000 and 20,000/s wrote 44 and 26 KB per operation, more
