@@ -181,6 +181,15 @@ In each full run the checker rejected every corruption of each of 21 kinds, up t
 | 14c5d8d | Two outages of 30 s, three recoveries | 112,264 | 0 | 0 |
 | 14c5d8d | Three recoveries after a rotation | 57,709 | **1** store beside other writes of its record | 0 |
 
+Later full runs, each beside other heavy work:
+
+| Commit | Calls | 504s when a provider fell silent | Shares left at the erasure deadline |
+| --- | --- | --- | --- |
+| f4f0ee2 | 352,460 | **1** duplicate of a keyed store, fixed in 9e8ccad | 0 of 8,198 |
+| 6e9c7ff | 415,385 | 0 | **1,810** of 12,244 |
+| 6e9c7ff | 416,250 | 0 | **467** of 12,119; none 2 s later |
+| 6e9c7ff | 411,785 | **1** on a contended record, not fixed | 0 of 7,498 |
+
 fb96f6f addresses the duplicates and 14c5d8d the rotation. The last two 504s are consistent with the documented
 exception for a store that the directory rejected, but a client cannot see that cause. In the third and fourth runs
 the gateways died before the 1.5 s timeout after a rotation, so those say nothing about that case.
