@@ -190,6 +190,10 @@ Later full runs, each beside other heavy work:
 | 6e9c7ff | 416,250 | 0 | **467** of 12,119; none 2 s later |
 | 6e9c7ff | 411,785 | **1** on a contended record, not fixed | 0 of 7,498 |
 
+The erasure misses are not fixed. They came with the two largest stores. At a 40 s deadline a node has only 2.5 s to
+zero its free files, which is the likely cause. Starting at half of its timeout instead of three quarters failed
+`SpaceReclamationTest`'s case for size and write amplification, and was dropped.
+
 fb96f6f addresses the duplicates and 14c5d8d the rotation. The last two 504s are consistent with the documented
 exception for a store that the directory rejected, but a client cannot see that cause. In the third and fourth runs
 the gateways died before the 1.5 s timeout after a rotation, so those say nothing about that case.
