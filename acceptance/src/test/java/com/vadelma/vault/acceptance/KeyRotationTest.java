@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class KeyRotationTest {
@@ -19,8 +20,12 @@ class KeyRotationTest {
         assertThat(cluster.runCli("keys", "rotate").assertSuccess().getText()).contains("[1, 2]");
         assertThat(cluster.runCli("keys", "retire").assertExitCode(5).errorText())
             .contains("g0 is unreachable");
+        var earlyRetirement =
+            CompletableFuture.supplyAsync(() -> cluster.runCli("keys", "retire", "--wait"));
         cluster.restoreNodes();
         assertThat(cluster.runCli("keys", "retire", "--wait").assertSuccess().getText())
+            .contains("Key generations: [2]");
+        assertThat(earlyRetirement.join().assertSuccess().getText())
             .contains("Key generations: [2]");
       }
 

@@ -1,9 +1,11 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.RefusedException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes.KeyStatus;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -13,6 +15,7 @@ import picocli.CommandLine.Option;
 @Command(name = "keys", description = "Rotate and retire the keys of a running cluster.")
 final class KeysCommand {
   private static final String PATH = "/v1/admin/keys";
+  private static final String RETIRE_PATH = PATH + "/retire";
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   @Command(name = "status", description = "Show the key generations and what still needs old ones.")
@@ -28,26 +31,37 @@ final class KeysCommand {
 
   @Command(name = "retire", description = "Destroy the old key generations that nothing needs.")
   void retireKeys(
-      @Option(names = "--wait", description = "First wait until no old generation is needed.")
+      @Option(names = "--wait", description = "Repeat until no old generation is left.")
           boolean shouldWait,
       @Mixin ClusterOption cluster)
       throws IOException, InterruptedException {
-    if (shouldWait) {
-      waitForSweep(cluster);
-    }
-    printStatus(requestStatus(cluster, "POST", PATH + "/retire"));
+    printStatus(
+        shouldWait ? retireAfterSweep(cluster) : requestStatus(cluster, "POST", RETIRE_PATH));
   }
 
-  private static void waitForSweep(ClusterOption cluster) throws IOException, InterruptedException {
+  /**
+   * Repeats the retirement itself, because an obstacle can arise just after a status shows none.
+   */
+  private static KeyStatus retireAfterSweep(ClusterOption cluster)
+      throws IOException, InterruptedException {
     List<String> reported = List.of();
-    List<String> obstacles = requestStatus(cluster, "GET", PATH).obstacles();
-    while (!obstacles.isEmpty()) {
-      if (!obstacles.equals(reported)) {
-        System.err.println("Waiting: " + String.join("; ", obstacles));
-        reported = obstacles;
+    while (true) {
+      try {
+        requestStatus(cluster, "POST", RETIRE_PATH);
+      } catch (RefusedException e) {
+        if (e.getStatus() != HttpURLConnection.HTTP_CONFLICT) {
+          throw e;
+        }
+      }
+      KeyStatus status = requestStatus(cluster, "GET", PATH);
+      if (status.generations().size() == 1) {
+        return status;
+      }
+      if (!status.obstacles().isEmpty() && !status.obstacles().equals(reported)) {
+        reported = status.obstacles();
+        System.err.println("Waiting: " + String.join("; ", reported));
       }
       Thread.sleep(POLL_INTERVAL);
-      obstacles = requestStatus(cluster, "GET", PATH).obstacles();
     }
   }
 
