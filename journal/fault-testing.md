@@ -188,11 +188,16 @@ Later full runs, each beside other heavy work:
 | f4f0ee2 | 352,460 | **1** duplicate of a keyed store, fixed in 9e8ccad | 0 of 8,198 |
 | 6e9c7ff | 415,385 | 0 | **1,810** of 12,244 |
 | 6e9c7ff | 416,250 | 0 | **467** of 12,119; none 2 s later |
-| 6e9c7ff | 411,785 | **1** on a contended record, not fixed | 0 of 7,498 |
+| 6e9c7ff | 411,785 | **1** on a contended record | 0 of 7,498 |
 
-The erasure misses are not fixed. They came with the two largest stores. At a 40 s deadline a node has only 2.5 s to
-zero its free files, which is the likely cause. Starting at half of its timeout instead of three quarters failed
-`SpaceReclamationTest`'s case for size and write amplification, and was dropped.
+The last 504 led to the [prediction at the proposal](unknown-outcomes.md#stores-that-the-directory-rejected).
+
+The erasure misses came with the two largest stores. The first guess was the nodes, which have only 2.5 s to zero their
+free files at a 40 s deadline. Starting that earlier failed `SpaceReclamationTest`'s limit on write amplification, and was
+dropped. The guess was wrong, or at least not the main cause: the sweep read 8 overdue pages in each round, about 1,300 a
+second, whatever the deadline. It now reads them at a rate that would clear them in 1/32 of the deadline. In virtual time,
+after a burst of 60,000 pages, the oldest extent reached 44.7 s before and 22.6 s after; the sweep's share ends at 30 s.
+At the default of one day, rounds change only above about 3.6 million overdue pages in a shard, or half that with the longest rounds.
 
 fb96f6f addresses the duplicates and 14c5d8d the rotation. The last two 504s are consistent with the documented
 exception for a store that the directory rejected, but a client cannot see that cause. In the third and fourth runs

@@ -273,10 +273,22 @@ final class RoundScheduler {
       boolean behind = quiet && room > 0 && (backlog > sweepSlackPages || floor == 0);
       selector.addSweepPages(
           behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0, true);
+      addUrgentPages(selector);
     }
     selector.addCoverPages(floor);
     selector.sendBatch(parts.deferredShares, parts.reader);
     return recordCount;
+  }
+
+  /** Every round can sweep one group. A short erasure deadline on a large shard needs more. */
+  private void addUrgentPages(ReadSelector selector) {
+    long pageCount = parts.sweeper.computeUrgentPagesPerRound();
+    if (pageCount > GROUP_PAGES) {
+      selector.addSweepPages(
+          (int) Math.min(getReadRoom(), selector.getBatch().size() + pageCount - GROUP_PAGES),
+          Long.MAX_VALUE,
+          true);
+    }
   }
 
   /** The sweep keeps pace with the writes, ahead of clients, or disk use would be unbounded. */

@@ -29,6 +29,12 @@ final class Sweeper {
   /** Half of the margin that {@link SpaceBudget} leaves on the disks. */
   private static final double DEFERRABLE_FRACTION = 0.02;
 
+  /**
+   * Urgent pages are swept at a rate that would clear them in this fraction of the erasure
+   * deadline. The sweep has a quarter of the deadline, but its rate falls with the backlog.
+   */
+  private static final double URGENT_DEADLINE_FRACTION = 1.0 / 32;
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final Proposer proposer;
@@ -48,6 +54,7 @@ final class Sweeper {
   private long padSlotsAhead;
 
   private long lastUrgentExtent = NO_EXTENT;
+  private long urgentPageCount;
   private long pagesAheadCeiling = Long.MAX_VALUE;
   private int uncommittedFences;
   private int uncommittedReleases;
@@ -145,6 +152,14 @@ final class Sweeper {
       lastExtent = Math.max(lastExtent, extent.getLastReferencingExtent());
     }
     return lastExtent;
+  }
+
+  /** Returns how many urgent pages each round must read to meet the erasure deadline. */
+  long computeUrgentPagesPerRound() {
+    double durationNanos =
+        URGENT_DEADLINE_FRACTION
+            * TimeUnit.SECONDS.toNanos(context.settings.erasureDeadlineSeconds());
+    return (long) (urgentPageCount / durationNanos * context.roundDelay.getNanos());
   }
 
   private boolean isUrgent() {
@@ -281,6 +296,11 @@ final class Sweeper {
         lastUrgentExtent = lastReferencing;
       }
     }
+    urgentPageCount =
+        context.pages.getExtents().stream()
+            .takeWhile(extent -> extent.getNumber() <= lastUrgentExtent)
+            .mapToLong(Extent::getUnreadPageCount)
+            .sum();
   }
 
   private boolean isWithLeavingOperator(Extent extent) {
