@@ -107,11 +107,25 @@ The promise check stopped a provider 0.8 s after a rotation and got 19 unknown o
 
 The same 135 outages then gave none.
 
+## Stores that the directory rejected
+
+A store that takes no page is proposed on a guess made at its arrival. When the guess was wrong, the directory
+rejected it and the leader wrote it in a further round. An outage in that round left it unknown, since invariant 4
+forbids a refusal after a proposal. The promise check met this about once in 400,000 calls.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a rejected store | Not built. It is safe, but the invariant is binding. |
+| Exclude each cause at arrival | Tried twice, for repeated keys. The check found another case each time, because deletes, late rounds and failed pages reorder writes after arrival. |
+| Write every store | Not built. A busy record would take a page for each store. |
+| Decide at the proposal, from applied state and the unapplied writes (`WriteProposer`) | Chosen. The order is final there, so the prediction is exact. |
+
+The mistake was to look for the 504, which needs a rejection and an outage within milliseconds. The simulation now
+fails on the rejection itself (`PROPOSED_STORE_IS_DECIDED`): 30 of 200 seeds before, and 0 of 600 after.
+A prediction can still be wrong if an idempotency key expires between proposal and commit, five minutes after its use.
+
 ## Left
 
 - A checkpoint starts again from its beginning when one batch fails.
-- A store that the directory has rejected counts as proposed while it is written again, so an outage in
-  that round leaves it unknown. Refusing it would be safe, but invariant 4 forbids that. The promise check
-  met this with two concurrent stores under one idempotency key; those are now both written.
 - No leakage test covers hedges or resent entries, which a provider can provoke by delaying its puts.
 - With three nodes in a provider, writes have nowhere to move.

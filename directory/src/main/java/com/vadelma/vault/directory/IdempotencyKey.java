@@ -12,6 +12,11 @@ public record IdempotencyKey(long high, int low, long fingerprint) {
   /** How long the first result is kept, at least. */
   public static final long RETENTION_MILLIS = 300_000;
 
+  /** Returns a value that is equal for all keys with this hash. */
+  public IdempotencyKey withoutFingerprint() {
+    return new IdempotencyKey(high, low, 0);
+  }
+
   /** Returns whether {@code other} is the same key, whatever its fingerprint. */
   public boolean hasSameHash(@Nullable IdempotencyKey other) {
     return other != null && high == other.high && low == other.low;

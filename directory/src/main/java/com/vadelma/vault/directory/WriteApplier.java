@@ -40,13 +40,14 @@ final class WriteApplier {
 
   /** {@code successor} must be applied in the same log entry, after only unwritten stores. */
   Result applyUnwrittenStore(UnwrittenStore store, Command successor) {
-    // A result under the successor's key would keep it from replacing the stores before this one.
-    if (successor instanceof Store next
+    Result result = decideResult(store.tag(), store.version(), store.precondition(), store.key());
+    // A result under the successor's key would keep it from replacing an unwritten version.
+    if ((result.changesRecord() || supersededStore != null)
+        && successor instanceof Store next
         && store.key() != null
         && store.key().hasSameHash(next.key())) {
       return Result.REJECTED;
     }
-    Result result = decideResult(store.tag(), store.version(), store.precondition(), store.key());
     if (result.changesRecord()) {
       if (!(successor instanceof Store replacement && isCertainToReplace(replacement, store))) {
         return Result.REJECTED;

@@ -228,6 +228,19 @@ class DirectoryTest {
     assertThat(directory.getRecords().findVersion(TAG)).isEqualTo(3);
   }
 
+  @Test
+  void failingStoreIsDecidedBeforeItsWrittenRepetition() {
+    var key = new IdempotencyKey(5, 6, 700);
+    assertThat(
+            applyCommands(
+                0,
+                new UnwrittenStore(TAG, 1, createIfMatch(9), key),
+                createStore(2, getPage(0), createIfMatch(9), key)))
+        .containsExactly(
+            new Result(Status.PRECONDITION_FAILED, 0, false),
+            new Result(Status.PRECONDITION_FAILED, 0, true));
+  }
+
   private static Precondition createIfMatch(long version) {
     return new Precondition(new long[] {version}, null);
   }

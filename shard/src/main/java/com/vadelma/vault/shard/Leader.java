@@ -6,6 +6,7 @@ import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.shard.Outcome.RefusalCause;
 import com.vadelma.vault.shard.ShardStatus.LeaderStatus;
@@ -117,9 +118,9 @@ final class Leader {
     if (pending.finished) {
       return;
     }
-    pending.proposed = true;
-    pending.lastProgressNanos = context.nanoTime();
-    parts.proposer.enqueue(
+    parts.writes.proposeWrite(
+        pending,
+        Precondition.ABSENT,
         new Command.Delete(delete.tag(), delete.precondition(), delete.idempotencyKey()),
         result -> {
           if (result.status() != Result.Status.DELETED) {

@@ -3,6 +3,7 @@ package com.vadelma.vault.shard;
 /** Creates and connects the parts of one leader. */
 final class LeaderParts {
   final Proposer proposer;
+  final WriteProposer writes;
   final StorageNodes nodes;
   final ShardKeys keys;
   final Inventory inventory;
@@ -25,6 +26,7 @@ final class LeaderParts {
 
   LeaderParts(LeaderContext context, Proposer proposer) {
     this.proposer = proposer;
+    writes = new WriteProposer(context, proposer);
     nodes = new StorageNodes(context);
     keys = new ShardKeys(context.environment.shard(), context.environment.keyring());
     inventory = new Inventory(context, nodes, keys, proposer);
@@ -32,7 +34,9 @@ final class LeaderParts {
     tracker = new OperationTracker(context);
     pool = new RelocationPool(context, proposer);
     fetches = new FetchTable(context, tracker, pool);
-    stores = new StoreQueue(context, tracker, proposer, fetches, backup);
+    stores =
+        new StoreQueue(
+            new PendingStore.Dependencies(context, tracker, proposer, writes, fetches, backup));
     retirement = new PageRetirement(context, proposer, pool, fetches);
     padPool = new PadPool(context, inventory);
     allocator = new ExtentAllocator(context, nodes, inventory, proposer);

@@ -18,6 +18,11 @@ public sealed interface Operation {
   record Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly)
       implements Operation {}
 
+  /** A store or a delete. */
+  sealed interface Write extends Operation {
+    @Nullable IdempotencyKey idempotencyKey();
+  }
+
   /** Creates or replaces a record. */
   record Store(
       RecordTag tag,
@@ -25,9 +30,9 @@ public sealed interface Operation {
       @Nullable IdempotencyKey idempotencyKey,
       byte[] id,
       byte[] body)
-      implements Operation {}
+      implements Write {}
 
   /** Deletes a record, present or not. */
   record Delete(RecordTag tag, Precondition precondition, @Nullable IdempotencyKey idempotencyKey)
-      implements Operation {}
+      implements Write {}
 }

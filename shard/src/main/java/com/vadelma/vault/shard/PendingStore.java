@@ -20,6 +20,7 @@ final class PendingStore implements LargeTransfers.Transfer {
       LeaderContext context,
       OperationTracker tracker,
       Proposer proposer,
+      WriteProposer writes,
       FetchTable fetches,
       BackupWriter backup) {}
 
@@ -160,11 +161,11 @@ final class PendingStore implements LargeTransfers.Transfer {
   }
 
   private void proposeCommand(Command command, Runnable onRejected) {
-    pending.proposed = true;
-    pending.lastProgressNanos = leader.context().nanoTime();
     leader
-        .proposer()
-        .enqueue(
+        .writes()
+        .proposeWrite(
+            pending,
+            version,
             command,
             result -> {
               if (result.status() == Status.REJECTED) {

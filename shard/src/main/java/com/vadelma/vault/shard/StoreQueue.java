@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * supersedes before its round leaves, and one whose precondition is expected to fail. Each is
  * attached to a store that has sent nothing yet, and is proposed with it as a {@link
  * Command.UnwrittenStore}, so all providers have replied since it arrived. Only the directory
- * decides its result. If the directory rejects it, or the other store is abandoned, it is queued
- * and written.
+ * decides its result. If by then it needs a page after all, or the other store is abandoned, it is
+ * queued instead of proposed, and so can still be refused.
  */
 final class StoreQueue {
   private static final int MAX_QUEUED_STORES = 2048;
@@ -33,9 +33,6 @@ final class StoreQueue {
 
   /** For each record, the last store in progress that is expected to take effect soon. */
   private final Map<RecordTag, QueuedStore> latestStores = new HashMap<>();
-
-  /** The stores in progress, by the high bits of their idempotency keys. */
-  private final Map<Long, QueuedStore> storesByKey = new HashMap<>();
 
   private final LargeTransfers largeTransfers = new LargeTransfers();
   private final QueueDelayLimit delayLimit = new QueueDelayLimit();
@@ -53,15 +50,10 @@ final class StoreQueue {
     }
   }
 
-  StoreQueue(
-      LeaderContext context,
-      OperationTracker tracker,
-      Proposer proposer,
-      FetchTable fetches,
-      BackupWriter backup) {
-    leader = new PendingStore.Dependencies(context, tracker, proposer, fetches, backup);
+  StoreQueue(PendingStore.Dependencies leader) {
+    this.leader = leader;
     // Counting from a random origin keeps versions apart across leaders and recoveries.
-    nextVersion = context.random.nextLong();
+    nextVersion = leader.context().random.nextLong();
   }
 
   /** Returns the number of stores that wait for a round. */
@@ -93,15 +85,12 @@ final class StoreQueue {
     pending.onAbandoned = store::discard;
     QueuedStore previous = latestStores.get(request.tag());
     boolean unconditional = request.precondition().isUnconditional();
-    if (!tryClaimKey(store)) {
-      // A store that it superseded would be rejected, and could then no longer be refused.
-      store.enqueueStore();
-    } else if (!unconditional
+    if (!unconditional
         && !request
             .precondition()
             .allowsWrite(
                 previous == null
-                    ? leader.context().records.findVersion(request.tag())
+                    ? leader.writes().predictVersion(request.tag())
                     : previous.write.version)) {
       attachFailingStore(store);
     } else if (store.write.fragmentCount > MAX_SUPERSEDING_FRAGMENTS) {
@@ -114,13 +103,6 @@ final class StoreQueue {
         store.enqueueStore();
       }
     }
-  }
-
-  /** Returns false if {@code store} repeats the idempotency key of a finished or pending store. */
-  private boolean tryClaimKey(QueuedStore store) {
-    return store.key == null
-        || (!leader.context().directory.hasResultFor(store.key)
-            && storesByKey.putIfAbsent(store.key.high(), store) == null);
   }
 
   /** Without a waiting store it is written: the round's floor has room for it. */
@@ -199,8 +181,7 @@ final class StoreQueue {
   }
 
   private final class QueuedStore implements PendingStore.Owner {
-    private final RecordTag tag;
-    private final @Nullable IdempotencyKey key;
+    private final Operation.Store request;
     private final PendingStore write;
     private @Nullable QueueNode node;
 
@@ -210,8 +191,7 @@ final class StoreQueue {
     private final List<QueuedStore> storesAfter = new ArrayList<>();
 
     QueuedStore(PendingOperation pending, Operation.Store request, long version) {
-      tag = request.tag();
-      key = request.idempotencyKey();
+      this.request = request;
       write = new PendingStore(leader, this, pending, request, version);
     }
 
@@ -226,17 +206,35 @@ final class StoreQueue {
 
     @Override
     public void proposeWithAttachedStores(Runnable proposal) {
-      detachStores(storesBefore, store -> store.write.proposeUnwrittenStore());
+      detachStores(
+          storesBefore, store -> store.proposeOrEnqueue(canFollowUnwritten(store.request)));
       proposal.run();
-      detachStores(storesAfter, store -> store.write.proposeUnwrittenStore());
+      detachStores(
+          storesAfter,
+          store -> store.proposeOrEnqueue(!leader.writes().wouldTakeEffect(store.request)));
+    }
+
+    /** Returns whether {@code earlier} needs no page when it is proposed just before this store. */
+    private boolean canFollowUnwritten(Operation.Store earlier) {
+      IdempotencyKey key = request.idempotencyKey();
+      if (key != null && key.hasSameHash(earlier.idempotencyKey())) {
+        return false;
+      }
+      return (earlier.tag().equals(request.tag()) && leader.writes().wouldTakeEffect(request))
+          || !leader.writes().wouldTakeEffect(earlier);
+    }
+
+    private void proposeOrEnqueue(boolean needsNoPage) {
+      if (needsNoPage) {
+        write.proposeUnwrittenStore();
+      } else {
+        enqueueStore();
+      }
     }
 
     @Override
     public void releaseResources() {
-      latestStores.remove(tag, this);
-      if (key != null) {
-        storesByKey.remove(key.high(), this);
-      }
+      latestStores.remove(request.tag(), this);
       largeTransfers.removeTransfer(write);
     }
 

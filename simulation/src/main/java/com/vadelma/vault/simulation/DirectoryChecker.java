@@ -30,7 +30,6 @@ final class DirectoryChecker {
   private final Set<Long> fencedExtents = new HashSet<>();
 
   private long relocationCount;
-  private long rejectedStoreCount;
 
   private long releaseCount;
 
@@ -43,10 +42,6 @@ final class DirectoryChecker {
     this.committed = committed;
     this.traffic = traffic;
     this.names = names;
-  }
-
-  long getRejectedStoreCount() {
-    return rejectedStoreCount;
   }
 
   long getRelocationCount() {
@@ -85,12 +80,15 @@ final class DirectoryChecker {
     LogEntry entry = LogEntryCodec.decodeEntry(bytes);
     List<Result> results = committed.get().applyEntry(term, entry);
     for (int index = 0; results != null && index < results.size(); index++) {
+      Command command = entry.commands().get(index);
       if (results.get(index).status() == Result.Status.REJECTED) {
-        rejectedStoreCount += entry.commands().get(index) instanceof Command.Store ? 1 : 0;
+        Invariant.PROPOSED_STORE_IS_DECIDED.check(
+            !(command instanceof Command.Store || command instanceof Command.UnwrittenStore),
+            () -> "the directory rejected " + command);
         continue;
       }
-      recovery.onCommandCommitted(entry.commands().get(index), results.get(index));
-      switch (entry.commands().get(index)) {
+      recovery.onCommandCommitted(command, results.get(index));
+      switch (command) {
         case Command.Store store -> storedTags.add(store.tag());
         case Command.Relocate _ -> relocationCount++;
         case Command.AdvanceExtent(long number, Extent.State state) -> checkAdvance(number, state);

@@ -12,6 +12,8 @@ enum Invariant {
   ANSWER_FOLLOWS_BARRIER,
   /** 4: no operation has two answers. The history rules check that a refusal has no effect. */
   ANSWERED_AT_MOST_ONCE,
+  /** 4: a proposed store cannot be refused, so the directory must not send it back for a round. */
+  PROPOSED_STORE_IS_DECIDED,
   /** 5: an extent is released only after its fence, and deleted only after its release. */
   NO_DELETE_WHILE_REFERENCED,
   /** 6: all shares have one size. */

@@ -50,7 +50,7 @@ class ProviderFaultTest {
         .doesNotContain(new Outcome.Unknown());
   }
 
-  /** A rejected store can no longer be refused, so an outage would leave its outcome unknown. */
+  /** A rejection ends the run with {@link Invariant#PROPOSED_STORE_IS_DECIDED}. */
   @Test
   void sweepAfterAKeyRotationMakesTheDirectoryRejectNoStore() {
     var load = new LoadedCluster(1, 3);
@@ -58,7 +58,6 @@ class ProviderFaultTest {
     load.runLoad(2500);
 
     assertThat(load.cluster.directoryChecker.getReleaseCount()).isPositive();
-    assertThat(load.cluster.directoryChecker.getRejectedStoreCount()).isZero();
   }
 
   @Test
