@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
 class KeyRotationTest {
@@ -21,7 +21,7 @@ class KeyRotationTest {
         assertThat(cluster.runCli("keys", "retire").assertExitCode(5).errorText())
             .contains("g0 is unreachable");
         var earlyRetirement =
-            CompletableFuture.supplyAsync(() -> cluster.runCli("keys", "retire", "--wait"));
+            ForkJoinPool.commonPool().submit(() -> cluster.runCli("keys", "retire", "--wait"));
         cluster.restoreNodes();
         assertThat(cluster.runCli("keys", "retire", "--wait").assertSuccess().getText())
             .contains("Key generations: [2]");
