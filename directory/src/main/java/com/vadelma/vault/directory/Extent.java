@@ -48,6 +48,7 @@ public final class Extent {
   int unreadPageCount;
   int unusedPadCount;
   int referenceCount;
+  int quarantinedShareCount;
   long lastReferencingExtent;
 
   Extent(
@@ -119,6 +120,11 @@ public final class Extent {
   /** Returns whether an unread page, or one with a live entry, has a share here. */
   public boolean isReferenced() {
     return referenceCount > 0;
+  }
+
+  /** Returns whether a quarantined page has a share here. */
+  public boolean isPinned() {
+    return quarantinedShareCount > 0;
   }
 
   /** Returns the newest extent that holds a page with a share in this one. */

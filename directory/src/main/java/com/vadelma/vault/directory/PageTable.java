@@ -244,7 +244,7 @@ public final class PageTable {
       if (!hasLiveEntry(slot)) {
         addReferences(slot, -1);
       }
-    } else if (!quarantined.remove(slot)) {
+    } else if (!endQuarantine(slot)) {
       return false;
     }
     recentlyRetired.add(slot);
@@ -256,10 +256,26 @@ public final class PageTable {
     if (isUnreadPage(slot) || !hasLiveEntry(slot)) {
       return false;
     }
-    quarantined.add(slot);
+    if (quarantined.add(slot)) {
+      addPins(slot, 1);
+    }
     recentlyRetired.remove(slot);
     trimRetiredPages();
     return true;
+  }
+
+  private boolean endQuarantine(long slot) {
+    boolean wasQuarantined = quarantined.remove(slot);
+    if (wasQuarantined) {
+      addPins(slot, -1);
+    }
+    return wasQuarantined;
+  }
+
+  private void addPins(long slot, int change) {
+    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+      getExtentOf(getShareSlot(slot, provider)).quarantinedShareCount += change;
+    }
   }
 
   /** Counts a live entry in an unread page. */
@@ -272,7 +288,7 @@ public final class PageTable {
     int offset = Slots.getOffset(slot);
     if (--extent.liveEntryCounts[offset] == 0 && !extent.isUnreadPage(offset)) {
       addReferences(slot, -1);
-      quarantined.remove(slot);
+      endQuarantine(slot);
       trimRetiredPages();
     }
   }
@@ -329,6 +345,7 @@ public final class PageTable {
     }
     readSlots(input, table.recentlyRetired);
     readSlots(input, table.quarantined);
+    table.quarantined.forEach(slot -> table.addPins(slot, 1));
     return table;
   }
 

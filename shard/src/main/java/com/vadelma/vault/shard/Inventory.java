@@ -55,6 +55,7 @@ final class Inventory {
   private final Set<Copy> incompleteCopies = new HashSet<>();
   private final Set<ExtentPart> degradedParts = new HashSet<>();
   private final List<BiConsumer<StorageNode, Listing>> listeners = new ArrayList<>();
+  private Set<ExtentPart> unreachableParts = Set.of();
   private Runnable degradationListener = () -> {};
   private boolean foundUnknownExtent;
   private boolean recoveryRequired;
@@ -169,6 +170,7 @@ final class Inventory {
   void listNodes() {
     incompleteCopies.removeIf(copy -> context.pages.findExtent(copy.extentNumber()) == null);
     degradedParts.removeIf(part -> context.pages.findExtent(part.extentNumber()) == null);
+    dropUnreachablePads();
     Int2IntMap extentCounts = countExtentsByNode();
     var dueNodes = new ArrayList<StorageNode>();
     var unusedNodes = new ArrayList<StorageNode>();
@@ -191,6 +193,36 @@ final class Inventory {
             }
           });
     }
+  }
+
+  /**
+   * Drops the pads that were unreadable at two consecutive calls while pages could be written. A
+   * page on them would be unreadable too. The delay spares the pool when nodes return one by one.
+   */
+  private void dropUnreachablePads() {
+    Set<ExtentPart> previousParts = unreachableParts;
+    unreachableParts = new HashSet<>();
+    if (!nodes.isWritable()) {
+      return;
+    }
+    for (Extent extent : context.pages.getExtents()) {
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        if (extent.getWrappedSeed() != null && !isReadable(extent, provider)) {
+          var part = new ExtentPart(extent.getNumber(), provider);
+          unreachableParts.add(part);
+          if (previousParts.contains(part)) {
+            markDegraded(extent, provider);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean isReadable(Extent extent, int provider) {
+    return nodes.findNodes(extent.getReplicas(provider)).stream()
+            .filter(node -> node.reachable && !isIncomplete(extent.getNumber(), node.getId()))
+            .count()
+        >= context.code.getDataPieceCount();
   }
 
   /** Returns, by node id, the number of extents of which the directory places a copy there. */

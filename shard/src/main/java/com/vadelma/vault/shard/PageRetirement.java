@@ -3,6 +3,7 @@ package com.vadelma.vault.shard;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.RecordTag;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -25,6 +26,9 @@ final class PageRetirement implements PageReader.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(PageRetirement.class);
   private static final int QUARANTINE_RETRY_PAGES = 256;
 
+  /** The unanswered reads after which a page is quarantined. An outage causes no retries. */
+  private static final int MAX_UNANSWERED_READS = 8;
+
   private final LeaderContext context;
   private final Proposer proposer;
   private final RelocationPool pool;
@@ -38,6 +42,7 @@ final class PageRetirement implements PageReader.Listener {
   private final LongLinkedOpenHashSet unansweredPages = new LongLinkedOpenHashSet();
   private final LongLinkedOpenHashSet quarantinedPages = new LongLinkedOpenHashSet();
   private final LongSet rereadsInProgress = new LongOpenHashSet();
+  private final Long2IntOpenHashMap unansweredReadCounts = new Long2IntOpenHashMap();
   private PoolRefill refill;
 
   PageRetirement(
@@ -97,6 +102,8 @@ final class PageRetirement implements PageReader.Listener {
       rereadsInProgress.add(slot);
       batch.add(slot);
     } else {
+      unansweredReadCounts.remove(slot);
+      quarantinedPages.remove(slot);
       endRead(slot);
     }
   }
@@ -108,14 +115,18 @@ final class PageRetirement implements PageReader.Listener {
     Collections.shuffle(shuffledPages, context.random);
     rereadQueue.addAll(shuffledPages);
     unansweredPages.clear();
-    quarantinedPages.removeIf(slot -> !context.pages.hasLiveEntry(slot));
-    for (int count = Math.min(QUARANTINE_RETRY_PAGES, quarantinedPages.size());
-        count > 0;
-        count--) {
-      long slot = quarantinedPages.firstLong();
-      quarantinedPages.addAndMoveToLast(slot);
-      if (!rereadsInProgress.contains(slot)) {
-        rereadQueue.add(slot);
+    queueQuarantinedPages(QUARANTINE_RETRY_PAGES - rereadQueue.size() - rereadsInProgress.size());
+  }
+
+  /** Unanswered pages are retried dead or live, so that retries do not identify the live ones. */
+  private void queueQuarantinedPages(int maxPages) {
+    for (int count = Math.min(maxPages, quarantinedPages.size()); count > 0; count--) {
+      long slot = quarantinedPages.removeFirstLong();
+      if (context.pages.hasLiveEntry(slot) || unansweredReadCounts.containsKey(slot)) {
+        quarantinedPages.add(slot);
+        if (!rereadsInProgress.contains(slot)) {
+          rereadQueue.add(slot);
+        }
       }
     }
   }
@@ -130,8 +141,11 @@ final class PageRetirement implements PageReader.Listener {
   @Override
   public void onPageOpened(long slot, List<PageEntry> entries) {
     endRead(slot);
+    unansweredReadCounts.remove(slot);
     if (quarantinedPages.remove(slot)) {
       proposer.enqueue(new Command.RetirePage(slot));
+      // Each success starts another retry, so the quarantine drains at the speed of the link.
+      queueQuarantinedPages(1);
     }
     if (!context.pages.hasLiveEntry(slot)) {
       return;
@@ -151,16 +165,30 @@ final class PageRetirement implements PageReader.Listener {
   @Override
   public void onPageFailed(long slot, boolean damaged) {
     endRead(slot);
-    if (!damaged) {
-      unansweredPages.add(slot);
-    } else if (context.pages.hasLiveEntry(slot) && quarantinedPages.add(slot)) {
-      if (Integer.bitCount(quarantinedPages.size()) == 1) {
-        LOG.error(
-            "Shard {}: {} pages are unreadable and quarantined. Restore the provider's disks; see"
-                + " `vadelma status`.",
-            context.environment.shard(),
-            quarantinedPages.size());
+    if (damaged) {
+      unansweredReadCounts.remove(slot);
+      if (context.pages.hasLiveEntry(slot)) {
+        quarantinePage(slot);
       }
+    } else if (unansweredReadCounts.addTo(slot, 1) + 1 >= MAX_UNANSWERED_READS) {
+      quarantinePage(slot);
+    } else if (!isQuarantined(slot)) {
+      unansweredPages.add(slot);
+    }
+  }
+
+  private void quarantinePage(long slot) {
+    if (!quarantinedPages.add(slot)) {
+      return;
+    }
+    if (Integer.bitCount(quarantinedPages.size()) == 1) {
+      LOG.error(
+          "Shard {}: {} pages are unreadable and quarantined. Restore the provider's nodes or"
+              + " disks; see `vadelma status`.",
+          context.environment.shard(),
+          quarantinedPages.size());
+    }
+    if (context.pages.hasLiveEntry(slot)) {
       proposer.enqueue(new Command.QuarantinePage(slot));
     }
   }

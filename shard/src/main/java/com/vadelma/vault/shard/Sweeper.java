@@ -242,8 +242,7 @@ final class Sweeper {
     long endExtent =
         deferredShares.streamPages().map(this::findOldestExtentOf).reduce(cursorExtent, Math::min);
     for (Extent extent : context.pages.getExtents()) {
-      if (extent.getNumber() >= endExtent
-          || (extent.isReferenced() && context.pages.getQuarantinedPageCount() == 0)) {
+      if (extent.getNumber() >= endExtent || (extent.isReferenced() && !extent.isPinned())) {
         return;
       }
       if (!extent.isReferenced()) {

@@ -30,7 +30,8 @@ public enum Problem {
   DISK_FULL(503, "A disk is full. Delete records or add space, then retry."),
   PAGE_UNREADABLE(
       503,
-      "A provider lost or corrupted a share of the record. Restore it, or store the record again."),
+      "A share of the record is lost, corrupt or unreachable. Restore it, or store the record"
+          + " again."),
   RECOVERY_REQUIRED(503, "The gateways have lost their directory. Run 'vadelma recover'."),
   AUDIT_UNAVAILABLE(
       503,

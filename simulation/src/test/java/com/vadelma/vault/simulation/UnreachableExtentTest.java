@@ -1,0 +1,92 @@
+package com.vadelma.vault.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.simulation.LoadedCluster.Answer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** All replicas of some extents are down, while their provider has three other nodes. */
+class UnreachableExtentTest {
+  private final LoadedCluster load = new LoadedCluster(1, 6);
+  private final SimulatedCluster cluster = load.cluster;
+  private final PageTable pages = cluster.getCommittedDirectory().getPages();
+  private final Extent unreachableExtent;
+  private final List<SimulatedStorageNode> replicas;
+
+  UnreachableExtentTest() {
+    unreachableExtent =
+        pages.getExtents().stream()
+            .filter(extent -> extent.getState() == Extent.State.CLOSED)
+            .toList()
+            .getLast();
+    replicas =
+        Arrays.stream(unreachableExtent.getReplicas(0))
+            .mapToObj(id -> cluster.storageNodes.get(id - 1))
+            .toList();
+    replicas.forEach(SimulatedStorageNode::crash);
+  }
+
+  @Test
+  void unreachablePadsAreDropped() {
+    assertThat(hasUnusedPads()).isTrue();
+    cluster.events.runFor(SECONDS.toNanos(6));
+    assertThat(hasUnusedPads()).isFalse();
+  }
+
+  @Test
+  void outageOfTheWholeProviderDropsNoPads() {
+    cluster.getProviderNodes(0).forEach(SimulatedStorageNode::crash);
+    cluster.events.runFor(SECONDS.toNanos(10));
+    assertThat(hasUnusedPads()).isTrue();
+  }
+
+  @Test
+  void laterExtentsAreReleasedInOrderAndRecordsReturnWithTheReplicas() {
+    cluster.events.runFor(SECONDS.toNanos(6));
+    cluster.rotateKey();
+    cluster.events.runFor(SECONDS.toNanos(10));
+    long firstLaterExtent =
+        pages.getExtents().stream()
+                .filter(Extent::isPinned)
+                .mapToLong(Extent::getNumber)
+                .reduce(unreachableExtent.getNumber(), Math::max)
+            + 1;
+
+    for (int step = 0; step < 100; step++) {
+      load.runLoad(50);
+      long[] numbers =
+          pages.getExtents().stream()
+              .mapToLong(Extent::getNumber)
+              .filter(number -> number >= firstLaterExtent)
+              .toArray();
+      assertThat(numbers)
+          .as("extents without a gap")
+          .hasSize((int) (pages.getNextExtentNumber() - numbers[0]));
+    }
+    assertThat(pages.findExtentFrom(firstLaterExtent).getNumber()).isGreaterThan(firstLaterExtent);
+    assertThat(unreachableExtent.getState()).isEqualTo(Extent.State.FENCED);
+
+    load.takeAnswers();
+    replicas.forEach(SimulatedStorageNode::start);
+    waitUntil(() -> pages.getQuarantinedPageCount() == 0, 2);
+    waitUntil(() -> unreachableExtent.getState() == Extent.State.RELEASED, 5);
+    load.runLoad(500);
+    assertThat(load.takeAnswers()).noneMatch(Answer::isFailure);
+  }
+
+  private boolean hasUnusedPads() {
+    return IntStream.range(0, unreachableExtent.getCapacity())
+        .anyMatch(offset -> unreachableExtent.hasUnusedPad(offset, 0));
+  }
+
+  private void waitUntil(BooleanSupplier condition, int timeoutSeconds) {
+    assertThat(cluster.events.runUntil(SECONDS.toNanos(timeoutSeconds), condition)).isTrue();
+  }
+}
