@@ -214,4 +214,15 @@ The test passed in two earlier runs of the whole suite, and on that code twice b
 
 The likely cause is a new leader that was starved of CPU; the logs do not prove it. A gateway can hold a request for 6 s
 of transfer, 1.75 s of routing and 1.5 s in the shard, which is 0.75 s short of the client's timeout. A shorter wait
-would give a refusal instead of an unknown outcome, and the test would still fail. Nothing was changed.
+would give a refusal instead of an unknown outcome, and the test would still fail.
+
+That sum was wrong. Reading the forwarding path again found three defects, none of them proven to be the cause:
+
+| Defect | Fix |
+| --- | --- |
+| Each transfer restarted the routing deadline, and the balancer repeats a failed transfer after 3 s. A successor that is starved of CPU could thus hold a request without bound. The shard's 1.5 s also starts again at the proposal. | No attempt starts later than 6.5 s (`RetryDeadlineTest`). |
+| A transfer during a provider outage never ended, because no leader served. A refusal took 6 s and 511 attempts. | A leader that sees an outage announces no transfer: 1 attempt. An outage that begins within the transfer still delays refusals. |
+| When a gateway left a shard's group, the shard's thread stopped before the routers knew. An operation in between was dropped, and heartbeats kept its link open. Found by reading; `DrainTest` does not reach it. | The removal waits for every router. |
+
+A shard thread that gets no CPU while its gateway's event loops do still holds its operations. A gateway cannot tell it
+from the progress of a large record.

@@ -178,6 +178,16 @@ final class FrontEnd {
     clientListeners.forEach(listener -> listener.close().awaitUninterruptibly());
   }
 
+  /** Returns once no router will send another operation to the replica of {@code shard}. */
+  void removeShard(int shard) {
+    shards.removeShard(shard);
+    for (EventLoop loop : routers.keySet()) {
+      // The first task follows the router's update, and the second its last batch of operations.
+      loop.submit(() -> {}).awaitUninterruptibly();
+      loop.submit(() -> {}).awaitUninterruptibly();
+    }
+  }
+
   EventLoopGroup getEventLoops() {
     return eventLoops;
   }

@@ -133,7 +133,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   public void closeReplica(int shard) {
     Resources resources = replicas.remove(shard);
     if (resources != null) {
-      frontEnd.getShards().removeShard(shard);
+      frontEnd.removeShard(shard);
       resources.close();
     }
   }

@@ -26,6 +26,7 @@ final class FakeShard implements Shard {
     private final Map<IdempotencyKey, Outcome> firstResults = new HashMap<>();
     private long lastVersion;
     volatile long delayNanos;
+    volatile List<Integer> unreachableProviders = List.of();
     volatile int oldestKeyGeneration = 1;
     volatile UnaryOperator<Outcome> outcomeEditor = UnaryOperator.identity();
 
@@ -95,7 +96,8 @@ final class FakeShard implements Shard {
 
   @Override
   public CompletableFuture<ShardStatus> getStatus() {
-    var leader = new ShardStatus.LeaderStatus(null, List.of(), 0, 0, 0, 0, List.of());
+    var leader =
+        new ShardStatus.LeaderStatus(null, store.unreachableProviders, 0, 0, 0, 0, List.of());
     return CompletableFuture.completedFuture(
         new ShardStatus(0, 0, 0, 0, 0, store.oldestKeyGeneration, leading ? leader : null));
   }

@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -112,17 +113,56 @@ class ForwardingTest extends FakeClusterTestBase {
 
   @Test
   void writeOutlastsTheRoutingDeadlineDuringATransfer() throws IOException {
-    var shard = cluster.getFrontEnd(0).getShards().getShard(0);
-    CompletableFuture.supplyAsync(shard::prepareTransfer, shard.getExecutor()).join().join();
-    cluster.electLeader(-1);
-    shard.getExecutor().execute(shard::finishTransfer);
-
+    transferLeadership(-1);
     var response = cluster.sendAsync(cluster.createPut(1, "transferred", BODY));
     assertThatThrownBy(() -> response.get(2200, TimeUnit.MILLISECONDS))
         .isInstanceOf(TimeoutException.class);
     cluster.electLeader(2);
 
     assertThat(response.join().statusCode()).isEqualTo(201);
+  }
+
+  @Test
+  void transferDuringAnOutageDoesNotDelayRefusals() throws IOException {
+    var attemptCount = new AtomicInteger();
+    cluster.store.outcomeEditor =
+        _ -> {
+          attemptCount.incrementAndGet();
+          return new Outcome.Refused(RefusalCause.PROVIDER_UNAVAILABLE);
+        };
+    cluster.store.unreachableProviders = List.of(2);
+    try {
+      FakeCluster.waitUntil(
+          () -> cluster.send(cluster.createRequest(0, "/readyz")).statusCode() == 503);
+      transferLeadership(2);
+      assertProblem(
+          cluster.send(cluster.createPut(0, "outage", BODY)), 503, "provider_unavailable");
+      assertThat(attemptCount).hasValue(1);
+    } finally {
+      cluster.store.unreachableProviders = List.of();
+    }
+  }
+
+  private void transferLeadership(int successor) {
+    var shard = cluster.getFrontEnd(0).getShards().getShard(0);
+    CompletableFuture.supplyAsync(shard::prepareTransfer, shard.getExecutor()).join().join();
+    cluster.electLeader(successor);
+    shard.getExecutor().execute(shard::finishTransfer);
+  }
+
+  /** The shard's thread stops next, and would drop an operation that a router still sent. */
+  @Test
+  void removalOfAShardWaitsForEveryRouter() {
+    CompletableFuture<Void> resumed = cluster.freezeGateway(2);
+    var removal = CompletableFuture.runAsync(() -> cluster.getFrontEnd(2).removeShard(0));
+    try {
+      assertThatThrownBy(() -> removal.get(100, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+    } finally {
+      resumed.complete(null);
+      removal.join();
+      cluster.stopGateway(2);
+    }
   }
 
   @Test

@@ -110,9 +110,18 @@ public final class HostedShard implements LogStateMachine {
             });
   }
 
-  private String describeProblem() {
+  private ShardStatus.@Nullable LeaderStatus getLeaderStatus() {
     ShardStatus recent = status;
-    ShardStatus.LeaderStatus leader = recent == null ? null : recent.leader();
+    return recent == null ? null : recent.leader();
+  }
+
+  private boolean hasUnreachableProvider() {
+    ShardStatus.LeaderStatus leader = getLeaderStatus();
+    return leader != null && !leader.unreachableProviders().isEmpty();
+  }
+
+  private String describeProblem() {
+    ShardStatus.LeaderStatus leader = getLeaderStatus();
     if (leader == null) {
       return "its leader is starting";
     }
@@ -152,7 +161,8 @@ public final class HostedShard implements LogStateMachine {
   /** New operations wait in the routers and running ones finish, so no outcome becomes unknown. */
   @Override
   public CompletableFuture<?> prepareTransfer() {
-    transferredTerm = term;
+    // The next leader could not serve in an outage either, so routers must not wait for it.
+    transferredTerm = hasUnreachableProvider() ? NOT_LEADING : term;
     long transferNumber = ++transferCount;
     scheduler.schedule(TRANSFER_TIMEOUT_NANOS, () -> expireTransfer(transferNumber));
     suspended = true;

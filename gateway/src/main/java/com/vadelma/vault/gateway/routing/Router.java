@@ -29,23 +29,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An operation that certainly had no effect is routed again until the routing deadline. So is
  * one whose outcome is unknown, if it is a fetch or has an idempotency key. Once an attempt of a
- * write is unknown, its outcome is a result or unknown, never a refusal. The deadline does not run
- * during a planned transfer, which ends when a leader serves again.
+ * write is unknown, its outcome is a result or unknown, never a refusal. A planned transfer, which
+ * ends when a leader serves again, extends the {@link RetryDeadline}.
  */
 public final class Router implements PeerCaller {
   static final Outcome NOT_LEADER = new Outcome.Refused(RefusalCause.NOT_LEADER);
   static final Outcome OVERLOADED = new Outcome.Refused(RefusalCause.OVERLOADED);
   static final Outcome UNKNOWN = new Outcome.Unknown();
 
-  private static final long ROUTING_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1750);
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  /**
-   * A shard gives up on an operation after 1.5 s. When it is the shard that reports an unknown
-   * outcome or a lost quorum later than this, a second such wait would exceed 2 s.
-   */
-  private static final long SHARD_RETRY_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
   private static final int CALL_TIMEOUT_SECONDS = 10;
 
   private final Scheduler loop;
@@ -193,17 +185,16 @@ public final class Router implements PeerCaller {
   private final class RoutedOperation implements Consumer<Outcome> {
     private final Operation operation;
     private final Consumer<Outcome> callback;
-    private long startNanos = loop.nanoTime();
-    private int attemptCount;
+    private final RetryDeadline deadline;
     private boolean mayHaveTakenEffect;
 
     RoutedOperation(Operation operation, Consumer<Outcome> callback) {
       this.operation = operation;
       this.callback = callback;
+      deadline = new RetryDeadline(isRepeatable(), loop.nanoTime());
     }
 
     void startAttempt() {
-      attemptCount++;
       OperationSink sink = leaderSinks[selectShard(operation.tag())];
       if (sink == null) {
         accept(NOT_LEADER);
@@ -220,17 +211,8 @@ public final class Router implements PeerCaller {
       }
       boolean unknown = outcome instanceof Outcome.Unknown;
       mayHaveTakenEffect |= unknown && !(operation instanceof Operation.Fetch);
-      if (attemptCount == 1
-          && loop.nanoTime() - startNanos > ROUTING_DEADLINE_NANOS
-          && outcome.equals(NOT_LEADER)) {
-        // Only a large record runs this long. Its progress must not count as time spent routing.
-        startNanos = loop.nanoTime();
-      }
-      boolean awaitsTransfer = isCausedByTransfer(outcome);
-      if (awaitsTransfer) {
-        startNanos = loop.nanoTime();
-      }
-      if (awaitsTransfer || loop.nanoTime() - startNanos < getRetryDeadline(outcome)) {
+      boolean isTransferring = transferringShards.get(selectShard(operation.tag()));
+      if (deadline.shouldRetry(outcome, isTransferring, loop.nanoTime())) {
         waitingOperations.add(this);
         if (waitingOperations.size() == 1) {
           loop.schedule(RETRY_INTERVAL_NANOS, Router.this::retryWaitingOperations);
@@ -240,31 +222,6 @@ public final class Router implements PeerCaller {
       } else {
         callback.accept(unknown ? NOT_LEADER : outcome);
       }
-    }
-
-    /** A leader that starts slowly reports the log or the providers as the cause. */
-    private boolean isCausedByTransfer(Outcome failure) {
-      return transferringShards.get(selectShard(operation.tag()))
-          && failure instanceof Outcome.Refused(RefusalCause cause)
-          && (cause == RefusalCause.NOT_LEADER
-              || cause == RefusalCause.NO_QUORUM
-              || cause == RefusalCause.PROVIDER_UNAVAILABLE);
-    }
-
-    /** Returns the age until which the operation is tried again after {@code failure}. */
-    @SuppressWarnings("ReferenceEquality") // UNKNOWN is a lost connection; a shard makes its own.
-    private long getRetryDeadline(Outcome failure) {
-      if (failure instanceof Outcome.Refused(RefusalCause cause)) {
-        return switch (cause) {
-          case NOT_LEADER -> ROUTING_DEADLINE_NANOS;
-          case NO_QUORUM -> SHARD_RETRY_DEADLINE_NANOS;
-          default -> 0;
-        };
-      }
-      if (!isRepeatable()) {
-        return 0;
-      }
-      return failure == UNKNOWN ? ROUTING_DEADLINE_NANOS : SHARD_RETRY_DEADLINE_NANOS;
     }
 
     private boolean isRepeatable() {
