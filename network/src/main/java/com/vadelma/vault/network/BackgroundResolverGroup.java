@@ -43,29 +43,34 @@ final class BackgroundResolverGroup extends AddressResolverGroup<InetSocketAddre
     return new InetNameResolver(eventLoop) {
       @Override
       protected void doResolve(String host, Promise<InetAddress> promise) {
-        resolveHost(host, List::getFirst, promise);
+        resolveHost(host, List::getFirst, promise, eventLoop);
       }
 
       @Override
       protected void doResolveAll(String host, Promise<List<InetAddress>> promise) {
-        resolveHost(host, Function.identity(), promise);
+        resolveHost(host, Function.identity(), promise, eventLoop);
       }
     }.asAddressResolver();
   }
 
+  /** Completes {@code promise} on its loop: after that has terminated, Netty would log an error. */
   private <T> void resolveHost(
-      String host, Function<List<InetAddress>, T> selector, Promise<T> promise) {
+      String host,
+      Function<List<InetAddress>, T> selector,
+      Promise<T> promise,
+      EventExecutor eventLoop) {
     var created = new CompletableFuture<List<InetAddress>>();
     CompletableFuture<List<InetAddress>> pending = pendingLookups.putIfAbsent(host, created);
     (pending == null ? created : pending)
-        .whenComplete(
+        .whenCompleteAsync(
             (addresses, failure) -> {
               if (failure == null) {
                 promise.trySuccess(selector.apply(addresses));
               } else {
                 promise.tryFailure(failure);
               }
-            });
+            },
+            eventLoop);
     if (pending == null) {
       executor.execute(() -> runLookup(host, created));
     }

@@ -7,11 +7,40 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class BackgroundResolverGroupTest {
+  @Test
+  @Timeout(60)
+  void lookupThatOutlivesItsEventLoopLogsNoError() throws Exception {
+    var messages = new CopyOnWriteArrayList<String>();
+    var logger = Logger.getLogger("io.netty.util.concurrent.DefaultPromise.rejectedExecution");
+    logger.setFilter(record -> messages.add(record.getMessage()));
+    var release = new CompletableFuture<InetAddress[]>();
+    var address = InetSocketAddress.createUnresolved("stalled", 1);
+    EventLoopGroup group = EventLoops.createGroup("test", 2);
+    try (var resolvers = new BackgroundResolverGroup(_ -> release.join())) {
+      var runningLoop = group.next();
+      var terminatedLoop = group.next();
+      var before = resolvers.getResolver(runningLoop).resolve(address);
+      var _ = resolvers.getResolver(terminatedLoop).resolve(address);
+      var after = resolvers.getResolver(runningLoop).resolve(address);
+      terminatedLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+      release.complete(new InetAddress[] {InetAddress.getLoopbackAddress()});
+      before.sync();
+      after.sync();
+      assertThat(messages).isEmpty();
+    } finally {
+      logger.setFilter(null);
+      group.shutdownGracefully();
+    }
+  }
+
   @Test
   @Timeout(60)
   void stalledLookupRunsOnceAndBlocksNeitherTheLoopNorOtherHosts() throws Exception {
