@@ -142,7 +142,9 @@ final class FetchTable {
         read.skipAvailableEntries();
       }
     }
-    served.stream().filter(RecordRead::hasUnrequestedEntries).forEach(queue::add);
+    served.stream()
+        .filter(RecordRead::hasUnrequestedEntries)
+        .forEach(read -> largeTransfers.enqueueTurn(queue, read, read));
     return served.size();
   }
 

@@ -200,7 +200,7 @@ final class StoreQueue {
       if (node == null && !write.isFinished()) {
         node = new QueueNode(this);
         queuedHeadBytes += write.headBytes;
-        queue.add(node);
+        largeTransfers.enqueueTurn(queue, node, write);
       }
     }
 

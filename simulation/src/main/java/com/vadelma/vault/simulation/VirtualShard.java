@@ -21,9 +21,10 @@ import java.util.function.UnaryOperator;
 
 /** Hosts one production shard in virtual time, with a log and providers that never fail. */
 public final class VirtualShard {
-  private static final long COMMIT_LATENCY_NANOS = 2_000_000;
+  final EventQueue events = new EventQueue();
+  long commitLatencyNanos = 2_000_000;
 
-  private final EventQueue events = new EventQueue();
+  private final Membership membership = SimulatedCluster.createMembership(3);
   private final Keyring keyring;
   private final SplittableRandom random;
 
@@ -53,26 +54,41 @@ public final class VirtualShard {
       ShardMetrics metrics,
       ShardObserver observer,
       UnaryOperator<StorageTransport> transportDecorator) {
-    Membership membership = SimulatedCluster.createMembership(3);
-    var replica =
-        new ShardReplica(
-            new ShardEnvironment(
-                0,
-                settings,
-                new SimulatedProcess(events, 0),
-                new SeededSecureRandom(random),
-                () -> keyring,
-                () -> membership,
-                transportDecorator.apply(new MemoryProviders(new SimulatedProcess(events, 0))),
-                new TinyLfuCache(cacheBytes),
-                metrics,
-                observer,
-                disabledMechanisms));
-    replica.startLeading(
-        (term, entry, _) ->
-            events.schedule(COMMIT_LATENCY_NANOS, () -> replica.applyEntry(term, entry)),
-        1);
+    StorageTransport transport =
+        transportDecorator.apply(new MemoryProviders(new SimulatedProcess(events, 0)));
+    ShardReplica replica =
+        createReplica(settings, cacheBytes, disabledMechanisms, metrics, observer, transport);
+    startLeading(replica);
     events.runFor(SECONDS.toNanos(1));
     return replica;
+  }
+
+  ShardReplica createReplica(
+      ShardSettings settings,
+      long cacheBytes,
+      Set<Mechanism> disabledMechanisms,
+      ShardMetrics metrics,
+      ShardObserver observer,
+      StorageTransport transport) {
+    return new ShardReplica(
+        new ShardEnvironment(
+            0,
+            settings,
+            new SimulatedProcess(events, 0),
+            new SeededSecureRandom(random),
+            () -> keyring,
+            () -> membership,
+            transport,
+            new TinyLfuCache(cacheBytes),
+            metrics,
+            observer,
+            disabledMechanisms));
+  }
+
+  void startLeading(ShardReplica replica) {
+    replica.startLeading(
+        (term, entry, _) ->
+            events.schedule(commitLatencyNanos, () -> replica.applyEntry(term, entry)),
+        1);
   }
 }

@@ -1,47 +1,46 @@
 package com.vadelma.vault.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.bench.KeyChooser;
 import com.vadelma.vault.bench.MixedTraffic;
-import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.Operation;
 import com.vadelma.vault.shard.Outcome;
 import com.vadelma.vault.shard.RecordLocator;
-import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardMetrics;
 import com.vadelma.vault.shard.ShardObserver;
 import com.vadelma.vault.shard.ShardReplica;
-import com.vadelma.vault.shard.TinyLfuCache;
-import com.vadelma.vault.simulation.SimulatedCluster.SeededSecureRandom;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /** One shard behind a {@link LimitedLink} in virtual time, with open-loop fetches and stores. */
 final class FailoverFixture {
   private static final long COMMIT_LATENCY_NANOS = 5_000_000;
   private static final int LOAD_RATE = 10_000;
 
-  private final EventQueue events = new EventQueue();
-  final LimitedLink link = new LimitedLink(events);
   private final SplittableRandom random = new SplittableRandom(1);
-  private final Keyring keyring = Keyring.generate(new SeededSecureRandom(random.split()));
-  private final RecordLocator locator = new RecordLocator(keyring);
-  private final Membership membership = SimulatedCluster.createMembership(3);
+  private final VirtualShard host = new VirtualShard(1, random.split());
+  private final EventQueue events = host.events;
+  final LimitedLink link = new LimitedLink(events);
+
+  private final RecordLocator locator = host.createLocator();
   private final PageCostCommand options;
   private final KeyChooser keys;
   private ShardReplica replica;
 
-  /** The answers so far to the operations of one call of {@link #sendOperations}. */
+  /** The answers so far to a group of operations. */
   static final class Results {
     private final LongArrayList latenciesNanos = new LongArrayList();
+    private Runnable onAnswer = () -> {};
     int successCount;
     int failureCount;
 
@@ -55,9 +54,10 @@ final class FailoverFixture {
   FailoverFixture(PageCostCommand options) {
     this.options = options;
     options.shardCount = 1;
+    host.commitLatencyNanos = COMMIT_LATENCY_NANOS;
     keys = new KeyChooser(options.recordCount, !options.uniform, 0, 1, random);
     replica = createReplica(ShardObserver.NONE);
-    startLeading(replica);
+    host.startLeading(replica);
     events.runFor(SECONDS.toNanos(1));
     for (int index = 0; index < options.recordCount; index++) {
       events.runFor(SECONDS.toNanos(1) / LOAD_RATE);
@@ -72,11 +72,17 @@ final class FailoverFixture {
     replica.captureCheckpoint().writeTo(checkpoint);
     replica = createReplica(observer);
     replica.readCheckpoint(new ByteArrayInputStream(checkpoint.toByteArray())).run();
-    startLeading(replica);
+    host.startLeading(replica);
   }
 
   long[] getRecentlyRetiredPages() {
     return replica.getDirectory().getPages().getRecentlyRetiredPages();
+  }
+
+  boolean isInUnreadPage(int index) {
+    Directory directory = replica.getDirectory();
+    RecordTag tag = locator.computeTag(formatId(index));
+    return directory.getPages().isUnreadPage(directory.getRecords().findRecord(tag).address());
   }
 
   Results sendOperations(int rate, int seconds) {
@@ -93,15 +99,55 @@ final class FailoverFixture {
     return results;
   }
 
-  private void sendOperation(int index, boolean isFetch, Results results) {
-    byte[] id = ("record/" + index).getBytes(UTF_8);
-    RecordTag tag = locator.computeTag(id);
+  /** Starts clients that each send the next operation a round trip after an answer. */
+  Results startClosedLoop(int clientCount, boolean isFetch) {
+    var results = new Results();
+    Runnable sendNext = () -> sendOperation(keys.drawIndex(events.getNowNanos()), isFetch, results);
+    results.onAnswer = () -> events.schedule(2 * link.oneWayNanos, sendNext);
+    for (int count = 0; count < clientCount; count++) {
+      sendNext.run();
+    }
+    return results;
+  }
+
+  void runFor(long millis) {
+    events.runFor(MILLISECONDS.toNanos(millis));
+  }
+
+  void runUntil(int timeoutSeconds, BooleanSupplier condition) {
+    events.runUntil(SECONDS.toNanos(timeoutSeconds), condition);
+  }
+
+  void sendOperation(int index, boolean isFetch, Results results) {
+    if (isFetch) {
+      sendFetch(index, results);
+    } else {
+      sendStore(index, options.drawRecordSize(random), results);
+    }
+  }
+
+  void sendFetch(int index, Results results) {
+    submitOperation(
+        new Operation.Fetch(locator.computeTag(formatId(index)), Precondition.NONE, false),
+        results);
+  }
+
+  void sendStore(int index, int bodyBytes, Results results) {
+    byte[] id = formatId(index);
+    submitOperation(
+        new Operation.Store(
+            locator.computeTag(id), Precondition.NONE, null, id, new byte[bodyBytes]),
+        results);
+  }
+
+  private static byte[] formatId(int index) {
+    return ("record/" + index).getBytes(UTF_8);
+  }
+
+  private void submitOperation(Operation operation, Results results) {
     long startNanos = events.getNowNanos();
     replica.submit(
-        isFetch
-            ? new Operation.Fetch(tag, Precondition.NONE, false)
-            : new Operation.Store(
-                tag, Precondition.NONE, null, id, new byte[options.drawRecordSize(random)]),
+        operation,
         outcome -> {
           results.latenciesNanos.add(events.getNowNanos() - startNanos);
           if (outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown) {
@@ -109,29 +155,17 @@ final class FailoverFixture {
           } else {
             results.successCount++;
           }
+          results.onAnswer.run();
         });
   }
 
   private ShardReplica createReplica(ShardObserver observer) {
-    return new ShardReplica(
-        new ShardEnvironment(
-            0,
-            options.createSettings(),
-            new SimulatedProcess(events, 0),
-            new SeededSecureRandom(random.split()),
-            () -> keyring,
-            () -> membership,
-            link,
-            new TinyLfuCache(options.computeCacheBytes()),
-            ShardMetrics.NONE,
-            observer,
-            options.disabledMechanisms));
-  }
-
-  private void startLeading(ShardReplica leader) {
-    leader.startLeading(
-        (term, entry, _) ->
-            events.schedule(COMMIT_LATENCY_NANOS, () -> leader.applyEntry(term, entry)),
-        1);
+    return host.createReplica(
+        options.createSettings(),
+        options.computeCacheBytes(),
+        options.disabledMechanisms,
+        ShardMetrics.NONE,
+        observer,
+        link);
   }
 }

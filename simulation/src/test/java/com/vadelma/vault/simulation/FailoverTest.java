@@ -32,10 +32,15 @@ class FailoverTest {
 
   /** The refill alone needs the link for over a second. */
   @Test
-  void refillDoesNotDelayFetches() throws IOException {
+  void refillDelaysNoOperationOnOtherPages() throws IOException {
     shard.link.inbound.bytesPerSecond = 15e6;
     shard.replaceLeader(ShardObserver.NONE);
-    Results results = shard.sendOperations(30, 1);
+
+    var results = new Results();
+    for (int index : IntStream.range(0, 100).filter(shard::isInUnreadPage).limit(30).toArray()) {
+      shard.runFor(33);
+      shard.sendOperation(index, index % 4 != 0, results);
+    }
     shard.sendOperations(30, 2);
 
     assertThat(results.successCount).isEqualTo(30);
