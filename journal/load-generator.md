@@ -38,7 +38,8 @@ not know what earlier runs had written. Two generators had also shared a partiti
 checker's state is now saved in a locked file, and a record in the cluster names that file's latest run.
 A log of each write would also survive a crash of the generator, but would put a disk write before each
 request. Deleted records used to be created again within milliseconds, which left a read-back no delete to
-check; every 32nd record now stays deleted until a store draws it.
+check; every 32nd record now stays deleted until a store draws it. Those indexes are odd, so a partial read-back
+with an even stride checked none of them. It now takes one record at a hashed offset from each stride.
 
 **Failed creations** are not repeated during a run. When they were, a shard that failed all stores drew
 79% of them instead of 10% in `MixedTrafficTest`.

@@ -108,7 +108,7 @@ public final class BenchOptions {
       paramLabel = "N",
       arity = "0..1",
       fallbackValue = "2147483647",
-      description = "Finally fetch and check N evenly spaced records; all without N.")
+      description = "Finally fetch and check a sample of N records; all without N.")
   int readBackCount;
 
   @Option(

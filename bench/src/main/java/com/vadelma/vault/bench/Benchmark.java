@@ -148,7 +148,7 @@ public final class Benchmark {
             readBackCount,
             (arrival, task) ->
                 operations
-                    .fetchRecord(arrival, (int) ((long) task * recordCount / readBackCount))
+                    .fetchRecord(arrival, selectReadBackIndex(task, readBackCount, recordCount))
                     .thenApply(FetchResult::answered));
     storeRecords(
         "restore",
@@ -176,6 +176,16 @@ public final class Benchmark {
         operations.getWrongAnswerCount(),
         operations.getWrongAnswerExamples(),
         runs);
+  }
+
+  /**
+   * Returns a record from range {@code task} of {@code taskCount} equal ranges. The offset varies,
+   * because an even stride would select no record that stays deleted.
+   */
+  static int selectReadBackIndex(int task, int taskCount, int recordCount) {
+    long start = (long) task * recordCount / taskCount;
+    long end = (task + 1L) * recordCount / taskCount;
+    return (int) (start + Math.floorMod(Bodies.mixBits(task), end - start));
   }
 
   private void measureRuns() throws InterruptedException {

@@ -92,6 +92,8 @@ final class StateFile implements Closeable {
 
   /** Replaces the header and discards the saved checker. */
   void writeHeaderDurably(Header header) throws IOException {
+    // Truncating first keeps a crash from leaving the old checker under a new body seed.
+    file.setLength(Math.min(file.length(), HEADER_BYTES));
     file.seek(0);
     file.write(
         ByteBuffer.allocate(HEADER_BYTES)
@@ -101,7 +103,6 @@ final class StateFile implements Closeable {
             .putLong(header.runNumber())
             .putLong(header.bodySeed())
             .array());
-    file.setLength(HEADER_BYTES);
     file.getFD().sync();
   }
 
