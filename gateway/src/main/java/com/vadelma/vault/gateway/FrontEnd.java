@@ -25,10 +25,8 @@ import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.RoutingEnvironment;
 import com.vadelma.vault.gateway.routing.ShardTable;
 import com.vadelma.vault.network.EventLoops;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -148,18 +146,8 @@ final class FrontEnd {
 
   private Channel bindPort(String key, int port, Consumer<Channel> acceptor) {
     ChannelFuture bound =
-        new ServerBootstrap()
-            .group(eventLoops)
-            .channel(EventLoops.getServerChannelClass())
-            .option(ChannelOption.SO_REUSEADDR, true)
+        EventLoops.createServerBootstrap(eventLoops, acceptor)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptor.accept(channel);
-                  }
-                })
             .bind(config.host(), port)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {

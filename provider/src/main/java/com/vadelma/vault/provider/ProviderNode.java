@@ -9,10 +9,8 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.EventLoops;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.WireFormat;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -30,6 +28,7 @@ import java.util.Deque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,27 +124,21 @@ public final class ProviderNode implements Closeable {
         tls.createServerContext(peer -> peer.isGateway() || peer.provider() == config.provider());
     ChannelGroup channels = new DefaultChannelGroup(network.next(), true);
     resources.addFirst(() -> channels.close().awaitUninterruptibly());
+    Consumer<Channel> acceptor =
+        channel -> {
+          if (channels.size() > MAX_CONNECTIONS) {
+            channel.close();
+            return;
+          }
+          channels.add(channel);
+          channel.pipeline().addLast(context.newHandler(channel.alloc()));
+          WireFormat.addFraming(channel);
+          channel.pipeline().addLast(new ConnectionHandler(service, requestLog));
+        };
     ChannelFuture bind =
-        new ServerBootstrap()
-            .group(network)
-            .channel(EventLoops.getServerChannelClass())
-            .option(ChannelOption.SO_REUSEADDR, true)
+        EventLoops.createServerBootstrap(network, acceptor)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, REPLY_BUFFER_LIMITS)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    if (channels.size() > MAX_CONNECTIONS) {
-                      channel.close();
-                      return;
-                    }
-                    channels.add(channel);
-                    channel.pipeline().addLast(context.newHandler(channel.alloc()));
-                    WireFormat.addFraming(channel);
-                    channel.pipeline().addLast(new ConnectionHandler(service, requestLog));
-                  }
-                })
             .bind(config.host(), config.port())
             .awaitUninterruptibly();
     if (!bind.isSuccess()) {
