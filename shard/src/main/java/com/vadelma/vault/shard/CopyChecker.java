@@ -120,18 +120,25 @@ final class CopyChecker {
     nodes.send(
         node,
         new Request.ListLabels(keys.computeExtentLabel(provider, extent)),
-        response -> {
-          if (response instanceof Response.Labels listing
-              && extent.getState() != Extent.State.RELEASED
-              && hasAllShares(extent, provider, new HashSet<>(listing.labels()))) {
-            getContents(node.getId())
-                .complete
-                .put(extent.getNumber(), computeContent(listing.labels()));
-            callback.accept(true);
-          } else {
-            callback.accept(false);
-          }
-        });
+        response ->
+            callback.accept(
+                response instanceof Response.Labels listing
+                    && extent.getState() != Extent.State.RELEASED
+                    && checkLabels(extent, node, listing.labels())));
+  }
+
+  /** A copy that equals a checked one needs no labels computed: a closed extent gains no share. */
+  private boolean checkLabels(Extent extent, StorageNode node, List<Label> labels) {
+    long number = extent.getNumber();
+    Content content = computeContent(labels);
+    boolean isComplete =
+        Arrays.stream(extent.getReplicas(node.getProvider()))
+                .anyMatch(id -> content.equals(getContents(id).complete.get(number)))
+            || hasAllShares(extent, node.getProvider(), new HashSet<>(labels));
+    if (isComplete) {
+      getContents(node.getId()).complete.put(number, content);
+    }
+    return isComplete;
   }
 
   private static Content computeContent(List<Label> labels) {
