@@ -97,7 +97,7 @@ final class FakeShard implements Shard {
   @Override
   public CompletableFuture<ShardStatus> getStatus() {
     var leader =
-        new ShardStatus.LeaderStatus(null, store.unreachableProviders, 0, 0, 0, 0, List.of());
+        new ShardStatus.LeaderStatus(null, store.unreachableProviders, 0, 0, 0, 0, 0, List.of());
     return CompletableFuture.completedFuture(
         new ShardStatus(0, 0, 0, 0, 0, store.oldestKeyGeneration, leading ? leader : null));
   }

@@ -204,14 +204,25 @@ final class BackupExtent {
     }
   }
 
+  boolean lacksCopy() {
+    return durablePageCount > 0
+        && replicas.stream()
+            .flatMap(List::stream)
+            .anyMatch(
+                node -> isLeaving(node) || !node.reachable || !node.verified || isIncomplete(node));
+  }
+
+  private boolean isLeaving(StorageNode node) {
+    return node.member.draining() || nodes.findNode(node.getId()) == null;
+  }
+
   /** Returns whether a copy is incomplete or leaving, and a new extent would be stored better. */
   boolean needsRewrite() {
     return replicas.stream()
         .flatMap(List::stream)
         .anyMatch(
             node ->
-                node.member.draining()
-                    || nodes.findNode(node.getId()) == null
+                isLeaving(node)
                     || (node.acceptsWrites() ? isIncomplete(node) : isReplaceable(node)));
   }
 

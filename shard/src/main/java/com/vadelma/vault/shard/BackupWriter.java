@@ -58,6 +58,7 @@ final class BackupWriter {
   private final BackupTail tail;
   private final BackupHedger hedger;
   private final CheckpointPacer pacer;
+  private final InheritedBackup inheritedBackup;
   private final HedgeDelay hedgeDelay = new HedgeDelay();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deleteProposals = new ArrayDeque<>();
@@ -104,6 +105,8 @@ final class BackupWriter {
     tail = context.backupTail;
     hedger = new BackupHedger(context, nodes, keys);
     pacer = new CheckpointPacer(context.nanoTime());
+    inheritedBackup =
+        new InheritedBackup(tail.getConfirmedPosition(), context.settings.dataPieces());
     inventory.addListener(this::onNodeListed);
   }
 
@@ -174,6 +177,12 @@ final class BackupWriter {
   int countExtentsOn(StorageNode node) {
     return (checkpoint == null ? 1 : 0)
         + (int) streamNeededExtents().filter(extent -> extent.isStoredOn(node)).count();
+  }
+
+  /** Returns the number of log segments and checkpoints that lack a copy. */
+  int countBacklog() {
+    long inheritedCount = checkpoint == null ? inheritedBackup.countBacklog() : 0;
+    return (int) (inheritedCount + liveExtents.stream().filter(BackupExtent::lacksCopy).count());
   }
 
   private Stream<BackupExtent> streamNeededExtents() {
@@ -387,6 +396,7 @@ final class BackupWriter {
 
   private void onNodeListed(StorageNode node, Inventory.Listing listing) {
     pacer.onNodeListed(listing);
+    inheritedBackup.onNodeListed(node, listing);
     streamNeededExtents().forEach(extent -> extent.checkListing(node, listing));
     BackupExtent current = checkpoint;
     if (current == null

@@ -263,6 +263,7 @@ final class Leader {
         parts.pool.size(),
         Math.max(0, parts.sweeper.getBacklog()),
         parts.copyChecker.countBacklog(),
+        parts.backup.countBacklog(),
         nodes);
   }
 }

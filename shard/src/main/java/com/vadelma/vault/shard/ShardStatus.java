@@ -25,7 +25,8 @@ public record ShardStatus(
    * @param unreachableProviders the providers of which no node replies
    * @param padPoolSize the unused pads of the provider that has fewest
    * @param sweepBacklogPages the pages beyond the space factor
-   * @param repairBacklogExtents the extents that lack a copy
+   * @param repairBacklogExtents the data extents that lack a copy
+   * @param backupBacklogExtents the extents of the directory backup that lack a copy
    */
   public record LeaderStatus(
       Outcome.@Nullable RefusalCause refusalCause,
@@ -34,6 +35,7 @@ public record ShardStatus(
       int relocationPoolSize,
       long sweepBacklogPages,
       int repairBacklogExtents,
+      int backupBacklogExtents,
       List<NodeStatus> nodes) {}
 
   /**

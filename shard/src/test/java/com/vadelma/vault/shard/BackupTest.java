@@ -246,6 +246,32 @@ class BackupTest {
         .toList();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusCountsALostBackupCopyUntilTheNextCheckpoint(boolean replacesLeader) throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.isWriteDropped = BackupName::isCheckpoint;
+    if (replacesLeader) {
+      shard.startReplica(shard.replica.captureCheckpoint());
+    }
+    assertThat(countSettledBacklog(shard)).isZero();
+
+    shard.listBackups(shard.members.getFirst()).entrySet().stream()
+        .filter(extent -> extent.getKey().isCheckpoint())
+        .forEach(extent -> extent.getValue().clear());
+    assertThat(countSettledBacklog(shard)).isOne();
+
+    shard.isWriteDropped = _ -> false;
+    assertThat(countSettledBacklog(shard)).isZero();
+  }
+
+  private static int countSettledBacklog(BackupFixture shard) {
+    shard.runFor(Duration.ofSeconds(10));
+    var status = shard.replica.getStatus();
+    shard.runFor(Duration.ofMillis(1));
+    return status.join().leader().backupBacklogExtents();
+  }
+
   private static BackupFixture createLoadedShard() throws Exception {
     var shard = new BackupFixture(0);
     for (int id = 0; id < RECORD_COUNT; id++) {

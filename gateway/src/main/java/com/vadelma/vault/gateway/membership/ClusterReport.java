@@ -63,6 +63,7 @@ public record ClusterReport(
       long recordCount,
       long liveBytes,
       int repairBacklogExtents,
+      int backupBacklogExtents,
       long sweepBacklogPages,
       int quarantinedPages) {}
 

@@ -116,7 +116,7 @@ final class ClusterSnapshot {
     Leader leader = leadersByShard.get(shard).orElse(null);
     if (leader == null) {
       return new ShardReport(
-          shard, null, RefusalCause.NOT_LEADER, desired, List.of(), false, 0, 0, 0, 0, 0);
+          shard, null, RefusalCause.NOT_LEADER, desired, List.of(), false, 0, 0, 0, 0, 0, 0);
     }
     List<String> members = leader.group().members().stream().sorted().toList();
     return new ShardReport(
@@ -130,6 +130,7 @@ final class ClusterSnapshot {
         leader.shard().recordCount(),
         leader.shard().liveBytes(),
         leader.status().repairBacklogExtents(),
+        leader.status().backupBacklogExtents(),
         leader.status().sweepBacklogPages(),
         leader.shard().quarantinedPages());
   }

@@ -94,6 +94,11 @@ final class Diagnosis {
     if (shard.repairBacklogExtents() > 0) {
       addRedundancyProblem(subject + " has " + shard.repairBacklogExtents() + " extents to copy");
     }
+    if (shard.backupBacklogExtents() > 0) {
+      addRedundancyProblem(
+          "%s has %d backup extents that lack a copy"
+              .formatted(subject, shard.backupBacklogExtents()));
+    }
     if (shard.quarantinedPages() > 0) {
       addRedundancyProblem(subject + " has " + shard.quarantinedPages() + " unreadable pages");
     }

@@ -45,6 +45,14 @@ class ClusterReportTest {
   }
 
   @Test
+  void backupBacklogIsAProblemAndBlocksNoStop() {
+    cluster.backupBacklogExtents = 2;
+    ClusterReport report = cluster.createReport();
+    assertThat(report.problems()).containsExactly("shard 0 has 2 backup extents that lack a copy");
+    assertThat(StopCheck.listObstacles(report, "p0-n0")).isEmpty();
+  }
+
+  @Test
   void lostLeaderOrProviderMakesTheClusterUnavailable() {
     for (List<String> names : List.of(List.of("g0"), List.of("p3-n0", "p3-n1", "p3-n2"))) {
       cluster.stoppedNames.clear();

@@ -29,6 +29,7 @@ final class TestCluster {
   long followerCommitIndex = 10_000;
   long leaderMembershipVersion = 1;
   int repairBacklogExtents;
+  int backupBacklogExtents;
   Instant now = Instant.parse("2029-01-01T00:00:00Z");
 
   TestCluster() {
@@ -78,7 +79,9 @@ final class TestCluster {
                         false,
                         emptyNodeNames.contains(node) ? 0 : 5))
             .toList();
-    var leader = new LeaderStatus(null, List.of(), 0, 0, 0, repairBacklogExtents, views);
+    var leader =
+        new LeaderStatus(
+            null, List.of(), 0, 0, 0, repairBacklogExtents, backupBacklogExtents, views);
     long index = isLeader ? 10_000 : followerCommitIndex;
     Role role = isLeader ? Role.LEADER : Role.FOLLOWER;
     return new GatewayStatus(

@@ -46,6 +46,7 @@ final class ClusterHealth {
             && ledShards.add(shard.shard())
             && (leader.refusalCause() != null
                 || leader.repairBacklogExtents() > 0
+                || leader.backupBacklogExtents() > 0
                 || shard.quarantinedPages() > 0
                 || !leader.nodes().stream().allMatch(ShardStatus.NodeStatus::reachable))) {
           problems.add(status.name() + ": " + shard);
