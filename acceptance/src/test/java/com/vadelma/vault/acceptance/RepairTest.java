@@ -144,9 +144,14 @@ class RepairTest {
         "the node reports it",
         () -> Files.readString(cluster.nodes.getLogFile(name)).contains("corrupt share"));
     waitUntilRedundant(1);
-    originals.keySet().retainAll(countCopies(1).keySet());
+    // The sweep may delete an extent meanwhile, and a corrupt backup extent is replaced.
+    waitUntil(
+        "each share is served again or deleted at all nodes",
+        () -> {
+          originals.keySet().retainAll(countCopies(1).keySet());
+          return !readShares(name, List.copyOf(originals.keySet())).contains(null);
+        });
     List<Label> labels = List.copyOf(originals.keySet());
-    waitUntil("the shares are served again", () -> !readShares(name, labels).contains(null));
     assertThat(readShares(name, labels))
         .isNotEmpty()
         .containsExactlyElementsOf(labels.stream().map(originals::get).toList());
