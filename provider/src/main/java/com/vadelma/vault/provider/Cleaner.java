@@ -50,6 +50,12 @@ final class Cleaner {
 
   private static final int SPARE_SEGMENTS = 1;
 
+  /**
+   * A store varies by several percent with its load, and zeroing and unlinking a file delays the
+   * disk's syncs by tens of milliseconds. So that many free files stay, and recycling erases them.
+   */
+  private static final int USED_SEGMENTS_PER_SPARE = 8;
+
   private final StorageEnvironment environment;
   private final Scheduler writer;
   private final Catalog catalog;
@@ -115,7 +121,8 @@ final class Cleaner {
     long now = writer.nanoTime();
     if (now - windowEndNanos >= 0) {
       windowEndNanos = now + SURPLUS_WINDOW_NANOS;
-      surplusCount = pool.takeMinFreeCount() - SPARE_SEGMENTS;
+      int usedCount = (int) (pool.getUsedBytes() / segmentBytes);
+      surplusCount = pool.takeMinFreeCount() - SPARE_SEGMENTS - usedCount / USED_SEGMENTS_PER_SPARE;
     }
     if (surplusCount <= 0 || now - nextUnlinkNanos < 0) {
       return Optional.empty();

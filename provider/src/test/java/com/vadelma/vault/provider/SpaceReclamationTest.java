@@ -12,6 +12,7 @@ import com.vadelma.vault.protocol.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,25 @@ class SpaceReclamationTest {
       peakBytes = Math.max(peakBytes, node.disk.getUsedBytes());
     }
     assertThat(node.disk.getUsedBytes()).isLessThan(peakBytes / 4);
+  }
+
+  @Test
+  void storeThatShrinksByFivePercentKeepsItsFiles() throws IOException {
+    var node = new TestNode(TestNode.SETTINGS);
+    var extents = new ArrayList<Label>();
+    var createdFiles = new HashSet<Long>();
+    for (int index = 0; index < 3000; index++) {
+      Request.Put put = createPut(random, createLabel(random), 10);
+      node.call(put);
+      extents.add(put.extent());
+      while (extents.size() > (index < 1200 ? 1000 : 950)) {
+        node.deleteExtent(extents.removeFirst());
+      }
+      node.advanceTime(Duration.ofMillis(25));
+      createdFiles.addAll(node.disk.listFiles());
+    }
+
+    assertThat(node.disk.listFiles()).hasSameElementsAs(createdFiles);
   }
 
   @ParameterizedTest
