@@ -97,6 +97,16 @@ sustains 425 to 570 MB/s. It now zeroes 2 MiB/s per node and syncs every MiB, no
 alternating runs at 14,000 operations/s showed no gain: the store p99 was 20, 24 and 28 ms (the last with
 heavy steal time), against 19, 19 and 21 at 32 MiB/s.
 
+The rate was the wrong variable. A series of 3 s intervals at 21,000 operations/s showed a p99 of 20 to 26 ms in most,
+and of 39 to 74 ms in those in which files were unlinked: all twelve nodes zero 16 MiB at once, every 8 s, and
+each unlink takes 25 ms on a file system that discards. A store shrinks by a few percent after any peak or restart, and
+the slower rate only spread these stalls over more minutes. Zeroing and discarding were not timed apart.
+
+A node now keeps free files up to an eighth of its stored bytes. Three alternating runs of 60 s on one store of
+300,000 records, each after a restart, gave a store p99 of 28, 37 and 24 ms before, and 16.5, 16.0 and 21 ms after. The files
+took 64 to 69 times the live bytes instead of 62 to 67. Truncating in small steps was not built, so a larger
+shrinkage still causes the stalls.
+
 ## Segment summaries
 
 A one-core node with 23 GB took 53 s to restart. The guess was that it verified shares, but it read only

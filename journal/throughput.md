@@ -190,7 +190,8 @@ that rate then failed in all three runs.
 
 Three alternating runs of bd5fb10 and ba879f7 on 120,000 records also showed the loss: at 10,000/s the store
 p99 went from 19–21 to 24–28 ms. On tmpfs it was 17 ms with and without decoys, so the guess of an extra
-round was wrong. The larger footprint on disk is the remaining suspect, and is not proven.
+round was wrong. So was the next guess, the larger footprint on disk. The cause was the
+[unlinking of free segment files](storage-engine.md#free-segments-never-shrank).
 
 ## Open
 
