@@ -12,6 +12,7 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
 import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.directory.RecordTag;
@@ -100,9 +101,9 @@ final class ProviderDisks {
 
   /** Returns the entries of the XOR of {@code shares}, if it authenticates as {@code page}. */
   Optional<List<PageEntry>> openPage(Page page, List<byte[]> shares) {
-    byte[] ciphertext = new byte[ShardSettings.DEFAULT.pageBytes()];
+    byte[] ciphertext = new byte[ShardSettings.DEFAULT.pageBytes() - ShareAuthenticator.MAC_BYTES];
     for (byte[] share : shares) {
-      for (int index = 0; index < share.length; index++) {
+      for (int index = 0; index < ciphertext.length; index++) {
         ciphertext[index] ^= share[index];
       }
     }

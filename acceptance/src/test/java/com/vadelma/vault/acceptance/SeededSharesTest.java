@@ -3,6 +3,7 @@ package com.vadelma.vault.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.provider.ShareReader;
 import java.io.IOException;
@@ -37,9 +38,9 @@ class SeededSharesTest {
             reader.listShares().stream()
                 .collect(
                     Collectors.groupingBy(ShareReader.StoredShare::length, Collectors.counting()));
-        assertThat(countsByLength).containsOnlyKeys(PAGE_BYTES, ShardSettings.PAD_SEED_BYTES);
-        assertThat(countsByLength.get(ShardSettings.PAD_SEED_BYTES))
-            .isGreaterThan(countsByLength.get(PAGE_BYTES));
+        int seedItemBytes = ShardSettings.PAD_SEED_BYTES + ShareAuthenticator.MAC_BYTES;
+        assertThat(countsByLength).containsOnlyKeys(PAGE_BYTES, seedItemBytes);
+        assertThat(countsByLength.get(seedItemBytes)).isGreaterThan(countsByLength.get(PAGE_BYTES));
       }
 
       cluster.restoreNodes();

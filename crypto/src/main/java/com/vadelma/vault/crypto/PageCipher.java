@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class PageCipher {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
   private static final int HEADER_BYTES = 3;
   private static final int TAG_BYTES = 16;
   private static final int NONCE_BYTES = 12;
@@ -36,9 +36,12 @@ public final class PageCipher {
     key = keyring.deriveGenerationKey(generation, "page/" + kind + "/" + shard + "/" + epoch);
   }
 
-  /** Returns the bytes of a page that entries, with their headers, may fill. */
+  /**
+   * Returns the bytes of a page that entries, with their headers, may fill. A page of records is
+   * sealed without the bytes that {@link ShareAuthenticator} adds to its shares.
+   */
   public static int getCapacity(int pageBytes) {
-    return pageBytes - HEADER_BYTES - TAG_BYTES;
+    return pageBytes - HEADER_BYTES - TAG_BYTES - ShareAuthenticator.MAC_BYTES;
   }
 
   /** Returns the most data that one entry holds; a larger record is split into fragments. */

@@ -6,7 +6,13 @@ public final class XorShares {
 
   /** Returns the XOR of four shares of equal length. */
   public static byte[] combineShares(byte[] first, byte[] second, byte[] third, byte[] fourth) {
-    byte[] page = new byte[first.length];
+    return combineShares(first, second, third, fourth, first.length);
+  }
+
+  /** Returns the XOR of the first {@code length} bytes of four arrays. */
+  public static byte[] combineShares(
+      byte[] first, byte[] second, byte[] third, byte[] fourth, int length) {
+    byte[] page = new byte[length];
     for (int index = 0; index < page.length; index++) {
       page[index] = (byte) (first[index] ^ second[index] ^ third[index] ^ fourth[index]);
     }

@@ -9,13 +9,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads one round's shares from one provider: each from as few replicas as the code needs, then
- * from all the others if one of those fails, lacks it or is slow. It does not know which reads are
- * cover, so it cannot show it.
+ * from all the others if one of those fails, lacks it, forges it or is slow. It does not know which
+ * reads are cover, so it cannot show it.
  */
 final class HedgedRead {
+  private static final Logger LOG = LoggerFactory.getLogger(HedgedRead.class);
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final List<ShareRead> shares;
@@ -27,6 +31,9 @@ final class HedgedRead {
     final Label label;
     final List<StorageNode> replicas;
     private final List<byte[]> pieces = new ArrayList<>(1);
+
+    /** The sender of each of {@link #pieces}. */
+    private final List<StorageNode> senders = new ArrayList<>(1);
 
     /** Bit {@code i} is set once replica {@code i} has been asked. */
     private int askedReplicas;
@@ -46,14 +53,21 @@ final class HedgedRead {
       return (askedReplicas & (1 << replicaIndex)) != 0;
     }
 
+    abstract boolean isAuthentic(byte[] share);
+
+    /**
+     * Called before {@link #onAnswer} with a node that replied without the share, unless the read
+     * failed only for lack of replies.
+     */
+    abstract void onCopyMissing(StorageNode node);
+
     /**
      * Called once.
      *
-     * @param share null if no replica returned it
-     * @param nodeLackingShare a node that replied without the share, if any did; null for a failed
-     *     read if a quorum of the others may still hold the share
+     * @param share authentic, or null if the replicas did not supply it
+     * @param damaged whether the read failed and less than a quorum can still hold the share
      */
-    abstract void onAnswer(byte @Nullable [] share, @Nullable StorageNode nodeLackingShare);
+    abstract void onAnswer(byte @Nullable [] share, boolean damaged);
   }
 
   HedgedRead(
@@ -129,7 +143,7 @@ final class HedgedRead {
         byte[] bytes = reply.shares().get(index);
         if (bytes != null && context.hasShareLength(bytes)) {
           delivered = true;
-          addPiece(share, bytes);
+          addPiece(share, node, bytes);
         } else {
           share.nodeLackingShare = node;
           share.lackingNodeCount++;
@@ -147,32 +161,66 @@ final class HedgedRead {
     }
   }
 
-  private void addPiece(ShareRead share, byte[] piece) {
+  private void addPiece(ShareRead share, StorageNode sender, byte[] piece) {
     share.pieces.add(piece);
+    share.senders.add(sender);
     int surplusCount = share.pieces.size() - context.code.getDataPieceCount();
     if (share.answered || surplusCount < 0) {
       return;
     }
-    byte[] bytes =
-        surplusCount == 0
-            ? context.code.decodeShare(share.pieces)
-            : context.code.listCandidates(share.pieces).stream().findFirst().orElse(null);
-    if (bytes != null) {
-      answerShare(share, bytes);
+    if (surplusCount == 0) {
+      byte[] bytes = context.code.decodeShare(share.pieces);
+      if (bytes != null && share.isAuthentic(bytes)) {
+        answerShare(share, bytes);
+      }
+      return;
+    }
+    for (byte[] candidate : context.code.listCandidates(share.pieces)) {
+      if (share.isAuthentic(candidate)) {
+        reportForgedPieces(share, candidate);
+        answerShare(share, candidate);
+        return;
+      }
+    }
+  }
+
+  private void reportForgedPieces(ShareRead share, byte[] authenticBytes) {
+    for (int index = 0; index < share.pieces.size(); index++) {
+      if (context.code.isPieceOf(share.pieces.get(index), authenticBytes)) {
+        continue;
+      }
+      StorageNode node = share.senders.get(index);
+      context.environment.metrics().recordBadShare(node.member.name());
+      if (!node.suspect) {
+        node.suspect = true;
+        LOG.warn(
+            "Shard {}: node {} returned a share that fails authentication; replace the node.",
+            context.environment.shard(),
+            node.member.name());
+      }
     }
   }
 
   private void answerShare(ShareRead share, byte @Nullable [] bytes) {
-    if (!share.answered) {
-      share.answered = true;
-      int replicaCount = share.replicas.size();
-      boolean isOnlyUnreachable =
-          bytes == null
-              && replicaCount - share.lackingNodeCount >= nodes.computeQuorum(replicaCount);
-      share.onAnswer(bytes, isOnlyUnreachable ? null : share.nodeLackingShare);
-      if (--unansweredCount == 0) {
-        onAllAnswered.run();
-      }
+    if (share.answered) {
+      return;
     }
+    share.answered = true;
+    boolean damaged = bytes == null && !canQuorumHold(share);
+    if (share.nodeLackingShare != null && (bytes != null || damaged)) {
+      share.onCopyMissing(share.nodeLackingShare);
+    }
+    share.onAnswer(bytes, damaged);
+    if (--unansweredCount == 0) {
+      onAllAnswered.run();
+    }
+  }
+
+  /** After a failed read, fewer of the received pieces are authentic than the code needs. */
+  private boolean canQuorumHold(ShareRead share) {
+    int minForgedCount = Math.max(0, share.pieces.size() - context.code.getDataPieceCount() + 1);
+    int replicaCount = share.replicas.size();
+    return replicaCount - share.lackingNodeCount - minForgedCount
+        >= nodes.computeQuorum(replicaCount);
   }
 }

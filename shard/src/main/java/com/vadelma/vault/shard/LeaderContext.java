@@ -4,6 +4,7 @@ import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.KeystreamRandom;
 import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.RecordTable;
@@ -72,8 +73,14 @@ final class LeaderContext {
    */
   boolean hasShareLength(byte[] stored) {
     return stored.length == code.getPieceBytes(settings.pageBytes())
-        || (settings.padSeedBytes() > 0
-            && stored.length == code.getPieceBytes(settings.padSeedBytes()));
+        || stored.length == code.getPieceBytes(getPadItemBytes());
+  }
+
+  /** Returns the size of what a provider stores of a pad, with its MAC. */
+  int getPadItemBytes() {
+    return settings.padSeedBytes() > 0
+        ? settings.padSeedBytes() + ShareAuthenticator.MAC_BYTES
+        : settings.pageBytes();
   }
 
   void addCount(ShardMetrics.Counter counter, long amount) {

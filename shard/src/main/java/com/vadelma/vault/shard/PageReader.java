@@ -3,10 +3,12 @@ package com.vadelma.vault.shard;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.crypto.XorShares;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.HedgedRead.ShareRead;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
@@ -16,8 +18,18 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Rebuilds pages from the shares of all four providers and authenticates them. */
+/**
+ * Rebuilds pages from the shares of all four providers and authenticates them.
+ *
+ * <p>Each share is verified, reported as failed and requested again by itself. If a retry waited
+ * for the page's other shares, or repeated them, it would show which reads were staggered.
+ */
 final class PageReader {
+  /**
+   * Each holds up to three shares, 28 MB in all at the default page size. Beyond this the oldest is
+   * dropped, and its retry asks all four providers.
+   */
+  private static final int MAX_FAILED_READS = 2048;
 
   private final LeaderContext context;
   private final StorageNodes nodes;
@@ -26,17 +38,30 @@ final class PageReader {
   private final List<HedgeDelay> hedgeDelays =
       Stream.generate(HedgeDelay::new).limit(Membership.PROVIDER_COUNT).toList();
 
-  /** The pages for which only some providers have been asked. */
-  private final Long2ObjectMap<PageRead> partialReads = new Long2ObjectOpenHashMap<>();
+  /** The reads with a share that is deferred or in flight. */
+  private final Long2ObjectMap<PageRead> activeReads = new Long2ObjectOpenHashMap<>();
 
-  private int pagesInFlight;
+  /** The reads that lack only failed shares, oldest first. */
+  private final Long2ObjectLinkedOpenHashMap<PageRead> failedReads =
+      new Long2ObjectLinkedOpenHashMap<>();
 
-  /** Receives exactly one call for each page. */
   interface Listener {
     void onPageOpened(long slot, List<PageEntry> entries);
 
-    /** {@code damaged} tells a missing or forged share from nodes that did not reply. */
+    /**
+     * Called for each share that fails, even while the page's other shares are pending.
+     *
+     * @param damaged tells a missing or forged share from nodes that did not reply
+     */
     void onPageFailed(long slot, boolean damaged);
+  }
+
+  /** DEFERRED -> REQUESTED -> RECEIVED or FAILED, and FAILED -> REQUESTED on a retry. */
+  private enum ShareState {
+    DEFERRED,
+    REQUESTED,
+    RECEIVED,
+    FAILED
   }
 
   PageReader(LeaderContext context, StorageNodes nodes, ShardKeys keys, Inventory inventory) {
@@ -47,7 +72,7 @@ final class PageReader {
   }
 
   int getPagesInFlight() {
-    return pagesInFlight;
+    return activeReads.size();
   }
 
   /**
@@ -55,26 +80,41 @@ final class PageReader {
    * any rounds.
    */
   void readShares(int provider, LongCollection slots, Listener listener) {
-    requestShares(provider, slots, listener, 0);
-  }
-
-  /** As {@link #readShares}, for batches so large that the usual delay would hedge them all. */
-  void rereadShares(int provider, LongCollection slots, Listener listener) {
-    requestShares(provider, slots, listener, HedgeDelay.MAX_NANOS);
-  }
-
-  private void requestShares(
-      int provider, LongCollection slots, Listener listener, long minHedgeNanos) {
-    if (slots.isEmpty()) {
-      return;
-    }
     var shares = new ArrayList<ShareRead>(slots.size());
     for (long slot : slots) {
-      PageRead read = partialReads.computeIfAbsent(slot, _ -> new PageRead(slot, listener));
-      shares.add(read.sources.get(provider));
-      if (++read.requestCount == Slots.SHARE_COUNT) {
-        partialReads.remove(slot);
+      PageRead read =
+          activeReads.computeIfAbsent(slot, _ -> new PageRead(slot, listener, ShareState.DEFERRED));
+      if (read.states[provider] == ShareState.DEFERRED) {
+        shares.add(read.requestShare(provider));
       }
+    }
+    sendShareReads(provider, shares, 0);
+  }
+
+  /**
+   * Reads the failed shares of {@code slots} at one provider; all shares of a page without a
+   * retained read count as failed. Call it for each provider in one round. The batches are so large
+   * that the usual delay would hedge them all.
+   */
+  void rereadShares(int provider, LongCollection slots, Listener listener) {
+    var shares = new ArrayList<ShareRead>(slots.size());
+    for (long slot : slots) {
+      PageRead read = activeReads.computeIfAbsent(slot, _ -> resumeRead(slot, listener));
+      if (read.states[provider] == ShareState.FAILED) {
+        shares.add(read.requestShare(provider));
+      }
+    }
+    sendShareReads(provider, shares, HedgeDelay.MAX_NANOS);
+  }
+
+  private PageRead resumeRead(long slot, Listener listener) {
+    PageRead retained = failedReads.remove(slot);
+    return retained != null ? retained : new PageRead(slot, listener, ShareState.FAILED);
+  }
+
+  private void sendShareReads(int provider, List<ShareRead> shares, long minHedgeNanos) {
+    if (shares.isEmpty()) {
+      return;
     }
     long startNanos = context.nanoTime();
     Runnable recordLatency =
@@ -88,78 +128,85 @@ final class PageReader {
         .start(Math.max(minHedgeNanos, hedgeDelays.get(provider).getNanos()));
   }
 
-  /** The read of one page. It takes what it needs at the start: a dead page's extents may go. */
   private final class PageRead {
     private final long slot;
     private final Listener listener;
-    private final PageCipher cipher;
-    private final List<ShareRead> sources = new ArrayList<>(Slots.SHARE_COUNT);
-    private final List<byte[]> shares = new ArrayList<>(Slots.SHARE_COUNT);
-    private int requestCount;
-    private int answerCount;
-    private boolean damaged;
 
-    PageRead(long slot, Listener listener) {
+    /** Taken at the start: a dead page's extent may be released while its shares are in flight. */
+    private final PageCipher cipher;
+
+    private final ShareState[] states = new ShareState[Slots.SHARE_COUNT];
+    private final byte[][] shares = new byte[Slots.SHARE_COUNT][];
+
+    PageRead(long slot, Listener listener, ShareState initialState) {
       this.slot = slot;
       this.listener = listener;
-      pagesInFlight++;
+      Arrays.fill(states, initialState);
       context.addCount(ShardMetrics.Counter.PAGES_READ, 1);
       cipher = keys.getPageCipher(context.pages.getExtentOf(slot));
-      for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
-        long shareSlot = context.pages.getShareSlot(slot, provider);
-        Extent extent = context.pages.getExtentOf(shareSlot);
-        sources.add(
-            new ShareRead(
-                keys.computeShareLabel(provider, extent, shareSlot),
-                nodes.findNodes(extent.getReplicas(provider))) {
-              @Override
-              void onAnswer(byte @Nullable [] share, @Nullable StorageNode nodeLackingShare) {
-                addShare(extent, share, nodeLackingShare);
-              }
-            });
-      }
     }
 
-    private void addShare(
-        Extent extent, byte @Nullable [] share, @Nullable StorageNode nodeLackingShare) {
-      if (nodeLackingShare != null
-          && extent.getState() != Extent.State.RELEASED
-          && !inventory.isIncomplete(extent.getNumber(), nodeLackingShare.getId())) {
-        context.environment.metrics().recordBadShare(nodeLackingShare.member.name());
-      }
+    ShareRead requestShare(int provider) {
+      states[provider] = ShareState.REQUESTED;
+      long shareSlot = context.pages.getShareSlot(slot, provider);
+      Extent extent = context.pages.getExtentOf(shareSlot);
+      ShareAuthenticator authenticator = keys.getAuthenticator(provider, extent);
+      return new ShareRead(
+          keys.computeShareLabel(provider, extent, shareSlot),
+          nodes.findNodes(extent.getReplicas(provider))) {
+        @Override
+        boolean isAuthentic(byte[] share) {
+          return authenticator.isAuthentic(shareSlot, share);
+        }
+
+        @Override
+        void onCopyMissing(StorageNode node) {
+          if (extent.getState() != Extent.State.RELEASED
+              && !inventory.isIncomplete(extent.getNumber(), node.getId())) {
+            context.environment.metrics().recordBadShare(node.member.name());
+          }
+        }
+
+        @Override
+        void onAnswer(byte @Nullable [] share, boolean damaged) {
+          addShare(provider, share, damaged);
+        }
+      };
+    }
+
+    private void addShare(int provider, byte @Nullable [] share, boolean damaged) {
       if (share == null) {
-        damaged |= nodeLackingShare != null;
-      } else {
-        shares.add(share);
-      }
-      if (++answerCount < Slots.SHARE_COUNT) {
-        return;
-      }
-      if (shares.size() < Slots.SHARE_COUNT) {
-        finishRead(null);
-        return;
-      }
-      List<PageEntry> entries = openPage(shares);
-      if (entries != null) {
-        finishRead(entries);
-      } else {
-        damaged = true;
-        new ForgedShareSearch(context, nodes, this::openPage, this::finishRead).start(sources);
-      }
-    }
-
-    private @Nullable List<PageEntry> openPage(List<byte[]> candidate) {
-      byte[][] expanded = new byte[Slots.SHARE_COUNT][];
-      Arrays.setAll(
-          expanded, index -> keys.expandShare(candidate.get(index), context.settings.pageBytes()));
-      return cipher.openPage(
-          slot, XorShares.combineShares(expanded[0], expanded[1], expanded[2], expanded[3]));
-    }
-
-    private void finishRead(@Nullable List<PageEntry> entries) {
-      pagesInFlight--;
-      if (entries == null) {
+        states[provider] = ShareState.FAILED;
         listener.onPageFailed(slot, damaged);
+      } else {
+        states[provider] = ShareState.RECEIVED;
+        shares[provider] = keys.expandShare(share, context.settings.pageBytes());
+      }
+      if (hasShareIn(ShareState.DEFERRED) || hasShareIn(ShareState.REQUESTED)) {
+        return;
+      }
+      activeReads.remove(slot);
+      if (hasShareIn(ShareState.FAILED)) {
+        failedReads.put(slot, this);
+        if (failedReads.size() > MAX_FAILED_READS) {
+          failedReads.removeFirst();
+        }
+      } else {
+        openPage();
+      }
+    }
+
+    private boolean hasShareIn(ShareState state) {
+      return Arrays.asList(states).contains(state);
+    }
+
+    private void openPage() {
+      int length = context.settings.pageBytes() - ShareAuthenticator.MAC_BYTES;
+      List<PageEntry> entries =
+          cipher.openPage(
+              slot, XorShares.combineShares(shares[0], shares[1], shares[2], shares[3], length));
+      if (entries == null) {
+        listener.onPageFailed(slot, true);
       } else {
         listener.onPageOpened(slot, entries);
       }

@@ -4,12 +4,10 @@ import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.RecordTag;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,23 +108,18 @@ final class PageRetirement implements PageReader.Listener {
 
   /** Queues the pages whose nodes did not answer, and the next part of the quarantine. */
   void scheduleRetries() {
-    // A page with deferred shares fails later, so the order of failure would show cover reads.
-    var shuffledPages = new LongArrayList(unansweredPages);
-    Collections.shuffle(shuffledPages, context.random);
-    rereadQueue.addAll(shuffledPages);
+    rereadQueue.addAll(unansweredPages);
     unansweredPages.clear();
     queueQuarantinedPages(QUARANTINE_RETRY_PAGES - rereadQueue.size() - rereadsInProgress.size());
   }
 
-  /** Unanswered pages are retried dead or live, so that retries do not identify the live ones. */
+  /** Dead pages are retried too: a read that is not retried would be known as cover. */
   private void queueQuarantinedPages(int maxPages) {
     for (int count = Math.min(maxPages, quarantinedPages.size()); count > 0; count--) {
-      long slot = quarantinedPages.removeFirstLong();
-      if (context.pages.hasLiveEntry(slot) || unansweredReadCounts.containsKey(slot)) {
-        quarantinedPages.add(slot);
-        if (!rereadsInProgress.contains(slot)) {
-          rereadQueue.add(slot);
-        }
+      long slot = quarantinedPages.firstLong();
+      quarantinedPages.addAndMoveToLast(slot);
+      if (!rereadsInProgress.contains(slot)) {
+        rereadQueue.add(slot);
       }
     }
   }
@@ -142,6 +135,8 @@ final class PageRetirement implements PageReader.Listener {
   public void onPageOpened(long slot, List<PageEntry> entries) {
     endRead(slot);
     unansweredReadCounts.remove(slot);
+    unansweredPages.remove(slot);
+    rereadQueue.remove(slot);
     if (quarantinedPages.remove(slot)) {
       proposer.enqueue(new Command.RetirePage(slot));
       // Each success starts another retry, so the quarantine drains at the speed of the link.
@@ -167,10 +162,16 @@ final class PageRetirement implements PageReader.Listener {
     endRead(slot);
     if (damaged) {
       unansweredReadCounts.remove(slot);
-      if (context.pages.hasLiveEntry(slot)) {
+      if (context.pages.isStoredPage(slot)) {
         quarantinePage(slot);
       }
-    } else if (unansweredReadCounts.addTo(slot, 1) + 1 >= MAX_UNANSWERED_READS) {
+    } else if (!unansweredPages.contains(slot)) {
+      countUnansweredRead(slot);
+    }
+  }
+
+  private void countUnansweredRead(long slot) {
+    if (unansweredReadCounts.addTo(slot, 1) + 1 >= MAX_UNANSWERED_READS) {
       quarantinePage(slot);
     } else if (!isQuarantined(slot)) {
       unansweredPages.add(slot);

@@ -2,6 +2,7 @@ package com.vadelma.vault.shard;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.Slots;
@@ -36,9 +37,11 @@ final class PageWriter {
   private final Inventory inventory;
   private final PadPool padPool;
   private final RoundCommitter committer;
-  private final int pageBytes;
 
-  /** As long as what a provider stores of a pad. */
+  /** The length of a share without its MAC. */
+  private final int shareBytes;
+
+  /** As long as what a provider stores of a pad, without its MAC. */
   private final byte[] padZeros;
 
   private final byte[][] scratch;
@@ -56,10 +59,9 @@ final class PageWriter {
     this.inventory = inventory;
     this.padPool = padPool;
     this.committer = committer;
-    pageBytes = context.settings.pageBytes();
-    padZeros =
-        new byte[context.settings.padSeedBytes() > 0 ? context.settings.padSeedBytes() : pageBytes];
-    scratch = new byte[2][pageBytes];
+    shareBytes = context.settings.pageBytes() - ShareAuthenticator.MAC_BYTES;
+    padZeros = new byte[context.getPadItemBytes() - ShareAuthenticator.MAC_BYTES];
+    scratch = new byte[2][shareBytes];
   }
 
   /** Writes {@code pages}, followed by {@code padSlotCount} slots that hold only pads. */
@@ -109,11 +111,13 @@ final class PageWriter {
             continue;
           }
           if (batch.provider() == closingProviders[index]) {
-            System.arraycopy(closingShare, 0, batch.shares(), offset, pageBytes);
+            System.arraycopy(closingShare, 0, batch.shares(), offset, shareBytes);
           } else {
             keys.getPadGenerator(extent)
                 .applyPad(batch.provider(), getSlot(index), padZeros, batch.shares(), offset);
           }
+          keys.getAuthenticator(batch.provider(), extent)
+              .writeMac(getSlot(index), batch.shares(), offset, batch.itemBytes());
         }
       }
       int[] putCounts = new int[PROVIDERS];
@@ -140,8 +144,8 @@ final class PageWriter {
       if (context.isEnabled(Mechanism.LABEL_ORDER)) {
         order.sort(Comparator.comparing(index -> labels[index]));
       }
-      if (padZeros.length == pageBytes) {
-        addBatch(provider, labels, order, pageBytes);
+      if (padZeros.length == shareBytes) {
+        addBatch(provider, labels, order, shareBytes);
       } else {
         var byKind =
             order.stream()
@@ -152,16 +156,18 @@ final class PageWriter {
                         Collectors.toList()));
         byKind.forEach(
             (closing, indexes) ->
-                addBatch(provider, labels, indexes, closing ? pageBytes : padZeros.length));
+                addBatch(provider, labels, indexes, closing ? shareBytes : padZeros.length));
       }
     }
 
-    private void addBatch(int provider, Label[] labels, List<Integer> indexes, int itemBytes) {
+    private void addBatch(int provider, Label[] labels, List<Integer> indexes, int contentBytes) {
+      int itemBytes = contentBytes + ShareAuthenticator.MAC_BYTES;
       var batch =
           new Batch(
               provider,
               new ArrayList<>(indexes.size()),
               new int[slotCount],
+              itemBytes,
               new byte[indexes.size() * itemBytes]);
       Arrays.fill(batch.offsets(), -1);
       for (int index : indexes) {
@@ -196,7 +202,7 @@ final class PageWriter {
       context.addCount(
           Counter.ENTRY_BYTES_WRITTEN, context.pageCapacity - pages.get(index).getFreeBytes());
       int closingProvider = closingProviders[index];
-      byte[] share = keys.getPageCipher(extent).sealPage(slot, pageEntries, pageBytes);
+      byte[] share = keys.getPageCipher(extent).sealPage(slot, pageEntries, shareBytes);
       shareSlots[index][closingProvider] = slot;
       for (int step = 1; step < PROVIDERS; step++) {
         int provider = (closingProvider + step) % PROVIDERS;
@@ -224,7 +230,8 @@ final class PageWriter {
    *
    * @param offsets by slot, where its share lies in {@code shares}, or -1
    */
-  private record Batch(int provider, List<Label> labels, int[] offsets, byte[] shares) {}
+  private record Batch(
+      int provider, List<Label> labels, int[] offsets, int itemBytes, byte[] shares) {}
 
   /** Consecutive fragments close at different providers, so that none sees a run of equal age. */
   private int chooseClosingProvider(PageDraft page) {

@@ -6,10 +6,12 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
 import com.vadelma.vault.crypto.PadGenerator;
 import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.protocol.Label;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +27,14 @@ final class ShardKeys {
   private final long[] owners = new long[Membership.PROVIDER_COUNT];
   private final Map<Integer, List<LabelCipher>> shareCiphers = new HashMap<>();
   private final Map<PageKeyId, PageCipher> pageCiphers = new HashMap<>();
+  private final Map<MacKeyId, ShareAuthenticator> authenticators = new HashMap<>();
   private final Map<Long, PadGenerator> padGenerators = new HashMap<>();
 
   private final PadGenerator seededPads = PadGenerator.forSeededPads();
 
   private record PageKeyId(int generation, long epoch) {}
+
+  private record MacKeyId(int generation, long epoch, int provider) {}
 
   ShardKeys(int shard, Supplier<Keyring> keyringSource) {
     this.shard = shard;
@@ -84,6 +89,14 @@ final class ShardKeys {
                 keyringSource.get(), id.generation(), ItemId.KIND_DATA, shard, id.epoch()));
   }
 
+  ShareAuthenticator getAuthenticator(int provider, Extent extent) {
+    return authenticators.computeIfAbsent(
+        new MacKeyId(extent.getKeyGeneration(), extent.getEpoch(), provider),
+        id ->
+            new ShareAuthenticator(
+                keyringSource.get(), id.generation(), shard, id.epoch(), id.provider()));
+  }
+
   /** Returns the generator of an extent that is open or has unused pads. */
   PadGenerator getPadGenerator(Extent extent) {
     return padGenerators.computeIfAbsent(
@@ -107,13 +120,16 @@ final class ShardKeys {
     }
   }
 
-  /** Returns the full-length share for what a provider stores, which may be a pad's seed. */
+  /** Returns an array that starts with the share in {@code stored}, which may hold a pad's seed. */
   byte[] expandShare(byte[] stored, int pageBytes) {
     if (stored.length == pageBytes) {
       return stored;
     }
     byte[] pad = new byte[pageBytes];
-    seededPads.applySeededPad(stored, new byte[pageBytes], pad);
+    seededPads.applySeededPad(
+        Arrays.copyOf(stored, stored.length - ShareAuthenticator.MAC_BYTES),
+        new byte[pageBytes],
+        pad);
     return pad;
   }
 

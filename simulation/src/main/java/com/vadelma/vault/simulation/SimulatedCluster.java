@@ -9,6 +9,7 @@ import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.BackupRestorer;
+import com.vadelma.vault.shard.ShardObserver;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Creates and connects the nodes, the network, the log and the checkers of one seed. */
@@ -35,6 +37,13 @@ final class SimulatedCluster {
   final SimulatedLog log;
   final List<SimulatedGateway> gateways = new ArrayList<>();
   final List<SimulatedStorageNode> storageNodes = new ArrayList<>();
+
+  /** Given to each gateway that starts afterwards. */
+  ShardObserver observer = ShardObserver.NONE;
+
+  /** Wraps the transport of each gateway that starts afterwards. */
+  UnaryOperator<StorageTransport> transportDecorator = UnaryOperator.identity();
+
   private Directory committed;
   private Keyring keyring;
   private Membership membership;

@@ -6,7 +6,6 @@ import com.vadelma.vault.shard.Operation;
 import com.vadelma.vault.shard.Outcome;
 import com.vadelma.vault.shard.RecordCache;
 import com.vadelma.vault.shard.ShardEnvironment;
-import com.vadelma.vault.shard.ShardObserver;
 import com.vadelma.vault.shard.ShardReplica;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -64,10 +63,10 @@ final class SimulatedGateway implements SimulatedNode {
                 cluster.secureRandom,
                 cluster::getKeyring,
                 cluster::getMembership,
-                cluster.network.createTransport(name, process),
+                cluster.transportDecorator.apply(cluster.network.createTransport(name, process)),
                 new FifoCache(cluster.scenario.cacheRecordCount(), new LinkedHashMap<>()),
                 cluster.metrics,
-                ShardObserver.NONE,
+                cluster.observer,
                 Set.of()));
     return new Incarnation(process, replica, cluster.log.addMember(name, process, replica));
   }

@@ -8,13 +8,13 @@ import com.vadelma.vault.bench.MixedTraffic;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
-import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.Operation;
 import com.vadelma.vault.shard.Outcome;
 import com.vadelma.vault.shard.RecordLocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /**
  * One simulated shard under the hospital mix in an open loop and without retries. Pages and records
@@ -47,6 +47,16 @@ final class LoadedCluster {
   }
 
   LoadedCluster(long seed, int nodesPerProvider, int roundTripMillis) {
+    this(seed, nodesPerProvider, roundTripMillis, _ -> {});
+  }
+
+  /** Calls {@code configurer} before the nodes start. */
+  LoadedCluster(long seed, int nodesPerProvider, Consumer<SimulatedCluster> configurer) {
+    this(seed, nodesPerProvider, DEFAULT_ROUND_TRIP_MILLIS, configurer);
+  }
+
+  private LoadedCluster(
+      long seed, int nodesPerProvider, int roundTripMillis, Consumer<SimulatedCluster> configurer) {
     var scenario =
         new Scenario(
             Scenario.Kind.SURVIVABLE_FAULTS,
@@ -61,6 +71,7 @@ final class LoadedCluster {
     cluster = new SimulatedCluster(seed, _ -> scenario);
     random = cluster.random.split();
     locator = new RecordLocator(cluster.getKeyring());
+    configurer.accept(cluster);
     cluster.startNodes();
     cluster.events.runFor(MILLISECONDS.toNanos(500));
     for (int index = 0; index < RECORD_COUNT; index++) {
@@ -111,15 +122,25 @@ final class LoadedCluster {
     if (draw >= deleteShare) {
       return createStore(index);
     }
-    RecordTag tag = locator.computeTag(formatId(index));
-    return draw < 0
-        ? new Operation.Fetch(tag, Precondition.NONE, false)
-        : new Operation.Delete(tag, Precondition.NONE, drawIdempotencyKey());
+    return draw < 0 ? createFetch(index) : createDelete(index);
+  }
+
+  Operation createFetch(int index) {
+    return new Operation.Fetch(locator.computeTag(formatId(index)), Precondition.NONE, false);
+  }
+
+  Operation createDelete(int index) {
+    return new Operation.Delete(
+        locator.computeTag(formatId(index)), Precondition.NONE, drawIdempotencyKey());
   }
 
   private Operation createStore(int index) {
+    return createStore(
+        index, (int) (MEDIAN_RECORD_BYTES * Math.exp(RECORD_SIZE_SIGMA * random.nextGaussian())));
+  }
+
+  Operation createStore(int index, int size) {
     byte[] id = formatId(index);
-    int size = (int) (MEDIAN_RECORD_BYTES * Math.exp(RECORD_SIZE_SIGMA * random.nextGaussian()));
     return new Operation.Store(
         locator.computeTag(id), Precondition.NONE, drawIdempotencyKey(), id, new byte[size]);
   }
@@ -129,7 +150,7 @@ final class LoadedCluster {
     return new IdempotencyKey(random.nextLong(), random.nextInt(), random.nextLong());
   }
 
-  private void submitOperation(Operation operation) {
+  void submitOperation(Operation operation) {
     long startNanos = cluster.events.getNowNanos();
     pendingCount++;
     cluster

@@ -10,7 +10,7 @@ import picocli.CommandLine;
 class PageCostTest {
   @Test
   void recordsThatFillAPageCostOnePagePerStoreAndMiss() {
-    Map<String, Double> costs = measureCosts("--uniform --record-bytes 457 --without CACHE");
+    Map<String, Double> costs = measureCosts("--uniform --record-bytes 441 --without CACHE");
     assertThat(costs.get("pages.stores")).isCloseTo(0.23, withinPercentage(10));
     assertThat(costs.get("pages.missed_records")).isCloseTo(0.76, withinPercentage(10));
     assertThat(costs.get("pages.colocated_entries")).isZero();
