@@ -124,11 +124,17 @@ final class ReadSelector implements FetchTable.PageRequester {
     }
   }
 
-  /** Reads the batch, exchanging the shares that can wait for as many of earlier rounds. */
-  void sendBatch(DeferredShares deferredShares, PageReader reader) {
+  /**
+   * Reads the batch, exchanging the shares that can wait for as many of earlier rounds.
+   *
+   * @param isSpaceLow whether a provider is using its reserve; nothing is then deferred, because a
+   *     deferred share delays the release of its extents
+   */
+  void sendBatch(DeferredShares deferredShares, PageReader reader, boolean isSpaceLow) {
     // A quiet round would show a single share beside its group.
     boolean flushes =
-        deferredShares.needsFlush()
+        isSpaceLow
+            || deferredShares.needsFlush()
             || (quiet && deferredShares.streamPages().anyMatch(requestedTags::containsKey));
     int shareCount = batch.size();
     if (quiet

@@ -276,7 +276,7 @@ final class RoundScheduler {
       addUrgentPages(selector);
     }
     selector.addCoverPages(floor);
-    selector.sendBatch(parts.deferredShares, parts.reader);
+    selector.sendBatch(parts.deferredShares, parts.reader, parts.nodes.isSpaceLow());
     return recordCount;
   }
 
