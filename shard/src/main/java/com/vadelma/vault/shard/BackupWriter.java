@@ -84,6 +84,9 @@ final class BackupWriter {
   /** The position that must be backed up soon; later entries change nothing but the clock. */
   private long requiredPosition;
 
+  /** The required position at the last tick at which every provider had replied recently. */
+  private long contactPosition;
+
   private long sentTicket;
 
   /** The last time at which the backup held every change. */
@@ -198,6 +201,9 @@ final class BackupWriter {
       sentTicket = context.barrier.getLastTicket();
       requiredPosition = tail.getPosition();
     }
+    if (IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::hasRepliedRecently)) {
+      contactPosition = requiredPosition;
+    }
     if (requiredPosition <= recoverablePosition) {
       completeNanos = context.nanoTime();
     } else if (isHedgeDue()) {
@@ -255,8 +261,8 @@ final class BackupWriter {
       return false;
     }
     // No write is proposed while a provider is silent, so the pads are kept for its return.
-    return !waiters.isEmpty()
-        || IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::hasRepliedRecently);
+    // Earlier entries are hedged whatever they hold, or a hedge would show that a write waits.
+    return recoverablePosition < contactPosition || !waiters.isEmpty();
   }
 
   private boolean hasRepliedRecently(int provider) {

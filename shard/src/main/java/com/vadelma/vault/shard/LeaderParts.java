@@ -42,7 +42,7 @@ final class LeaderParts {
     allocator = new ExtentAllocator(context, nodes, inventory, proposer);
     deferredShares = new DeferredShares(context.random, context::nanoTime);
     reader = new PageReader(context, nodes, keys, inventory);
-    committer = new RoundCommitter(context, inventory, padPool, proposer);
+    committer = new RoundCommitter(context, nodes, inventory, padPool, proposer);
     writer = new PageWriter(context, nodes, keys, inventory, padPool, committer);
     deleter = new ExtentDeleter(context, nodes, keys, backup);
     sweeper =

@@ -14,18 +14,26 @@ final class OperationTracker {
   private final LeaderContext context;
   private final ReferenceLinkedOpenHashSet<PendingOperation> pending =
       new ReferenceLinkedOpenHashSet<>();
+  private long lastArrivalNanos;
 
   OperationTracker(LeaderContext context) {
     this.context = context;
+    lastArrivalNanos = context.nanoTime() - TIMEOUT_NANOS;
   }
 
   int size() {
     return pending.size();
   }
 
+  /** Returns whether an operation of any type arrived within the timeout. */
+  boolean hasRecentArrival() {
+    return context.nanoTime() - lastArrivalNanos < TIMEOUT_NANOS;
+  }
+
   PendingOperation track(Operation operation, Consumer<Outcome> callback) {
     var tracked = new PendingOperation(operation, callback, context.nanoTime());
     pending.add(tracked);
+    lastArrivalNanos = tracked.arrivalNanos;
     return tracked;
   }
 

@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Proposes the slots of rounds as their shares become durable.
  *
- * <p>A round normally takes one log entry, once all four providers have made it durable. But a page
- * needs only its closing share from the round, since its pads are older. So when a provider is
- * late, the pages that close at the others are proposed ahead of the round. After twice that delay
- * the round is stalled: its extent is replaced, and its remaining entries go into a new round.
+ * <p>A round normally takes one log entry, once all four providers have made it durable. After
+ * twice the delay at which it counts as late, the round is stalled: its extent is replaced, and its
+ * entries go into a new round.
+ *
+ * <p>That needs a spare node at the late provider. Without one, the pages that close at the others
+ * are proposed ahead of a late round, since their pads are older. The late provider can then tell
+ * from the clients' latency which stores closed there; see journal/late-providers.md.
  */
 final class RoundCommitter {
   private static final int PROVIDERS = Membership.PROVIDER_COUNT;
@@ -27,6 +30,7 @@ final class RoundCommitter {
   private static final int STALL_DELAY_MULTIPLE = 2;
 
   private final LeaderContext context;
+  private final StorageNodes nodes;
   private final Inventory inventory;
   private final PadPool padPool;
   private final Proposer proposer;
@@ -39,6 +43,7 @@ final class RoundCommitter {
   private final ArrayDeque<PendingRound> lateRounds = new ArrayDeque<>();
 
   private int slotsInFlight;
+  private boolean repeatDue;
 
   /**
    * A slot whose shares are on their way.
@@ -47,8 +52,14 @@ final class RoundCommitter {
    */
   record SentSlot(long slot, long @Nullable [] shareSlots, List<OutgoingEntry> entries) {}
 
-  RoundCommitter(LeaderContext context, Inventory inventory, PadPool padPool, Proposer proposer) {
+  RoundCommitter(
+      LeaderContext context,
+      StorageNodes nodes,
+      Inventory inventory,
+      PadPool padPool,
+      Proposer proposer) {
     this.context = context;
+    this.nodes = nodes;
     this.inventory = inventory;
     this.padPool = padPool;
     this.proposer = proposer;
@@ -59,10 +70,19 @@ final class RoundCommitter {
     return slotsInFlight;
   }
 
+  /**
+   * Returns whether a round stalled or failed and no round of pages has followed. This ignores what
+   * the round held, so that its repetition does not show a store or where one closed.
+   */
+  boolean isRepeatDue() {
+    return repeatDue;
+  }
+
   /** Begins a round that sends each provider its element of {@code putCounts} puts. */
   PendingRound beginRound(OpenExtent target, List<SentSlot> slots, int[] putCounts) {
     var round = new PendingRound(target, slots, putCounts);
     slotsInFlight += slots.size();
+    repeatDue = repeatDue && !round.hasPages();
     timelyRounds.add(round);
     return round;
   }
@@ -80,7 +100,8 @@ final class RoundCommitter {
         lateRounds.add(round);
         context.barrier.await(
             () -> {
-              if (backup.canAnswerNewStore()) {
+              if (backup.canAnswerNewStore()
+                  && round.streamLateProviders().noneMatch(nodes::hasSpareNode)) {
                 round.proposeDurablePages();
               }
             });
@@ -95,10 +116,7 @@ final class RoundCommitter {
             .element()
             .isFinishedOrOlderThan(STALL_DELAY_MULTIPLE * lateDelay.getNanos())) {
       PendingRound round = lateRounds.remove();
-      int[] lateProviders =
-          IntStream.range(0, PROVIDERS)
-              .filter(provider -> round.pendingPutCounts[provider] > 0)
-              .toArray();
+      int[] lateProviders = round.streamLateProviders().toArray();
       // If most providers are late, the gateway or its link is the cause.
       if (round.finished || lateProviders.length > PROVIDERS / 2) {
         continue;
@@ -123,6 +141,7 @@ final class RoundCommitter {
 
     private final long startNanos = context.nanoTime();
     private boolean finished;
+    private boolean repeated;
 
     private PendingRound(OpenExtent target, List<SentSlot> slots, int[] putCounts) {
       this.target = target;
@@ -132,6 +151,14 @@ final class RoundCommitter {
 
     void addWrite(QuorumWrite write) {
       writes.add(write);
+    }
+
+    private IntStream streamLateProviders() {
+      return IntStream.range(0, PROVIDERS).filter(provider -> pendingPutCounts[provider] > 0);
+    }
+
+    private boolean hasPages() {
+      return slots.stream().anyMatch(sent -> sent.shareSlots() != null);
     }
 
     private boolean isFinishedOrOlderThan(long ageNanos) {
@@ -144,6 +171,7 @@ final class RoundCommitter {
 
     /** If the round still becomes durable, these pages are committed without live entries. */
     private void releaseEntries() {
+      requestRepeat();
       for (int index = 0; index < slots.size(); index++) {
         if (isUnsettled(index)) {
           settledPages.set(index);
@@ -151,6 +179,11 @@ final class RoundCommitter {
           slots.get(index).entries().forEach(OutgoingEntry::onPageFailed);
         }
       }
+    }
+
+    private void requestRepeat() {
+      repeatDue |= !repeated && hasPages();
+      repeated = true;
     }
 
     void onPutAnswered(int provider, boolean durable) {
@@ -199,6 +232,7 @@ final class RoundCommitter {
                   .noneMatch(provider -> inventory.isDegraded(target.extent.getNumber(), provider));
       if (!usable) {
         context.addCount(Counter.FAILED_ROUNDS, 1);
+        requestRepeat();
         // The uncommitted shares would hide a later loss of pads from the nodes' share counts.
         IntStream.range(0, PROVIDERS)
             .forEach(provider -> inventory.markDegraded(target.extent, provider));

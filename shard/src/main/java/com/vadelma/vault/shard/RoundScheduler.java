@@ -130,7 +130,7 @@ final class RoundScheduler {
       return true;
     }
     return writable
-        && (parts.stores.size() > 0
+        && (hasStoreWork()
             || needsPads()
             || parts.pool.isFlushing()
             || parts.pool.getExcessPages() >= FULL_ROUND_PAGES
@@ -141,6 +141,12 @@ final class RoundScheduler {
   /** An idle shard that kept a backlog while space is low would refuse stores indefinitely. */
   private long getIdleBacklogLimit() {
     return parts.sweeper.isSpaceLow() ? 0 : (long) SWEEP_SLACK_DIVISOR * sweepSlackPages;
+  }
+
+  /** A stalled or failed round is repeated for as long as it would be if it had held a store. */
+  private boolean hasStoreWork() {
+    return parts.stores.size() > 0
+        || (parts.committer.isRepeatDue() && parts.tracker.hasRecentArrival());
   }
 
   private boolean hasReadWork() {
@@ -265,7 +271,7 @@ final class RoundScheduler {
             parts.fetches, room, computeFragmentQuota(Math.max(floor, expectedPages)));
     selector.addDecoys(floor);
     if (target != null) {
-      if (parts.stores.size() > 0) {
+      if (hasStoreWork()) {
         selector.addStoreCover();
       }
       // A miss is answered before its round commits, and a store after; the sum hides which.

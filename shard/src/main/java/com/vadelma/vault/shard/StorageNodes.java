@@ -116,6 +116,17 @@ final class StorageNodes {
     return !hasFastQuorum(replicas) && hasFastQuorum(chooseReplicas(provider));
   }
 
+  /** Returns whether the membership gives {@code provider} more nodes than a replica set takes. */
+  boolean hasSpareNode(int provider) {
+    List<StorageNode> eligible =
+        getNodes(provider).stream().filter(node -> !node.member.draining()).toList();
+    return !eligible.isEmpty() && eligible.size() > getReplicaCount(eligible.getFirst());
+  }
+
+  private int getReplicaCount(StorageNode node) {
+    return node.member.kind().getReplicaCount(context.settings.dataPieces());
+  }
+
   boolean hasFastQuorum(List<StorageNode> replicas) {
     return replicas.stream().filter(node -> node.acceptsWrites() && !node.isSlow()).count()
         >= computeQuorum(replicas.size());
@@ -314,13 +325,7 @@ final class StorageNodes {
       List<StorageNode> eligible =
           providerNodes.stream().filter(node -> !node.member.draining()).filter(condition).toList();
       if (eligible.isEmpty()
-          || eligible.size()
-              < computeQuorum(
-                  eligible
-                      .getFirst()
-                      .member
-                      .kind()
-                      .getReplicaCount(context.settings.dataPieces()))) {
+          || eligible.size() < computeQuorum(getReplicaCount(eligible.getFirst()))) {
         return false;
       }
     }
