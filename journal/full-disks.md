@@ -86,3 +86,19 @@ Nodes whose disks hang still answer probes, so the shard kept sending rounds, an
 shares. In 90 simulated seconds a healthy node grew from 2 to 34 MiB. A node that has answered no put for 3 s now counts
 as unwritable until it answers a listing, and the same node stays under 3 MiB. A node that answers listings but drops
 puts still causes the growth.
+
+## Staggered reads
+
+A change of the page format changed the random sequence of `DiskSpaceTest`, and a node reached 100%. The parent commit
+did so on 1 of 16 seeds. A deferred share keeps its extents, and all later ones, from release for up to 2 s, so rounds
+saw no pending deletion to wait for. Peak use, in segments of a 64-segment node:
+
+| Variant | Seeds | Peak | Seeds at 64 |
+| --- | --- | --- | --- |
+| No change | 16 | 59–64 | 2 |
+| A target utilization of 0.88 while space is low | 16 | 59–64 | 2 |
+| Stores are refused 8% earlier | 32 | 58–64 | 7 |
+| Ready entries wait for 64 pages, not 512 | 32 | 58–64 | 6 |
+| A small node reserves a third, not a quarter | 32 | 55–64 | 1 |
+| No staggering | 32 | 58–62 | 0 |
+| **No staggering while a provider is low on space** | 32 | 58–62 | 0 |

@@ -13,7 +13,7 @@ slower than 100 ms.
 | Wait for all four | 0.12% | |
 | Send an overtaken put again | near 0 if requests are reordered | Not built. A connection delivers in order, so it would help only against injected delays. |
 | Commit each provider's pages by themselves | 0.03% | Not built. It takes four log entries per round, and Raft is a tenth of a gateway's CPU. |
-| The same, only when a round takes three times the usual latency | 0.03% | Chosen. |
+| The same, only when a round takes three times the usual latency | 0.03% | Chosen; now only for a provider without spare nodes. |
 
 With 1% of requests delayed by 200 ms at 35,000 operations/s, one shard committed 107 pages early in
 6,336 rounds, and 0.045% of stores took over 100 ms. The change was not timed against its parent.
@@ -49,4 +49,32 @@ chooses how long it waits.
 | --- | --- |
 | No early pages | Four times the slow stores, which misses the goal above. |
 | Write every store of a late round again, closing elsewhere | Not built. The provider could then force its share to be a pad, and each late round is written twice. |
-| State it in `docs/security.md` | Chosen. |
+| State it in `docs/security.md` | Chosen at first. |
+| No early pages if the late provider has a spare node | Chosen; see below. |
+
+## The cost of waiting for all four
+
+Early pages predate the resending of stalled rounds, which made them much less useful. In virtual time: one shard,
+3,300 operations/s, a mean round trip of 4 ms, and the same seeds in both runs. Cells are store latencies with early
+pages → without. The median moved by at most 0.1 ms, and no store failed.
+
+| Fault | Seconds | Nodes per provider | p99, ms | p99.9, ms | Over 100 ms, % |
+| --- | --- | --- | --- | --- | --- |
+| None | 90 | 3 | 27 → 27 | 38 → 38 | 0 → 0 |
+| Each node pauses for 200 ms, 1% of the time | 1,080 | 3 | 27 → 27 | 40 → 43 | 0.007 → 0.020 |
+| | | 5 | 27 → 27 | 39 → 41 | 0 → 0 |
+| 1% of requests are 200 ms late | 270 | 3 | 28 → 28 | **42 → 208** | 0.039 → 0.123 |
+| | | 4 | 27 → 28 | 41 → 46 | 0 → 0.001 |
+| | | 5 | 28 → 27 | 41 → 44 | 0 → 0.003 |
+| Two nodes pause together for 200 ms, every 2.5 s | 90 | 3 | **113 → 188** | 203 → 213 | 1.2 → 4.4 |
+| | | 4 | 32 → 41 | 49 → 56 | 0 → 0 |
+| | | 5 | 30 → 30 | 48 → 52 | 0 → 0 |
+| Each node pauses for 10 to 40 ms, 10% of the time | 90 | 3 | 35 → 35 | 45 → 47 | 0 → 0 |
+| | | 5 | 35 → 36 | 46 → 49 | 0 → 0 |
+| | | 9 | 35 → 36 | 48 → 50 | 0 → 0 |
+
+The experiment with withheld replies was repeated with five nodes. With early pages, 993 of 1,034 stores that
+closed elsewhere were answered during the delay, and 7 of 376 that closed there. Without, none of 1,420 was.
+
+So stores wait where a spare node exists, and keep early pages where none does. The membership decides this, not the
+nodes' health, which the provider controls. The change was not timed on a real cluster.

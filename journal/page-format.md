@@ -7,7 +7,8 @@ per operation therefore decide throughput, and the page size is fixed for the li
 
 ## Format
 
-AES-256-GCM, one key per (kind, shard, epoch), the slot as nonce. Overhead is 19 bytes per page and
+AES-256-GCM, one key per (kind, shard, epoch), the slot as nonce. Overhead is 35 bytes per page, with
+the [MAC of its shares](faulty-providers.md) (19 in the runs below), and
 16 bytes plus the id per entry.
 
 - The record tag is not stored in the entry. Recomputing it costs one HMAC per entry of a live page;

@@ -127,5 +127,5 @@ A prediction can still be wrong if an idempotency key expires between proposal a
 ## Left
 
 - A checkpoint starts again from its beginning when one batch fails.
-- No leakage test covers hedges or resent entries, which a provider can provoke by delaying its puts.
+- Hedges and resent entries both leaked; [faulty-providers.md](faulty-providers.md) has the tests and fixes.
 - With three nodes in a provider, writes have nowhere to move.
