@@ -46,10 +46,11 @@ A stored pad seed grows from 32 to 48 bytes. Backup shares have no MAC, since th
 
 | MAC of a 4,608-byte item, JDK 25, on a loaded machine | µs |
 | --- | --- |
-| GMAC, for which the JDK copies the input | 1.8–2.4 |
-| **The GCM tag, with the ciphertext discarded** | 0.9–1.3 |
+| **GMAC**, for which the JDK copies the input | 1.8–2.4 |
+| The GCM tag, with the ciphertext discarded (3d6db19) | 0.9–1.3 |
 
-That is about 4 µs for each page written or read. Throughput was not timed.
+GMAC costs about 8 µs for each page written or read. The faster one was replaced: it is no standard
+construction, and verifying had to evade the JDK's check for a repeated nonce.
 
 `simulation/run page-cost --records 30000 --shards 1 --rate 5000 --max-record-bytes 65536` gave 0.412 pages per
 operation before and 0.393 after. That is no gain: the cache is unseeded, and its hit rates were 0.728 and 0.744.
