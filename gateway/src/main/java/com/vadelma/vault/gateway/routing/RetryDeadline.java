@@ -24,12 +24,17 @@ final class RetryDeadline {
   private long startNanos;
   private long routingStartNanos;
   private int failureCount;
+  private boolean attemptBeganInTransfer;
 
   /** {@code isRepeatable} tells whether an attempt may follow one whose outcome is unknown. */
   RetryDeadline(boolean isRepeatable, long nowNanos) {
     this.isRepeatable = isRepeatable;
     startNanos = nowNanos;
     routingStartNanos = nowNanos;
+  }
+
+  void beginAttempt(boolean isTransferring) {
+    attemptBeganInTransfer = isTransferring;
   }
 
   /** Call once for each refusal or unknown outcome. */
@@ -44,7 +49,8 @@ final class RetryDeadline {
     if (nowNanos - startNanos >= TOTAL_DEADLINE_NANOS) {
       return false;
     }
-    if (isTransferring && mayBeCausedByTransfer(failure)) {
+    if ((isTransferring && mayBeCausedByTransfer(failure))
+        || hasTimedOutAtNewLeader(failure, nowNanos)) {
       routingStartNanos = nowNanos;
       return true;
     }
@@ -57,6 +63,16 @@ final class RetryDeadline {
         && (cause == RefusalCause.NOT_LEADER
             || cause == RefusalCause.NO_QUORUM
             || cause == RefusalCause.PROVIDER_UNAVAILABLE);
+  }
+
+  /**
+   * An attempt can spend its timeout while the new leader starts. The refusal then arrives after
+   * the transfer has ended, and names overload as its cause.
+   */
+  private boolean hasTimedOutAtNewLeader(Outcome failure, long nowNanos) {
+    return attemptBeganInTransfer
+        && failure instanceof Outcome.Refused
+        && nowNanos - routingStartNanos >= SHARD_RETRY_DEADLINE_NANOS;
   }
 
   /** Returns the age until which the operation is tried again after {@code failure}. */

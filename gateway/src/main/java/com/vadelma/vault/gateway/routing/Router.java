@@ -195,7 +195,9 @@ public final class Router implements PeerCaller {
     }
 
     void startAttempt() {
-      OperationSink sink = leaderSinks[selectShard(operation.tag())];
+      int shard = selectShard(operation.tag());
+      deadline.beginAttempt(transferringShards.get(shard));
+      OperationSink sink = leaderSinks[shard];
       if (sink == null) {
         accept(NOT_LEADER);
       } else {

@@ -19,4 +19,15 @@ class RetryDeadlineTest {
     }
     assertThat(nowMillis).isEqualTo(expectedMillis);
   }
+
+  @ParameterizedTest(name = "begun in a transfer: {0}, refused after {1} ms")
+  @CsvSource({"true, 1500, true", "true, 1, false", "true, 6500, false", "false, 1500, false"})
+  void overloadIsRetriedOnlyAfterAWaitForANewLeader(
+      boolean beganInTransfer, long refusalMillis, boolean expected) {
+    var deadline = new RetryDeadline(false, 0);
+    deadline.beginAttempt(beganInTransfer);
+
+    assertThat(deadline.shouldRetry(Router.OVERLOADED, false, MILLISECONDS.toNanos(refusalMillis)))
+        .isEqualTo(expected);
+  }
 }
