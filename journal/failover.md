@@ -145,3 +145,20 @@ The tests ran under `taskset` on two cores of a machine with a load average of 1
 
 A new test of `recover` with five replicas, `--shard` and `--accept-damage` found that a refusal for one bundle left
 the earlier bundles already changed. The command now reads every backup first.
+
+## Refusals just after a planned transfer
+
+On a busy machine, `DrainTest`'s stores without retries were refused as overloaded, about 2 s after a restarted gateway took
+its shard back. By reading: they spend most of their 1.5 s while the cold leader starts, and time out when it already serves.
+The transfer has then ended, so the router did not retry. It now does so once, for an attempt that began in a transfer and was held.
+
+To reproduce it, 8 clients stored through another gateway while the new leader was stopped and resumed for 6 s. One run each:
+
+| The leader runs for | 1/4 of the time | 1/6 | 1/8 | 1/11 | 1/15 |
+| --- | --- | --- | --- | --- | --- |
+| Failed stores before | 0 | 0 | 8 overloaded | 0 | 0 |
+| After | 0 | 0 | 0 | 0 | 2 unknown, not traced |
+
+That is weak evidence, since the window is narrow. Pinning only the shard's thread to a busy core had no effect in 24 runs,
+probably through a mistake in the script. Restarting the timeout when the leader begins to serve was not built: a request could
+then outlast the client's 10 s.
