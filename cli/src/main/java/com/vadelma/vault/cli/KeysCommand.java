@@ -1,7 +1,7 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
-import com.vadelma.vault.client.RefusedException;
+import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes.KeyStatus;
 import java.io.IOException;
@@ -48,7 +48,8 @@ final class KeysCommand {
     while (true) {
       try {
         requestStatus(cluster, "POST", RETIRE_PATH);
-      } catch (RefusedException e) {
+      } catch (VaultException e) {
+        // A conflict counts as an unknown outcome if an earlier attempt of the call had no answer.
         if (e.getStatus() != HttpURLConnection.HTTP_CONFLICT) {
           throw e;
         }

@@ -2,6 +2,8 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.VaultException;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
@@ -10,6 +12,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.MembershipChange;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +48,8 @@ final class MembershipCommand {
       throws IOException, InterruptedException {
     Deployment deployment = directory.openDeployment();
     Membership target = deployment.writeBundles();
+    GatewayConfig config =
+        GatewayConfig.load(deployment.getBundleDirectory(target.gateways().getFirst().name()));
     try (var observer =
         new ClusterObserver(ClientConfig.readClusterFile(deployment.getClusterFile()))) {
       Membership current = observer.fetchReport().membership();
@@ -53,7 +58,10 @@ final class MembershipCommand {
           step.isPresent();
           step = MembershipChange.planStep(current, target)) {
         current = step.get().next();
-        applyStep(observer, step.get());
+        boolean isRetryable =
+            step.get().canSucceedLater(config.replicaCount(), config.shardSettings().dataPieces());
+        putMembership(observer, current, isRetryable ? waitOption.getTimeout() : Duration.ZERO);
+        waitForAddedNodes(observer, step.get());
         deployment.recordMembership(current);
       }
       long version = current.version();
@@ -68,12 +76,36 @@ final class MembershipCommand {
     }
   }
 
-  /** Waits for added nodes, because the next step may drain the ones that they replace. */
-  private static void applyStep(ClusterObserver observer, MembershipChange step)
+  /**
+   * Repeats a refused change until {@code timeout}. Waiting first would not suffice: after a change
+   * of leader, no node counts as drained or in service until the new leader has checked it.
+   */
+  private static void putMembership(ClusterObserver observer, Membership next, Duration timeout)
       throws IOException, InterruptedException {
-    observer
-        .getClient()
-        .call(ApiRequest.of("PUT", "/v1/admin/membership").withBody(Json.toBytes(step.next())));
+    ApiRequest request = ApiRequest.of("PUT", "/v1/admin/membership").withBody(Json.toBytes(next));
+    List<String> refusals =
+        observer.waitUntilClear(
+            timeout,
+            report -> {
+              try {
+                observer.getClient().call(request);
+                return List.of();
+              } catch (VaultException e) {
+                if (e.getStatus() != HttpURLConnection.HTTP_CONFLICT
+                    || report.membership().version() >= next.version()) {
+                  throw e;
+                }
+                return List.of(String.valueOf(e.getMessage()));
+              }
+            });
+    if (!refusals.isEmpty()) {
+      observer.getClient().call(request);
+    }
+  }
+
+  /** The next step may drain the nodes that the added ones replace. */
+  private static void waitForAddedNodes(ClusterObserver observer, MembershipChange step)
+      throws IOException, InterruptedException {
     observer.waitUntilClear(
         JOIN_TIMEOUT,
         report ->

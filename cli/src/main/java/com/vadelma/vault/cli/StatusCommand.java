@@ -3,6 +3,7 @@ package com.vadelma.vault.cli;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.membership.ClusterReport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -17,6 +18,9 @@ import picocli.CommandLine.Option;
       "Exit code: 0 if healthy, 7 if degraded, 5 if requests are refused."
     })
 final class StatusCommand implements Callable<Integer> {
+  /** Routers hold requests for this long during a transfer, so none is refused before. */
+  private static final Duration LEADER_CHANGE_TIMEOUT = Duration.ofSeconds(6);
+
   @Mixin private ClusterOption cluster = new ClusterOption();
   @Mixin private WaitOption waitOption = new WaitOption();
 
@@ -28,6 +32,11 @@ final class StatusCommand implements Callable<Integer> {
     ClusterReport report;
     try (var observer = new ClusterObserver(cluster.readClientConfig())) {
       observer.waitUntilClear(waitOption.getTimeout(), ClusterReport::problems);
+      if (observer.getLastReport().mayBeChangingLeader()) {
+        observer.waitUntilClear(
+            LEADER_CHANGE_TIMEOUT,
+            next -> next.mayBeChangingLeader() ? next.problems() : List.of());
+      }
       report = observer.getLastReport();
     } catch (ClusterObserver.UnreachableException e) {
       if (json) {

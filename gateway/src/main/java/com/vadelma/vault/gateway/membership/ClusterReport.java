@@ -88,6 +88,15 @@ public record ClusterReport(
       int extentCount,
       @Nullable String certificateExpiry) {}
 
+  /** Returns whether the cluster is unavailable in a way that a leadership transfer explains. */
+  public boolean mayBeChangingLeader() {
+    return health == Health.UNAVAILABLE
+        && providers.stream().allMatch(ProviderReport::available)
+        && 2 * gateways.stream().filter(GatewayReport::reachable).count() > gateways.size()
+        && shards.stream()
+            .noneMatch(shard -> shard.refusalCause() == RefusalCause.RECOVERY_REQUIRED);
+  }
+
   public Optional<GatewayReport> findGateway(String name) {
     return gateways.stream().filter(gateway -> gateway.name().equals(name)).findFirst();
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -60,16 +61,39 @@ public record MembershipChange(Membership current, Membership next) {
     return subtractByName(current.nodes(), next.nodes(), StorageMember::name);
   }
 
+  /** Returns whether this step is accepted once all members are in service or drained. */
+  public boolean canSucceedLater(int replicaCount, int dataPieces) {
+    Predicate<String> isDraining =
+        name ->
+            findGateway(current, name).filter(GatewayMember::draining).isPresent()
+                || findNode(current, name).filter(StorageMember::draining).isPresent();
+    return listObstacles(isDraining, _ -> true, replicaCount, dataPieces).isEmpty();
+  }
+
   /** Returns why this step is malformed or unsafe in the state {@code report}. */
   List<String> listObstacles(ClusterReport report, int replicaCount, int dataPieces) {
+    return listObstacles(
+        name ->
+            report.findGateway(name).filter(GatewayReport::drained).isPresent()
+                || report.findNode(name).filter(NodeReport::drained).isPresent(),
+        name -> report.findNode(name).filter(NodeReport::inService).isPresent(),
+        replicaCount,
+        dataPieces);
+  }
+
+  private List<String> listObstacles(
+      Predicate<String> isDrained,
+      Predicate<String> isInService,
+      int replicaCount,
+      int dataPieces) {
     var obstacles = new ArrayList<String>();
     checkForm(obstacles);
     if (obstacles.isEmpty()) {
       checkAddresses(obstacles);
-      checkGateways(report, replicaCount, obstacles);
-      checkNodes(report, obstacles);
+      checkGateways(isDrained, replicaCount, obstacles);
+      checkNodes(isDrained, obstacles);
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-        checkProvider(report, provider, dataPieces, obstacles);
+        checkProvider(isInService, provider, dataPieces, obstacles);
       }
     }
     return obstacles;
@@ -114,7 +138,8 @@ public record MembershipChange(Membership current, Membership next) {
             });
   }
 
-  private void checkGateways(ClusterReport report, int replicaCount, List<String> obstacles) {
+  private void checkGateways(
+      Predicate<String> isDrained, int replicaCount, List<String> obstacles) {
     if (listAddedGateways().size() + listRemovedGateways().size() > 1) {
       obstacles.add("add or remove one gateway at a time");
     }
@@ -122,15 +147,15 @@ public record MembershipChange(Membership current, Membership next) {
       obstacles.add("keep at least " + replicaCount + " gateways that are not draining");
     }
     for (GatewayMember removed : listRemovedGateways()) {
-      if (report.findGateway(removed.name()).filter(GatewayReport::drained).isEmpty()) {
+      if (!isDrained.test(removed.name())) {
         obstacles.add(describeUndrained(removed.name()));
       }
     }
   }
 
-  private void checkNodes(ClusterReport report, List<String> obstacles) {
+  private void checkNodes(Predicate<String> isDrained, List<String> obstacles) {
     for (StorageMember removed : listRemovedNodes()) {
-      if (report.findNode(removed.name()).filter(NodeReport::drained).isEmpty()) {
+      if (!isDrained.test(removed.name())) {
         obstacles.add(describeUndrained(removed.name()));
       }
     }
@@ -149,7 +174,7 @@ public record MembershipChange(Membership current, Membership next) {
 
   /** A drain takes nodes out of use for writes at once, so the others must be able to take over. */
   private void checkProvider(
-      ClusterReport report, int provider, int dataPieces, List<String> obstacles) {
+      Predicate<String> isInService, int provider, int dataPieces, List<String> obstacles) {
     List<StorageMember> active = listActiveNodes(next, provider);
     if (!active.stream().allMatch(node -> node.kind().supportsDataPieces(dataPieces))) {
       obstacles.add(
@@ -158,10 +183,7 @@ public record MembershipChange(Membership current, Membership next) {
     }
     boolean startsDrain =
         !subtractByName(listActiveNodes(current, provider), active, StorageMember::name).isEmpty();
-    long servingCount =
-        active.stream()
-            .filter(node -> report.findNode(node.name()).filter(NodeReport::inService).isPresent())
-            .count();
+    long servingCount = active.stream().map(StorageMember::name).filter(isInService).count();
     if (startsDrain
         && (active.isEmpty()
             || servingCount < active.getLast().kind().getReplicaCount(dataPieces))) {

@@ -62,6 +62,18 @@ class ClusterReportTest {
   }
 
   @Test
+  void leaderChangeExplainsNoLostQuorumOrProvider() {
+    assertThat(cluster.createReport().mayBeChangingLeader()).isFalse();
+    cluster.stoppedNames.add("g0");
+    assertThat(cluster.createReport().mayBeChangingLeader()).isTrue();
+    for (List<String> names : List.of(List.of("g1"), List.of("p3-n0", "p3-n1", "p3-n2"))) {
+      cluster.stoppedNames.addAll(names);
+      assertThat(cluster.createReport().mayBeChangingLeader()).isFalse();
+      names.forEach(cluster.stoppedNames::remove);
+    }
+  }
+
+  @Test
   void certificateIsReportedAMonthBeforeItExpires() {
     cluster.now = Instant.parse("2029-12-15T00:00:00Z");
     assertThat(cluster.createReport().warnings())

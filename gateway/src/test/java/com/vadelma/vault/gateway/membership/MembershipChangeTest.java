@@ -62,6 +62,22 @@ class MembershipChangeTest {
   }
 
   @Test
+  void onlyARefusalForTheClusterStateIsRetryable() {
+    Consumer<Membership> drain = next -> next.nodes().set(0, createNode(0, 0, true));
+    Consumer<Membership> removal = next -> next.nodes().removeLast();
+    assertThat(List.of(drain, removal)).noneMatch(this::canSucceedLater);
+
+    cluster.nodes.addAll(List.of(createNode(0, 3, false), createNode(0, 4, true)));
+    cluster.emptyNodeNames.add("p0-n4");
+    assertThat(List.of(drain, removal)).allMatch(edit -> listObstacles(edit).isEmpty());
+
+    cluster.stoppedNames.add("g0");
+    assertRefused(drain, "only 0 nodes in service");
+    assertRefused(removal, "p0-n4 is not drained");
+    assertThat(List.of(drain, removal)).allMatch(this::canSucceedLater);
+  }
+
+  @Test
   void erasureCodingNeedsNativeNodesForEveryPiece() {
     dataPieces = 2;
     cluster.nodes.add(createNode(0, 3, false));
@@ -122,9 +138,16 @@ class MembershipChangeTest {
   }
 
   private List<String> listObstacles(Consumer<Membership> edit) {
+    return createChange(edit).listObstacles(cluster.createReport(), 3, dataPieces);
+  }
+
+  private boolean canSucceedLater(Consumer<Membership> edit) {
+    return createChange(edit).canSucceedLater(3, dataPieces);
+  }
+
+  private MembershipChange createChange(Consumer<Membership> edit) {
     var next = new Membership(2, new ArrayList<>(cluster.gateways), new ArrayList<>(cluster.nodes));
     edit.accept(next);
-    return new MembershipChange(cluster.getMembership(), next)
-        .listObstacles(cluster.createReport(), 3, dataPieces);
+    return new MembershipChange(cluster.getMembership(), next);
   }
 }
