@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -144,17 +145,16 @@ class RepairTest {
         "the node reports it",
         () -> Files.readString(cluster.nodes.getLogFile(name)).contains("corrupt share"));
     waitUntilRedundant(1);
+    var servedShares = new AtomicReference<List<byte[]>>();
     // The sweep may delete an extent meanwhile, and a corrupt backup extent is replaced.
     waitUntil(
         "each share is served again or deleted at all nodes",
         () -> {
           originals.keySet().retainAll(countCopies(1).keySet());
-          return !readShares(name, List.copyOf(originals.keySet())).contains(null);
+          servedShares.set(readShares(name, List.copyOf(originals.keySet())));
+          return !servedShares.get().contains(null);
         });
-    List<Label> labels = List.copyOf(originals.keySet());
-    assertThat(readShares(name, labels))
-        .isNotEmpty()
-        .containsExactlyElementsOf(labels.stream().map(originals::get).toList());
+    assertThat(servedShares.get()).isNotEmpty().containsExactlyElementsOf(originals.values());
   }
 
   @Test

@@ -47,6 +47,18 @@ class FailoverTest {
     assertThat(results.getLatencyMillis(1)).isLessThan(750);
   }
 
+  /** Fetches of pooled records wait for the refill, but less than the client's timeout of 10 s. */
+  @Test
+  void refillOverACongestedLinkFailsNoOperation() throws IOException {
+    shard.link.inbound.bytesPerSecond = 15e6;
+    shard.replaceLeader(ShardObserver.NONE);
+    Results results = shard.sendOperations(30, 1);
+    shard.sendOperations(30, 9);
+
+    assertThat(results.successCount).isEqualTo(30);
+    assertThat(results.getLatencyMillis(0.5)).isLessThan(750);
+  }
+
   @Test
   void fetchThatWaitsForASlowRefillDoesNotTimeOut() throws IOException {
     shard.link.oneWayNanos = 40_000_000;
