@@ -206,6 +206,32 @@ the gateways died before the 1.5 s timeout after a rotation, so those say nothin
 No recovery lost an acknowledged store, so the bound of one second was never approached. The check does not cover
 Unlinkable, fsync, partitions, full disks, forwarding or erasure coding.
 
+## The independent check of share MACs, write prediction and the backup backlog
+
+A model that wrote none of the changes from 4c8e344 to 665b7c7 read them and found no defect in the data path.
+Seeds 1000 to 3999 passed. So did 32 runs of `LoadedCluster` with 9 s of rejected, missing or corrupt shares at up to
+three providers, two key rotations and, in 11 runs, a crash of the leader. Afterwards every record was readable, the
+quarantine was empty and all old extents were released. Before the faults, the backup backlog was 0 in all 960 samples.
+
+| Race in a command | Fix |
+| --- | --- |
+| A new leader counts no node as drained until its first checkpoint, so `membership apply --wait` could refuse a removal after a finished drain. A local cluster reproduced it. A drain has the same race with "in service". | With `--wait`, the change is repeated unless no state of the cluster would allow it. |
+| `status` could sample a planned transfer and exit with 5, although no request is refused. Found by reading. | It samples for up to 6 s more, unless a provider or the gateways' majority is lost, or a recovery is required. |
+| `keys retire --wait` ended on a conflict that followed an unanswered attempt. Found by reading, and not tested. | It repeats after every conflict. |
+
+### Second reading of changes to tests since 4c8e344
+
+| Change | Verdict |
+| --- | --- |
+| `refillDoesNotDelayFetches` became `refillDelaysNoOperationOnOtherPages` | Looser: it leaves out pooled records, whose fetches wait for the refill by design. It fails with unlimited refill batches. A second test has the old workload again, with limits of 750 ms for the median and about 10 s for all. The old limit of 750 ms for all cannot hold: the slowest takes 5.9 s. |
+| `RepairTest`'s scrub test drops deleted labels while it waits | As strict: such labels were exempt before, and one must remain. A deletion between the wait and the assertion could still fail it, so both now use one read. |
+| `ProviderFaultTest`'s rotation test no longer counts rejections | Stricter: the invariant covers unwritten stores and every seed. The test fails without `PadPool.onFenceProposed`. |
+| `KeyRotationTest` adds a concurrent retirement | Stricter |
+| `PageCostTest`, `SeededSharesTest` and `ProviderDisks` allow for the MAC's 16 bytes | As strict: the limits are unchanged, and sizes are still exact. |
+| `LoadedCluster` has hooks; `FailoverFixture` uses `VirtualShard` | As strict: the workloads are the same. The fixture's random sequence changed. |
+| Mutation 9 patches `WriteProposer` | As strict: 21 of 200 seeds fail, 13 of them as `LINEARIZABLE`. |
+| `ForwardingTest` has a helper; `ClusterHealth` waits for the backup; the stored-data fixture was regenerated | Unchanged; stricter; as strict, since nothing was released. |
+
 ## An unexplained failure of `DrainTest`
 
 On 6e9c7ff, at a load average of about 350 on 32 cores, a store without retries got no response for 10 s, probably
