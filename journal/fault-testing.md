@@ -232,6 +232,48 @@ quarantine was empty and all old extents were released. Before the faults, the b
 | Mutation 9 patches `WriteProposer` | As strict: 21 of 200 seeds fail, 13 of them as `LINEARIZABLE`. |
 | `ForwardingTest` has a helper; `ClusterHealth` waits for the backup; the stored-data fixture was regenerated | Unchanged; stricter; as strict, since nothing was released. |
 
+## The independent check of short outages, unreachable extents and key retirement
+
+Another model that wrote none of the code audited the independent client. Its cluster has spare nodes, so it no longer
+committed any early page, and it trusted `status`. A second selection therefore starts on the default 15 nodes and ends
+on 29. Other work shared the machine.
+
+| Scenario, under load | Nodes | Result of three runs |
+| --- | --- | --- |
+| Pauses of two nodes of a provider | 15 | 221 to 633 early pages |
+| Ten provider outages of 1.9 s, with five clients on each record: conditions, deletes and repeated keys | both | No 504 |
+| One empty disk in each provider, then the other two at the first healthy report | 15 | No record lost |
+| One node of each provider returns altered shares with valid checksums | 15 | No `page_unreadable`; exactly those four nodes were reported |
+| `keys retire --wait` while gateways restart in turn, the first having missed the rotation | 15 | Exit code 0, one generation at every gateway, all records readable |
+| Four transfers of 1 MiB at a time, beside 4,500 closed-loop clients | 15 | None failed; the slowest took 7.0 s |
+| All three replicas of some extents are away, then return | 29 | **Failed once**, see below |
+| Erasure within 40 s after a burst to about 84,000 slots in one shard | 29 | 0 of 19,588, 14,181 and 15,957 sampled shares left |
+
+The first erasure figure is weaker: sampling delayed the start of its deadline by several seconds. That now takes under 0.5 s.
+The checker rejected a corruption of each of the 19 new observations, and 20 of 20 false `page_unreadable` answers.
+
+| Commit | Run | Calls | Violations |
+| --- | --- | --- | --- |
+| 665b7c7 | First selection, seed 21 | 311,539 | 0 |
+| ff85b8c | Second, seed 21 | 252,684 | 0 |
+| ff85b8c | Second, seed 22 | 304,214 | **12** refused fetches |
+| ff85b8c | 60 short outages on 15 nodes | 148,691 | 0 |
+| 4dcf823 | Second, seed 22 | 340,161 | 0, although nothing had addressed the failure |
+| 4dcf823 | Silent nodes, changes of leader and the 30 s outage of the first selection | 122,722 | 0 |
+
+**The failure.** Records that are stored over 5 s after the three replicas left must be readable. Of 4,000, 12 got 503
+`overloaded` after about 0.9 s, all on the affected shard and within 50 ms. The other shards answered within 0.2 s in that
+second, and the records were intact later. Fetches of readable records on that shard took up to 1.4 s until shortly after
+the quarantine began, 11 s into the fault. The guess, not tested: retries and the sweep get a round's read capacity before
+clients do, and reads at silent nodes hold it until they time out.
+
+Two more observations:
+
+- When two of three nodes failed at all four providers, 15 to 26 writes got 504; in the two runs examined, all were deletes.
+  No provider could take a hedge. [guarantees.md](../docs/guarantees.md) now states that assumption.
+- One `keys retire --wait` ended with generation 2 alone, yet printed that generation 1 was still needed. The report includes
+  followers, and one had just restarted, so it was probably replaying its log. No record was lost.
+
 ## An unexplained failure of `DrainTest`
 
 On 6e9c7ff, at a load average of about 350 on 32 cores, a store without retries got no response for 10 s, probably
