@@ -267,6 +267,12 @@ second, and the records were intact later. Fetches of readable records on that s
 the quarantine began, 11 s into the fault. The guess, not tested: retries and the sweep get a round's read capacity before
 clients do, and reads at silent nodes hold it until they time out.
 
+A get is now not sent while too few of its replicas are reachable; it fails at once, as it does for crashed nodes, and holds
+no capacity. In virtual time, with a key rotation to drive the sweep, during 5 s that began about 7 s into the fault, 14 successful fetches took 0.25 to 1.5 s and
+173 were refused as overloaded after 1.5 s or more. With the change every answer took under 0.25 s, and the only refusal was
+`page_unreadable`. That run did not tell whether any refused record was readable, so it does not prove the guess.
+Without the rotation, the first fetches of an unreadable page still wait 1.5 s for their refusal.
+
 Two more observations:
 
 - When two of three nodes failed at all four providers, 15 to 26 writes got 504; in the two runs examined, all were deletes.
@@ -294,3 +300,8 @@ That sum was wrong. Reading the forwarding path again found three defects, none 
 
 A shard thread that gets no CPU while its gateway's event loops do still holds its operations. A gateway cannot tell it
 from the progress of a large record.
+
+A later failure, a refusal instead of a timeout, is in [failover.md](failover.md#refusals-just-after-a-planned-transfer).
+
+`FaultSuiteTest` once reported that a paused gateway had exited. The shell that had started the suite in the background
+ended in that second, and a trial showed that its stopped children then get SIGHUP. Start background runs with `setsid`.

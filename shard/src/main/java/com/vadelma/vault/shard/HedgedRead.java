@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,10 @@ final class HedgedRead {
       this.replicas = replicas;
     }
 
+    private long countReachableReplicas() {
+      return replicas.stream().filter(node -> node.reachable).count();
+    }
+
     private boolean wasAsked(int replicaIndex) {
       return (askedReplicas & (1 << replicaIndex)) != 0;
     }
@@ -84,22 +89,24 @@ final class HedgedRead {
       shares.sort(Comparator.comparing(share -> share.label));
     }
     int pieceCount = context.code.getDataPieceCount();
+    // A get to silent nodes would hold its page's room in the relocation pool until it times out.
+    var sharesByReachability =
+        shares.stream()
+            .collect(
+                Collectors.partitioningBy(share -> share.countReachableReplicas() >= pieceCount));
+    List<ShareRead> readable = sharesByReachability.getOrDefault(true, List.of());
     var batches = new LinkedHashMap<StorageNode, List<ShareRead>>();
     ReadPlanner.planReads(
-            shares.stream().map(share -> share.replicas).toList(),
+            readable.stream().map(share -> share.replicas).toList(),
             pieceCount,
             context.nanoTime() - hedgeDelayNanos / 2,
             context.random)
         .forEach(
             (node, indexes) ->
                 indexes.stream()
-                    .mapToObj(shares::get)
+                    .mapToObj(readable::get)
                     .forEach(share -> addToBatch(batches, share.replicas.indexOf(node), share)));
-    for (ShareRead share : shares) {
-      if (share.replicas.size() < pieceCount) {
-        answerShare(share, null);
-      }
-    }
+    sharesByReachability.getOrDefault(false, List.of()).forEach(share -> answerShare(share, null));
     batches.forEach(this::sendBatch);
     if (context.isEnabled(Mechanism.HEDGED_READS)) {
       context.schedule(hedgeDelayNanos, () -> askOtherReplicas(shares));

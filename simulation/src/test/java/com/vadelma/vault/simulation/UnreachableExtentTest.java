@@ -1,10 +1,12 @@
 package com.vadelma.vault.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.shard.Outcome;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
 import java.util.Arrays;
 import java.util.List;
@@ -79,6 +81,26 @@ class UnreachableExtentTest {
     waitUntil(() -> unreachableExtent.getState() == Extent.State.RELEASED, 5);
     load.runLoad(500);
     assertThat(load.takeAnswers()).noneMatch(Answer::isFailure);
+  }
+
+  @Test
+  void sweepOverSilentReplicasDelaysNoLaterFetch() {
+    replicas.forEach(SimulatedStorageNode::start);
+    cluster.events.runFor(SECONDS.toNanos(1));
+    load.runLoad(2000);
+    replicas.forEach(node -> node.getProcess().pause());
+    // The sweep then reads every page, so all the unreadable ones are quarantined within 5 s.
+    cluster.rotateKey();
+    load.runLoad(5000);
+    load.takeAnswers();
+
+    load.runLoad(2000);
+
+    assertThat(load.takeAnswers())
+        .allMatch(answer -> answer.latencyNanos() < MILLISECONDS.toNanos(250))
+        .filteredOn(Answer::isFailure)
+        .extracting(Answer::outcome)
+        .containsOnly(new Outcome.Refused(Outcome.RefusalCause.PAGE_UNREADABLE));
   }
 
   private boolean hasUnusedPads() {
