@@ -106,7 +106,10 @@ final class HedgedRead {
                 indexes.stream()
                     .mapToObj(readable::get)
                     .forEach(share -> addToBatch(batches, share.replicas.indexOf(node), share)));
-    sharesByReachability.getOrDefault(false, List.of()).forEach(share -> answerShare(share, null));
+    for (ShareRead share : sharesByReachability.getOrDefault(false, List.of())) {
+      // The caller must first request the page's shares at the other providers.
+      context.execute(() -> answerShare(share, null));
+    }
     batches.forEach(this::sendBatch);
     if (context.isEnabled(Mechanism.HEDGED_READS)) {
       context.schedule(hedgeDelayNanos, () -> askOtherReplicas(shares));
