@@ -273,6 +273,10 @@ no capacity. In virtual time, with a key rotation to drive the sweep, during 5 s
 `page_unreadable`. That run did not tell whether any refused record was readable, so it does not prove the guess.
 Without the rotation, the first fetches of an unreadable page still wait 1.5 s for their refusal.
 
+The first version of that change (351aaf0) passed the whole test suite and **failed** the second selection, seed 22: the quarantine
+did not end within 30 s, and 3,399 records were unreadable at a read-back. A share failed synchronously, in the middle of the loop over providers, so its
+page was counted as in flight again and the shard's read capacity leaked away. The failure is now reported in a later event (`PageReaderTest`).
+
 Two more observations:
 
 - When two of three nodes failed at all four providers, 15 to 26 writes got 504; in the two runs examined, all were deletes.

@@ -295,6 +295,20 @@ requests to a silent gateway within 2 s.
   left. It repeated 2,951 requests: about 2,340 refusals for overload, 600 connections to the destroyed gateway,
   and 6 fetches that a running gateway had not answered after 10 s. Those 6 were not traced.
 - **The machine that failed by itself** took its statistics with it. Provider costs are those of the other 23, times 24/23.
+
+## Did the code lower the slice's saturation rate?
+
+Probably not. One 32-core machine ran 4 gateways and 24 nodes on 16 of its cores, with a round trip of 3 to 4.5 ms, space
+factor 2 and 150,000 records on tmpfs. One generator build drove both commits with 2,000 `hospital` clients, in three
+alternating runs of 30 s:
+
+| Commit | Operations/s | Gateway CPU µs/op | Provider CPU µs/op |
+| --- | --- | --- | --- |
+| bd5fb10 | 54,658, 57,235, 59,712 | 136–143 | 90–101 |
+| c615001 | 57,836, 63,406, 64,509 | 122–135 | 82–94 |
+
+That leaves the hosts, or their disks, as the cause of 32,000 against 42,578. The shares' MACs came later.
+
 ## Not run
 
 - The present code, or the strict read-back, at full size.

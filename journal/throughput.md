@@ -193,6 +193,9 @@ p99 went from 19–21 to 24–28 ms. On tmpfs it was 17 ms with and without deco
 round was wrong. So was the next guess, the larger footprint on disk. The cause was the
 [unlinking of free segment files](storage-engine.md#free-segments-never-shrank).
 
+Before that was fixed, three runs of 120 s each had a store p99 of 26, 32 and 33 ms at 14,000/s, and of 38, 37 and 103 ms at
+21,000/s. `uniform` met the limit at 5,000/s, with 22, 17.5 and 16.2 ms.
+
 ## Open
 
 Right after saturating `uniform`, `hospital` at 10,000 and 20,000/s wrote 44 and 26 KB per operation, more
