@@ -271,11 +271,14 @@ A get is now not sent while too few of its replicas are reachable; it fails at o
 no capacity. In virtual time, with a key rotation to drive the sweep, during 5 s that began about 7 s into the fault, 14 successful fetches took 0.25 to 1.5 s and
 173 were refused as overloaded after 1.5 s or more. With the change every answer took under 0.25 s, and the only refusal was
 `page_unreadable`. That run did not tell whether any refused record was readable, so it does not prove the guess.
-Without the rotation, the first fetches of an unreadable page still wait 1.5 s for their refusal.
+Without the rotation, the first fetches of an unreadable page still wait for its quarantine or their timeout.
 
 The first version of that change (351aaf0) passed the whole test suite and **failed** the second selection, seed 22: the quarantine
 did not end within 30 s, and 3,399 records were unreadable at a read-back. A share failed synchronously, in the middle of the loop over providers, so its
 page was counted as in flight again and the shard's read capacity leaked away. The failure is now reported in a later event (`PageReaderTest`).
+
+After that last fix (4b1334e), both selections passed at their first run, unchanged: the first with seed 1 and 347,467 calls, and
+the second with seed 22 and 326,594 calls. Erasure left 0 of 6,387 and 0 of 15,941 sampled shares.
 
 Two more observations:
 
