@@ -52,7 +52,8 @@ final class Cleaner {
 
   /**
    * A store varies by several percent with its load, and zeroing and unlinking a file delays the
-   * disk's syncs by tens of milliseconds. So that many free files stay, and recycling erases them.
+   * disk's syncs by tens of milliseconds. A node therefore keeps one free file for this many used
+   * ones, and recycling erases it.
    */
   private static final int USED_SEGMENTS_PER_SPARE = 8;
 
