@@ -272,6 +272,7 @@ no capacity. In virtual time, with a key rotation to drive the sweep, during 5 s
 173 were refused as overloaded after 1.5 s or more. With the change every answer took under 0.25 s, and the only refusal was
 `page_unreadable`. That run did not tell whether any refused record was readable, so it does not prove the guess.
 Without the rotation, the first fetches of an unreadable page still wait for its quarantine or their timeout.
+The test in `UnreachableExtentTest` failed its 250 ms limit when the rotation was left out, and the rotation was put back.
 
 The first version of that change (351aaf0) passed the whole test suite and **failed** the second selection, seed 22: the quarantine
 did not end within 30 s, and 3,399 records were unreadable at a read-back. A share failed synchronously, in the middle of the loop over providers, so its
