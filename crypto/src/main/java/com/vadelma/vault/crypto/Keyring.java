@@ -3,6 +3,7 @@ package com.vadelma.vault.crypto;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -18,18 +19,25 @@ import javax.crypto.spec.SecretKeySpec;
  * <p>The index secret keys record tags and extent names and never changes. Each generation's secret
  * keys pages, labels and pad seeds. Working keys are derived with HKDF-SHA256.
  *
+ * <p>A new generation is <em>pending</em>, and seals nothing, until it is activated. That lets the
+ * operator save it first. Format version 2 means that the last generation is pending.
+ *
  * <pre>
  * format version (4) | index secret (32) | count (4) | count x [generation (4) | secret (32)]
  * </pre>
  */
 public final class Keyring {
   private static final int FORMAT_VERSION = 1;
+  private static final int PENDING_FORMAT_VERSION = 2;
   private static final int SECRET_BYTES = 32;
 
   private final byte[] indexSecret;
   private final NavigableMap<Integer, byte[]> generations;
+  private final boolean isPending;
 
-  private Keyring(byte[] indexSecret, NavigableMap<Integer, byte[]> generations) {
+  private Keyring(
+      byte[] indexSecret, NavigableMap<Integer, byte[]> generations, boolean isPending) {
+    this.isPending = isPending;
     this.indexSecret = indexSecret;
     this.generations = generations;
   }
@@ -38,15 +46,17 @@ public final class Keyring {
   public static Keyring generate(SecureRandom random) {
     var generations = new TreeMap<Integer, byte[]>();
     generations.put(1, generateSecret(random));
-    return new Keyring(generateSecret(random), generations);
+    return new Keyring(generateSecret(random), generations, false);
   }
 
   /** Parses the result of {@link #toBytes}; throws IllegalArgumentException on anything else. */
   public static Keyring fromBytes(byte[] bytes) {
     var input = ByteBuffer.wrap(bytes);
     int generationBytes = bytes.length - 2 * Integer.BYTES - SECRET_BYTES;
-    if (generationBytes <= 0 || input.getInt() != FORMAT_VERSION) {
-      throw new IllegalArgumentException("not a keyring of format version " + FORMAT_VERSION);
+    int formatVersion = generationBytes <= 0 ? 0 : input.getInt();
+    boolean isPending = formatVersion == PENDING_FORMAT_VERSION;
+    if (formatVersion != FORMAT_VERSION && !isPending) {
+      throw new IllegalArgumentException("not a keyring of format version 1 or 2");
     }
     byte[] indexSecret = readSecret(input);
     int count = input.getInt();
@@ -57,7 +67,10 @@ public final class Keyring {
     while (input.hasRemaining()) {
       generations.put(input.getInt(), readSecret(input));
     }
-    return new Keyring(indexSecret, generations);
+    if (isPending && generations.size() == 1) {
+      throw new IllegalArgumentException("keyring has no active generation");
+    }
+    return new Keyring(indexSecret, generations, isPending);
   }
 
   /** Returns the secrets in the clear. Wrap them before they reach a disk. */
@@ -65,14 +78,24 @@ public final class Keyring {
     var output =
         ByteBuffer.allocate(
             Integer.BYTES + (1 + generations.size()) * (Integer.BYTES + SECRET_BYTES));
-    output.putInt(FORMAT_VERSION).put(indexSecret).putInt(generations.size());
+    output.putInt(isPending ? PENDING_FORMAT_VERSION : FORMAT_VERSION);
+    output.put(indexSecret).putInt(generations.size());
     generations.forEach((generation, secret) -> output.putInt(generation).put(secret));
     return output.array();
   }
 
   /** Returns the generation that seals new pages. */
   public int getCurrentGeneration() {
+    return isPending ? generations.headMap(generations.lastKey()).lastKey() : generations.lastKey();
+  }
+
+  /** Returns the pending generation if there is one, and otherwise the current one. */
+  public int getNewestGeneration() {
     return generations.lastKey();
+  }
+
+  public boolean hasPendingGeneration() {
+    return isPending;
   }
 
   public Set<Integer> getGenerations() {
@@ -81,15 +104,36 @@ public final class Keyring {
 
   /** Returns a keyring with one more generation, which becomes the current one. */
   public Keyring addGeneration(SecureRandom random) {
+    return addPendingGeneration(random).activateNewestGeneration();
+  }
+
+  /** Returns a keyring with a pending generation; this one if it already has one. */
+  public Keyring addPendingGeneration(SecureRandom random) {
+    if (isPending) {
+      return this;
+    }
     var extended = new TreeMap<>(generations);
-    extended.put(getCurrentGeneration() + 1, generateSecret(random));
-    return new Keyring(indexSecret, extended);
+    extended.put(getNewestGeneration() + 1, generateSecret(random));
+    return new Keyring(indexSecret, extended, true);
+  }
+
+  /** Returns a keyring in which the newest generation is the current one. */
+  public Keyring activateNewestGeneration() {
+    return new Keyring(indexSecret, generations, false);
+  }
+
+  /** Returns whether this keyring holds every secret of {@code other}, pending or not. */
+  public boolean containsSecretsOf(Keyring other) {
+    return MessageDigest.isEqual(indexSecret, other.indexSecret)
+        && other.generations.entrySet().stream()
+            .allMatch(
+                entry -> MessageDigest.isEqual(generations.get(entry.getKey()), entry.getValue()));
   }
 
   /** Returns a keyring without the generations below {@code oldestGeneration}. */
   public Keyring retireGenerationsBefore(int oldestGeneration) {
     int firstKept = Math.min(oldestGeneration, getCurrentGeneration());
-    return new Keyring(indexSecret, new TreeMap<>(generations.tailMap(firstKept, true)));
+    return new Keyring(indexSecret, new TreeMap<>(generations.tailMap(firstKept, true)), isPending);
   }
 
   SecretKey deriveIndexKey(String purpose, String algorithm) {

@@ -36,6 +36,36 @@ class KeyringTest {
   }
 
   @Test
+  void randomChangesRoundTripAndActivateOnlyOnRequest() {
+    var random = new Random(1);
+    Keyring changed = keyring;
+    for (int step = 0; step < 500; step++) {
+      Keyring previous = changed;
+      int choice = random.nextInt(3);
+      changed =
+          switch (choice) {
+            case 0 -> previous.activateNewestGeneration();
+            case 1 -> previous.addPendingGeneration(secureRandom);
+            default -> previous.retireGenerationsBefore(random.nextInt(step + 1));
+          };
+      Keyring parsed = Keyring.fromBytes(changed.toBytes());
+      assertThat(parsed.toBytes()).isEqualTo(changed.toBytes());
+      assertThat(parsed.getCurrentGeneration())
+          .isEqualTo(
+              choice == 0 ? previous.getNewestGeneration() : previous.getCurrentGeneration());
+    }
+  }
+
+  @Test
+  void keyringWithAnotherSecretForAGenerationDoesNotContainTheSecrets() {
+    Keyring pending = keyring.addPendingGeneration(secureRandom);
+    assertThat(pending.containsSecretsOf(pending.activateNewestGeneration())).isTrue();
+    assertThat(pending.containsSecretsOf(keyring)).isTrue();
+    assertThat(keyring.containsSecretsOf(pending)).isFalse();
+    assertThat(keyring.addPendingGeneration(secureRandom).containsSecretsOf(pending)).isFalse();
+  }
+
+  @Test
   void hashSeparatesPurposesAndPartBoundaries() {
     var hash = new KeyedHash(keyring, "first");
     assertThat(hash.computeHash(new byte[] {1}, new byte[] {2}))

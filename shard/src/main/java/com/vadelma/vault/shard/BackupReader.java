@@ -62,6 +62,11 @@ final class BackupReader {
     this.sender = sender;
   }
 
+  /** Returns whether a node had any requested label, which proves the format's key generation. */
+  boolean hasFoundShare() {
+    return lastPresentPageId >= 0;
+  }
+
   /** Returns the pieces of each slot that holds only pads, by provider. Call it first. */
   List<List<List<byte[]>>> readPadSlots() throws IOException {
     fetchSlots(BackupFormat.PAD_SLOT_IDS);

@@ -27,10 +27,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -49,11 +52,16 @@ public final class BackupRestorer {
    * A rebuilt shard.
    *
    * @param checkpoint the state to start the shard's group from
-   * @param backupTime when the last restored batch was written, or null if the shard was never used
+   * @param backupTime when the last restored batch was written, or null if none was
+   * @param keyGeneration the newest generation that the restored state uses, or 0
    * @param damage why acknowledged deletes or older stores may be missing; empty if none are
    */
   public record RestoredShard(
-      Checkpoint checkpoint, long recordCount, @Nullable Instant backupTime, List<String> damage) {}
+      Checkpoint checkpoint,
+      long recordCount,
+      @Nullable Instant backupTime,
+      int keyGeneration,
+      List<String> damage) {}
 
   private final int shard;
   private final int pageBytes;
@@ -68,7 +76,15 @@ public final class BackupRestorer {
               .thenComparingLong(BackupName::epoch));
   private final List<String> damage = new ArrayList<>();
   private final List<List<List<byte[]>>> hedgePadSlots = new ArrayList<>();
+  private final Set<BackupName> nonEmptyExtents = new HashSet<>();
+
+  /** The extents whose shares have labels of no generation in the keyring. */
+  private final Set<BackupName> unknownKeyExtents = new HashSet<>();
+
   private Directory directory;
+  private long checkpointPosition;
+  private long confirmedPosition;
+  private int keyGeneration;
   private long position;
   private long lastDataExtent = -1;
   private @Nullable Instant backupTime;
@@ -98,6 +114,7 @@ public final class BackupRestorer {
     }
     restorer.loadCheckpoint();
     restorer.replayLog();
+    restorer.reportUnknownKeys();
     return restorer.prepareShard();
   }
 
@@ -134,6 +151,9 @@ public final class BackupRestorer {
       ItemId id = keys.decodeExtentLabel(node.provider(), summary.extent());
       if (id.shard() == shard && id.kind() == ItemId.KIND_BACKUP) {
         holders.computeIfAbsent(BackupName.fromItemId(id), _ -> new ArrayList<>()).add(node);
+        if (summary.shareCount() > 0) {
+          nonEmptyExtents.add(BackupName.fromItemId(id));
+        }
       } else if (id.shard() == shard && id.kind() == ItemId.KIND_DATA) {
         lastDataExtent = Math.max(lastDataExtent, id.sequence());
       }
@@ -151,6 +171,7 @@ public final class BackupRestorer {
             new Directory(
                 new DataInputStream(new SequenceInputStream(Collections.enumeration(streams))));
         position = name.position();
+        checkpointPosition = position;
         backupTime = Instant.ofEpochMilli(batches.getFirst().timeMillis());
         return;
       }
@@ -181,7 +202,11 @@ public final class BackupRestorer {
       for (Batch batch : contents.batches()) {
         for (byte[] bytes : BackupFormat.decodeLogBatch(batch.data())) {
           if (entryPosition++ > position) {
-            applyEntry(LogEntryCodec.decodeEntry(bytes));
+            LogEntry entry = LogEntryCodec.decodeEntry(bytes);
+            if (!checkKeysOf(entry)) {
+              return;
+            }
+            applyEntry(entry);
             backupTime = Instant.ofEpochMilli(batch.timeMillis());
           }
         }
@@ -191,8 +216,38 @@ public final class BackupRestorer {
     }
     if (damagedPosition >= position) {
       damage.add("the backup is unreadable after entry " + position + ", but continues");
-    } else if (position == 0 && lastDataExtent >= 0) {
-      damage.add("the providers hold data but no readable backup");
+    } else if (position == 0) {
+      // Every leader starts with a backup, so the keyring may belong to another cluster.
+      damage.add("the providers hold no backup that the keyring opens");
+    }
+  }
+
+  /** Reports damage and returns false if {@code entry} needs a generation after the keyring's. */
+  private boolean checkKeysOf(LogEntry entry) {
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.OpenExtent open) {
+        if (open.keyGeneration() > keyring.getNewestGeneration()) {
+          damage.add("the keyring lacks key generation " + open.keyGeneration());
+          return false;
+        }
+        keyGeneration = Math.max(keyGeneration, open.keyGeneration());
+      } else if (command instanceof Command.ConfirmBackup confirmation) {
+        confirmedPosition = Math.max(confirmedPosition, confirmation.position());
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Reports the extents under unknown keys, except garbage under a retired key. No later leader
+   * starts an extent at or before a confirmed checkpoint, so those extents are garbage.
+   */
+  private void reportUnknownKeys() {
+    long garbagePosition = Math.min(checkpointPosition, confirmedPosition);
+    if (unknownKeyExtents.stream().anyMatch(name -> name.position() > garbagePosition)) {
+      damage.add(
+          "a part of the backup is under a key that is not among the keyring's generations "
+              + new TreeSet<>(keyring.getGenerations()));
     }
   }
 
@@ -227,6 +282,7 @@ public final class BackupRestorer {
         ShardReplica.createCheckpoint(directory, tail),
         directory.getRecords().getRecordCount(),
         backupTime,
+        keyGeneration,
         List.copyOf(damage));
   }
 
@@ -234,13 +290,19 @@ public final class BackupRestorer {
    * Tries each key generation, since only the right one gives the labels of the extent's shares.
    */
   private Contents readExtent(BackupName name) throws IOException {
+    boolean hasFoundShare = false;
     for (int generation : keyring.getGenerations()) {
       BackupReader reader = createReader(name, generation);
       Contents contents =
           name.kind() == Kind.HEDGE ? reader.readHedge(hedgePadSlots) : reader.readExtent();
       if (contents.isDamaged() || !contents.batches().isEmpty()) {
+        keyGeneration = Math.max(keyGeneration, generation);
         return contents;
       }
+      hasFoundShare |= reader.hasFoundShare();
+    }
+    if (!hasFoundShare && nonEmptyExtents.contains(name)) {
+      unknownKeyExtents.add(name);
     }
     return new Contents(List.of(), false);
   }
@@ -251,8 +313,8 @@ public final class BackupRestorer {
     }
   }
 
-  private BackupReader createReader(BackupName name, int keyGeneration) {
-    var format = new BackupFormat(keyring, keys, name, keyGeneration, pageBytes);
+  private BackupReader createReader(BackupName name, int generation) {
+    var format = new BackupFormat(keyring, keys, name, generation, pageBytes);
     return new BackupReader(
         format, holders.getOrDefault(name, List.of()), pageBytes, code, this::sendRequest);
   }

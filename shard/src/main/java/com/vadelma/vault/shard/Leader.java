@@ -150,7 +150,7 @@ final class Leader {
   }
 
   private boolean hasAllKeys() {
-    int generation = context.environment.keyring().get().getCurrentGeneration();
+    int generation = context.environment.keyring().get().getNewestGeneration();
     return context.pages.getExtents().stream()
         .allMatch(extent -> extent.getKeyGeneration() <= generation);
   }
@@ -188,6 +188,7 @@ final class Leader {
   }
 
   private void runSlowTick() {
+    parts.keys.forgetRetiredKeys();
     if (findOutage() != null) {
       return;
     }

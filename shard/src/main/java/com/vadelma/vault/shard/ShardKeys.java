@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -142,6 +143,14 @@ final class ShardKeys {
               Extent extent = pages.findExtent(number);
               return extent == null || extent.getWrappedSeed() == null;
             });
+  }
+
+  /** Forgets the ciphers of the generations that the keyring no longer has. */
+  void forgetRetiredKeys() {
+    Set<Integer> generations = keyringSource.get().getGenerations();
+    shareCiphers.keySet().retainAll(generations);
+    pageCiphers.keySet().removeIf(id -> !generations.contains(id.generation()));
+    authenticators.keySet().removeIf(id -> !generations.contains(id.generation()));
   }
 
   private List<LabelCipher> createShareCiphers(int generation) {

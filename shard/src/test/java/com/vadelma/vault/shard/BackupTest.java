@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.BackupName.Kind;
@@ -180,6 +181,52 @@ class BackupTest {
     shard.runFor(Duration.ofMillis(1));
     assertThat(status.join().oldestKeyGeneration()).isEqualTo(2);
     shard.keyring = shard.keyring.retireGenerationsBefore(2);
+
+    assertAllRecordsRecover(shard);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 100, 300, 600, 1000, 2000, 4000, 8000, 60_000})
+  void outdatedKeyringRestoresADeleteOrReportsDamage(int millisAfterRotation) throws Exception {
+    BackupFixture shard = createLoadedShard();
+    Keyring saved = shard.keyring;
+    shard.keyring = saved.addGeneration(shard.random);
+    shard.runFor(Duration.ofMillis(millisAfterRotation));
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+    shard.keyring = saved;
+
+    RestoredShard restored = shard.restoreShard();
+
+    shard.startReplica(restored.checkpoint());
+    if (restored.damage().isEmpty()) {
+      assertThat(shard.fetchRecord(0)).isNull();
+      assertThat(shard.fetchRecord(1)).isEqualTo("body 1");
+    } else {
+      assertThat(restored.damage()).anyMatch(damage -> damage.contains("the keyring"));
+      shard.runFor(Duration.ofSeconds(1));
+      assertThat(shard.storeRecord(0, "accepted damage")).isInstanceOf(Outcome.Stored.class);
+    }
+  }
+
+  @Test
+  void keyringOfAnotherClusterIsReported() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.keyring = Keyring.generate(shard.random);
+    // The fixture ignores owners. A real node lists nothing for the owners of another keyring.
+    shard.disks.values().forEach(Map::clear);
+
+    assertThat(shard.restoreShard().damage()).singleElement().asString().contains("the keyring");
+  }
+
+  @Test
+  void garbageUnderARetiredKeyIsNoDamage() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    StorageMember node = shard.members.getFirst();
+    var oldExtents = new HashMap<>(shard.disks.get(node));
+    shard.keyring = shard.keyring.addGeneration(shard.random);
+    shard.runFor(Duration.ofSeconds(60));
+    shard.keyring = shard.keyring.retireGenerationsBefore(2);
+    shard.disks.get(node).putAll(oldExtents);
 
     assertAllRecordsRecover(shard);
   }
