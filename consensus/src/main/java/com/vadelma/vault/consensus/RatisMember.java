@@ -50,7 +50,6 @@ import org.jspecify.annotations.Nullable;
  * and reopened alone. Thread-safe.
  */
 final class RatisMember implements ReplicatedLog, AutoCloseable {
-  private static final int MAX_ENTRY_BYTES = RatisSettings.MAX_BATCH_SIZE.getSizeInt() - 1024;
   private static final long TRANSFER_TIMEOUT_MILLIS = 1000;
   private static final Duration STALLED_COMMIT_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration CLOSE_TIMEOUT = Duration.ofMinutes(1);

@@ -14,8 +14,9 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis settings that differ from its defaults. journal/raft-library.md gives the reasons. */
 final class RatisSettings {
-  /** The limit of one entry, and of the entries of one append request. */
-  static final SizeInBytes MAX_BATCH_SIZE = SizeInBytes.valueOf(2 << 20);
+  /** The limit of one entry with its envelope, and of the entries of one append request. */
+  static final SizeInBytes MAX_BATCH_SIZE =
+      SizeInBytes.valueOf(ReplicatedLog.MAX_ENTRY_BYTES + 1024);
 
   private static final long MAX_SEGMENT_BYTES = 4 << 20;
   private static final long MAX_PREALLOCATED_BYTES = 1 << 20;

@@ -2,6 +2,9 @@ package com.vadelma.vault.consensus;
 
 /** One member's handle on the replicated log of one shard. Thread-safe. */
 public interface ReplicatedLog {
+  /** The longest entry. Proposing a longer one is a bug, and throws. */
+  int MAX_ENTRY_BYTES = (2 << 20) - 1024;
+
   /**
    * Appends {@code entry} without blocking, if this member still leads in {@code term}. Entries
    * proposed by one thread are appended in order. Success shows as {@link

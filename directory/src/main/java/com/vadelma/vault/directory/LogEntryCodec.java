@@ -36,6 +36,11 @@ import org.jspecify.annotations.Nullable;
 public final class LogEntryCodec {
   private static final byte FORMAT_VERSION = 2;
   private static final int MAX_COMMAND_BYTES = 8192;
+  private static final int MAX_VARINT_BYTES = 10;
+
+  /** Covers every command apart from the elements of its lists. A store is the longest. */
+  private static final int MAX_FIXED_COMMAND_BYTES = 72;
+
   private static final Extent.State[] STATES = Extent.State.values();
 
   private static final byte OPEN_EXTENT = 1;
@@ -74,6 +79,32 @@ public final class LogEntryCodec {
 
   public static LogEntry decodeEntry(byte[] bytes) {
     return new LogEntryCodec(ByteBuffer.wrap(bytes)).readEntry();
+  }
+
+  /** Returns an upper bound of the bytes that {@code command} adds to any entry. */
+  public static int computeMaxBytes(Command command) {
+    int elementCount =
+        switch (command) {
+          case OpenExtent open ->
+              open.wrappedSeed().length
+                  + Arrays.stream(open.replicas()).mapToInt(ids -> ids.length).sum();
+          case SetReplicas set -> set.replicas().length;
+          case Store store -> store.precondition().countVersions();
+          case UnwrittenStore store -> store.precondition().countVersions();
+          case Delete delete -> delete.precondition().countVersions();
+          case AdvanceExtent _,
+              DropPads _,
+              AddSlot _,
+              Command.AddPage _,
+              RetirePage _,
+              QuarantinePage _,
+              StageFragment _,
+              AbortStore _,
+              Relocate _,
+              ConfirmBackup _ ->
+              0;
+        };
+    return MAX_FIXED_COMMAND_BYTES + MAX_VARINT_BYTES * elementCount;
   }
 
   private byte[] writeEntry(LogEntry entry) {

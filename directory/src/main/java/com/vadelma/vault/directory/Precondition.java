@@ -20,6 +20,11 @@ public record Precondition(long @Nullable [] ifMatch, long @Nullable [] ifNoneMa
     return ifMatch == null && ifNoneMatch == null;
   }
 
+  /** Returns the total length of both lists. */
+  public int countVersions() {
+    return (ifMatch == null ? 0 : ifMatch.length) + (ifNoneMatch == null ? 0 : ifNoneMatch.length);
+  }
+
   /** Returns whether both conditions hold for a record at {@code version}. */
   public boolean allowsWrite(long version) {
     return passesIfMatch(version) && passesIfNoneMatch(version);

@@ -27,6 +27,20 @@ class LogEntryCodecTest {
   }
 
   @Test
+  void noCommandExceedsItsComputedMaximum() {
+    for (int count = 0; count < 5000; count++) {
+      Command previous = generateCommand();
+      Command command = generateCommand();
+      assertThat(countEntryBytes(previous, command) - countEntryBytes(previous))
+          .isLessThanOrEqualTo(LogEntryCodec.computeMaxBytes(command));
+    }
+  }
+
+  private static int countEntryBytes(Command... commands) {
+    return LogEntryCodec.encodeEntry(new LogEntry(1, 2, 3, 4, List.of(commands))).length;
+  }
+
+  @Test
   void unknownFormatVersionIsRejected() {
     byte[] bytes = LogEntryCodec.encodeEntry(new LogEntry(1, 2, 3, 4, List.of()));
     bytes[0] = 99;

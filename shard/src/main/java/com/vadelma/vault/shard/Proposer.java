@@ -16,7 +16,13 @@ final class Proposer {
   /** Commands that arrive while this many entries are uncommitted share the next entry. */
   private static final int MAX_UNCOMMITTED_ENTRIES = 2;
 
-  private static final int MAX_ENTRY_COMMANDS = 2048;
+  /**
+   * An entry ends once its commands may take this many bytes, but only after the placements of its
+   * last page. {@link StoreQueue} and the page size keep those under 1 MiB, so the sum stays below
+   * {@link ReplicatedLog#MAX_ENTRY_BYTES}. The smallest pad reserve of {@link BackupHedger} covers
+   * an entry of this size at the default page size.
+   */
+  private static final int TARGET_ENTRY_BYTES = 144 << 10;
 
   /** An idle leader still advances the directory's clock this often. */
   private static final long IDLE_ENTRY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -71,11 +77,13 @@ final class Proposer {
     while (uncommitted.size() < MAX_UNCOMMITTED_ENTRIES && needsEntry()) {
       var commands = new ArrayList<Command>();
       var callbacks = new ArrayList<Consumer<Result>>();
+      int entryBytes = 0;
       // A page becomes readable when its entry is applied, so its placements must not come later.
       while (!queue.isEmpty()
-          && (commands.size() < MAX_ENTRY_COMMANDS
+          && (entryBytes < TARGET_ENTRY_BYTES
               || queue.element().command() instanceof Command.Placement)) {
         QueuedCommand queued = queue.remove();
+        entryBytes += LogEntryCodec.computeMaxBytes(queued.command());
         commands.add(queued.command());
         callbacks.add(queued.callback());
       }

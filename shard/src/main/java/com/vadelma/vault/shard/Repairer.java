@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings each extent back to a full set of copies. Nodes copy shares from their peers; the leader
@@ -99,7 +100,7 @@ final class Repairer {
       }
       if (node != null
           && checker.needsRefill(extent, node)
-          && startCopy(new Task(extent, node), () -> {})) {
+          && startCopy(new Task(extent, node), null)) {
         return true;
       }
     }
@@ -135,11 +136,11 @@ final class Repairer {
     var replace = new Command.SetReplicas(extent.getNumber(), provider, newIds);
     // The sources that answered may all lack a share that only the replaced node and one absent
     // node hold. A second such replacement would lose it, so the spare must be complete.
-    return startCopy(new Task(extent, spare.get()), () -> proposer.enqueue(replace));
+    return startCopy(new Task(extent, spare.get()), replace);
   }
 
-  /** {@code onComplete} runs if the target then holds every committed share. */
-  private boolean startCopy(Task task, Runnable onComplete) {
+  /** Proposes {@code replacement}, if any, once the target holds every committed share. */
+  private boolean startCopy(Task task, Command.@Nullable SetReplicas replacement) {
     StorageNode target = task.target();
     if (!target.acceptsWrites()
         || attempted.contains(task)
@@ -163,7 +164,7 @@ final class Repairer {
         target,
         repair,
         REPAIR_TIMEOUT_NANOS,
-        response -> handleResponse(task, response, onComplete));
+        response -> handleResponse(task, response, replacement));
     return true;
   }
 
@@ -179,17 +180,20 @@ final class Repairer {
         .toList();
   }
 
-  private void handleResponse(Task task, Response response, Runnable onComplete) {
+  private void handleResponse(
+      Task task, Response response, Command.@Nullable SetReplicas replacement) {
     if (response instanceof Response.Done) {
       context.addCount(ShardMetrics.Counter.EXTENTS_REPAIRED, 1);
       checker.checkCopy(
           task.extent(),
           task.target(),
           isComplete -> {
-            if (isComplete) {
-              onComplete.run();
+            if (isComplete && replacement != null) {
+              // The task lasts until the new set is applied, so that none is derived from the old.
+              proposer.enqueue(replacement, _ -> endTask(task));
+            } else {
+              endTask(task);
             }
-            endTask(task);
           });
       return;
     }
@@ -200,7 +204,7 @@ final class Repairer {
     endTask(task);
   }
 
-  /** The task ends once a new replica set is applied, so that none is derived from the old. */
+  /** The barrier keeps a deposed leader from starting further repairs. */
   private void endTask(Task task) {
     context.barrier.await(
         () -> {

@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class StoreQueue {
   private static final int MAX_QUEUED_STORES = 2048;
 
+  /**
+   * The ETags in the conditions of all stores in progress, at up to 10 bytes each. Any of those
+   * stores may depend on one page, and must then share a log entry.
+   */
+  private static final int MAX_CONDITION_VERSIONS = 32_768;
+
   /** A store of more fragments takes several rounds, so no other store waits for it. */
   private static final int MAX_SUPERSEDING_FRAGMENTS = 4;
 
@@ -39,6 +45,7 @@ final class StoreQueue {
   private long nextVersion;
   private long queuedHeadBytes;
   private int attachedCount;
+  private int conditionVersionCount;
   private int maxSuppliedFragments;
 
   /** A superseding store inherits the node, so a busy record is not moved back again and again. */
@@ -77,11 +84,15 @@ final class StoreQueue {
   void addStore(PendingOperation pending, Operation.Store request) {
     nextVersion += nextVersion == Precondition.ABSENT ? 1 : 0;
     var store = new QueuedStore(pending, request, nextVersion++);
+    int versionCount = request.precondition().countVersions();
     if (queue.size() + attachedCount >= MAX_QUEUED_STORES
+        || conditionVersionCount + versionCount > MAX_CONDITION_VERSIONS
         || !largeTransfers.tryAddTransfer(store.write)) {
       leader.tracker().abandon(pending, Outcome.RefusalCause.OVERLOADED);
       return;
     }
+    conditionVersionCount += versionCount;
+    store.reservedVersionCount = versionCount;
     pending.onAbandoned = store::discard;
     QueuedStore previous = latestStores.get(request.tag());
     boolean unconditional = request.precondition().isUnconditional();
@@ -184,6 +195,7 @@ final class StoreQueue {
     private final Operation.Store request;
     private final PendingStore write;
     private @Nullable QueueNode node;
+    private int reservedVersionCount;
 
     /** The unwritten stores that are proposed just before this one, in order of arrival. */
     private List<QueuedStore> storesBefore = new ArrayList<>();
@@ -236,6 +248,8 @@ final class StoreQueue {
     public void releaseResources() {
       latestStores.remove(request.tag(), this);
       largeTransfers.removeTransfer(write);
+      conditionVersionCount -= reservedVersionCount;
+      reservedVersionCount = 0;
     }
 
     void discard() {

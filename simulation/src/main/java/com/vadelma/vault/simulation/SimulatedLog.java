@@ -171,6 +171,8 @@ final class SimulatedLog {
 
     @Override
     public void propose(long proposalTerm, byte[] entry, Runnable onFailure) {
+      Invariant.ENTRY_FITS_THE_LOG.check(
+          entry.length <= MAX_ENTRY_BYTES, () -> "entry.length is " + entry.length);
       checker.onEntryProposed(entry);
       boolean fails = random.nextDouble() < proposalFailureProbability;
       if (fails || proposalTerm != leadingTerm) {
