@@ -164,6 +164,7 @@ paths:
     get:
       operationId: getGatewayStatus
       summary: Get this gateway's state
+      description: Needs the monitor right.
       responses:
         "200":
           description: The shard replicas of the gateway that answers.
@@ -187,6 +188,7 @@ paths:
     get:
       operationId: getClusterReport
       summary: Get the state of every node, shard and provider
+      description: Needs the monitor right.
       responses:
         "200":
           description: What `vadelma status --json` prints.
@@ -310,12 +312,13 @@ paths:
     get:
       operationId: getMetrics
       summary: Get the Prometheus metrics
-      security: []
+      description: Needs the monitor right.
       responses:
         "200":
           description: The Prometheus text format.
           content:
             text/plain: {}
+        4XX: {$ref: "#/components/responses/Rejected"}
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
@@ -398,7 +401,7 @@ components:
       required: [name, rights, requests_per_second]
       properties:
         name: {type: string}
-        rights: {type: array, items: {enum: [READ, WRITE, DELETE, ADMIN]}}
+        rights: {type: array, items: {enum: [READ, WRITE, DELETE, ADMIN, MONITOR]}}
         id_prefixes: {type: [array, "null"], items: {type: string}}
         requests_per_second: {type: integer, minimum: 0, description: 0 means no limit.}
     Problem:

@@ -9,7 +9,7 @@ groups:
           severity: critical
         annotations:
           summary: "Gateway {{ $labels.instance }} does not answer."
-          description: "Start it again before a second gateway fails."
+          description: "Start it again before a second gateway fails. If it runs, check that the scrape token is valid and has the monitor right."
       - alert: VadelmaGatewayNotReady
         expr: vadelma_ready == 0
         for: 1m

@@ -2,7 +2,9 @@ package com.vadelma.vault.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.deployment.Polling;
 import java.io.IOException;
@@ -10,11 +12,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class MonitoringTest {
@@ -103,5 +110,55 @@ class MonitoringTest {
     assertThat(cluster.client.send(0, ApiRequest.forRecord("GET", "absent")).getStatus())
         .isEqualTo(503);
     assertThat(cluster.sumMetric(refusals)).isGreaterThan(refusalCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/metrics", "/v1/status", "/v1/cluster"})
+  void countsAndSizesNeedTheMonitorRight(String path) throws IOException {
+    ApiRequest request = ApiRequest.of("GET", path);
+    assertThat(
+            cluster.runCurl(new byte[0], "-H", "Authorization:", cluster.getUrl(0, path)).getText())
+        .contains("\"status\":401");
+    assertThat(sendWithRights("READ,WRITE,DELETE", request).getText())
+        .contains("\"status\":403", "monitor right");
+    assertThat(sendWithRights("MONITOR", request).getStatus()).isEqualTo(200);
+    assertThat(sendWithRights("ADMIN", request).getStatus()).isEqualTo(200);
+  }
+
+  @Test
+  void monitorRightAllowsStatusAndNothingElse(@TempDir Path directory) throws IOException {
+    String tokenFile = directory.resolve("token").toString();
+    Files.write(
+        Path.of(tokenFile),
+        cluster
+            .runCli("credentials", "issue", "prometheus", "--rights", "monitor")
+            .assertSuccess()
+            .output());
+    cluster.runCli("status", "--wait", "60", "--token-file", tokenFile).assertSuccess();
+    for (String path : List.of("/v1/records/a", "/v1/export/0", "/v1/admin/credentials")) {
+      assertThat(sendWithRights("MONITOR", ApiRequest.of("GET", path)).getStatus()).isEqualTo(403);
+    }
+
+    Files.write(
+        Path.of(tokenFile),
+        cluster
+            .runCli("credentials", "issue", "no-monitor", "--rights", "read")
+            .assertSuccess()
+            .output());
+    assertThat(cluster.runCli("status", "--token-file", tokenFile).assertExitCode(2).errorText())
+        .contains("monitor right");
+  }
+
+  /** Sends {@code request} with a new credential that has the comma-separated {@code rights}. */
+  private ApiResponse sendWithRights(String rights, ApiRequest request) {
+    byte[] grant =
+        Json.toBytes(Map.of("name", "m" + UUID.randomUUID(), "rights", rights.split(",")));
+    JsonNode issued =
+        cluster
+            .client
+            .send(0, ApiRequest.of("POST", "/v1/admin/credentials").withBody(grant))
+            .parseJson();
+    return cluster.client.send(
+        0, request.withHeader("Authorization", "Bearer " + issued.get("token").asText()));
   }
 }

@@ -59,6 +59,8 @@ class StoredDataTest {
       Map<String, byte[]> updates = TestCluster.generateRecords("Patient", 50, 700, 5);
       cluster.storeRecords(updates);
       cluster.assertRecords(updates);
+      // The archived admin credential does not name the monitor right.
+      assertThat(cluster.sumMetric("vadelma_led_shards")).isPositive();
     }
   }
 }

@@ -101,6 +101,15 @@ public final class Benchmark {
                 Objects.requireNonNullElse(options.stateDirectory, defaultStateDirectory),
                 RecordClient.wrapClient(monitoringClient));
         var client = new VaultClient(configureClient(options, config))) {
+      if (ClusterCounters.isForbidden(monitoringClient)) {
+        if (options.steadyTimeoutSeconds > 0) {
+          throw new IllegalArgumentException(
+              "--until-steady reads /metrics; use a token with the monitor right");
+        }
+        progress.println(
+            "the token lacks the monitor right, so hit_rate, counters and steady_state are not"
+                + " measured");
+      }
       return new Benchmark(
               options,
               client,

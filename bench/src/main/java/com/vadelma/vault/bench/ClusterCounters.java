@@ -29,8 +29,8 @@ record ClusterCounters(List<Map<String, Double>> counters, long storedSlots, lon
   private static final int TIMEOUT_SECONDS = 2;
 
   static ClusterCounters read(VaultClient client) {
-    var metricsResponses = sendToAll(client, "/metrics");
-    var statusResponses = sendToAll(client, "/v1/status");
+    var metricsResponses = sendToAll(client, "/metrics", 200);
+    var statusResponses = sendToAll(client, "/v1/status", 200);
     var counters = new ArrayList<Map<String, Double>>();
     for (var response : metricsResponses) {
       counters.add(parseCounters(response.join().map(ApiResponse::getText).orElse("")));
@@ -51,8 +51,13 @@ record ClusterCounters(List<Map<String, Double>> counters, long storedSlots, lon
         shards.values().stream().mapToLong(shard -> shard.path("live_bytes").asLong()).sum());
   }
 
+  /** Returns whether a gateway refuses the client's credential for lack of the monitor right. */
+  static boolean isForbidden(VaultClient client) {
+    return sendToAll(client, "/metrics", 403).stream().anyMatch(each -> each.join().isPresent());
+  }
+
   private static List<CompletableFuture<Optional<ApiResponse>>> sendToAll(
-      VaultClient client, String path) {
+      VaultClient client, String path, int expectedStatus) {
     return IntStream.range(0, client.getGatewayUrls().size())
         .mapToObj(
             index ->
@@ -60,7 +65,8 @@ record ClusterCounters(List<Map<String, Double>> counters, long storedSlots, lon
                     .sendAsync(index, ApiRequest.of("GET", path))
                     .handle(
                         (response, _) ->
-                            Optional.ofNullable(response).filter(found -> found.getStatus() == 200))
+                            Optional.ofNullable(response)
+                                .filter(found -> found.getStatus() == expectedStatus))
                     .completeOnTimeout(Optional.empty(), TIMEOUT_SECONDS, TimeUnit.SECONDS))
         .toList();
   }

@@ -109,7 +109,7 @@ final class ClusterObserver implements AutoCloseable {
       if (response.getStatus() == 200) {
         return Json.fromBytes(response.getBody(), ClusterReport.class);
       }
-      if (response.getStatus() == 401) {
+      if (response.getStatus() == 401 || response.getStatus() == 403) {
         throw new ConfigException(response.describeProblem());
       }
       failures.add(client.getGatewayUrls().get(index) + ": " + response.describeProblem());

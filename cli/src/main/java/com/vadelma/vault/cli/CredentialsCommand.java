@@ -31,7 +31,7 @@ final class CredentialsCommand {
               required = true,
               split = ",",
               paramLabel = "RIGHT",
-              description = "Any of read, write, delete and admin.")
+              description = "Any of read, write, delete, monitor and admin.")
           Set<Right> rights,
       @Option(
               names = "--id-prefix",

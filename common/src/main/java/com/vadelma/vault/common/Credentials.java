@@ -26,7 +26,10 @@ public record Credentials(long version, List<Credential> credentials) {
     READ,
     WRITE,
     DELETE,
-    ADMIN
+    /** Includes {@link #MONITOR}. */
+    ADMIN,
+    /** Reads metrics and status, which show the misses, stores and sizes of all callers. */
+    MONITOR
   }
 
   /**

@@ -40,7 +40,8 @@ public final class Caller {
   }
 
   public boolean hasRight(Right right) {
-    return credential.rights().contains(right);
+    return credential.rights().contains(right)
+        || (right == Right.MONITOR && credential.rights().contains(Right.ADMIN));
   }
 
   public boolean mayReadAllIds() {

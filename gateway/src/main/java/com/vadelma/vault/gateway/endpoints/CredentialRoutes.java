@@ -99,6 +99,9 @@ public final class CredentialRoutes {
         prefixes.isEmpty() || !grant.rights().contains(Right.ADMIN),
         "id_prefixes cannot limit the admin right, which can issue any credential");
     checkArgument(
+        prefixes.isEmpty() || !grant.rights().contains(Right.MONITOR),
+        "id_prefixes cannot limit the monitor right, whose metrics cover all records");
+    checkArgument(
         grant.requestsPerSecond() >= 0 && grant.requestsPerSecond() <= MAX_REQUESTS_PER_SECOND,
         "requests_per_second must be 0 (no limit) to " + MAX_REQUESTS_PER_SECOND);
     return new Credential(

@@ -44,7 +44,7 @@ public record StatusRoutes(
     return List.of(
         Route.ofPublic("/livez", _ -> Reply.ofJson(200, Map.of("status", "live"))),
         Route.ofPublic("/readyz", _ -> checkReadiness()),
-        Route.ofAuthenticated("/v1/status", _ -> Reply.ofJson(200, collectStatus())),
+        Route.ofMonitoring("/v1/status", _ -> Reply.ofJson(200, collectStatus())),
         Route.ofAuthenticated(
             "/v1/routing", request -> Reply.ofJson(200, collectRouting(request.requireCaller()))));
   }

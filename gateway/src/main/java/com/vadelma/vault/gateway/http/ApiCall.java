@@ -5,6 +5,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditEntry;
 import io.netty.util.AsciiString;
+import java.util.Locale;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,10 @@ abstract class ApiCall {
 
   static void checkRight(Caller caller, Right right) {
     if (!caller.hasRight(right)) {
-      throw new ProblemException(Problem.FORBIDDEN);
+      throw new ProblemException(
+          Problem.FORBIDDEN,
+          "The credential lacks the %s right. Ask an administrator for it."
+              .formatted(right.name().toLowerCase(Locale.ROOT)));
     }
   }
 

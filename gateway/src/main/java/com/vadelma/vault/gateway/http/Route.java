@@ -59,7 +59,7 @@ public record Route(
     }
   }
 
-  /** A GET without a token, for load balancers and Prometheus. */
+  /** A GET without a token, for load balancers. */
   public static Route ofPublic(String path, Handler handler) {
     return new Route("GET", path, false, null, null, handler);
   }
@@ -67,6 +67,11 @@ public record Route(
   /** A GET for any valid token. */
   public static Route ofAuthenticated(String path, Handler handler) {
     return new Route("GET", path, true, null, null, handler);
+  }
+
+  /** A GET that needs the monitor right. */
+  public static Route ofMonitoring(String path, Handler handler) {
+    return new Route("GET", path, true, Right.MONITOR, null, handler);
   }
 
   /** An audited call under {@code /v1/admin/} that needs the admin right. */

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.http;
 
+import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditEntry.Action;
 import io.netty.util.AsciiString;
@@ -36,7 +37,8 @@ final class RouteCall extends ApiCall {
   void admitRequest() {
     Route found = findRoute();
     route = found;
-    if (found.right() != null) {
+    // Metrics and status are served during an outage, since operators diagnose it with them.
+    if (found.right() != null && found.right() != Right.MONITOR) {
       checkAvailability();
     }
     if (found.needsToken()) {

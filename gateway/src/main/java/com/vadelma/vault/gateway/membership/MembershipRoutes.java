@@ -35,7 +35,7 @@ public final class MembershipRoutes {
 
   public List<Route> getRoutes() {
     return List.of(
-        Route.ofAuthenticated("/v1/cluster", _ -> Reply.ofJson(200, inspector.inspectCluster())),
+        Route.ofMonitoring("/v1/cluster", _ -> Reply.ofJson(200, inspector.inspectCluster())),
         Route.ofAdmin(
             "PUT",
             "membership",

@@ -61,7 +61,7 @@ public final class GatewayMetrics {
   }
 
   public Route getRoute() {
-    return Route.ofPublic("/metrics", _ -> renderMetrics());
+    return Route.ofMonitoring("/metrics", _ -> renderMetrics());
   }
 
   /** Adds the gauge {@code vadelma_NAME}. */
