@@ -1,5 +1,7 @@
 package com.vadelma.vault.acceptance;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,6 +50,17 @@ class LayeringTest {
   @Test
   void modulesFormNoCycle() {
     slices().matching(ROOT + "(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** An executor cancels a periodic task that throws, and reports nothing. */
+  @Test
+  void periodicTasksHaveAFailureHandler() {
+    noClasses()
+        .that()
+        .doNotHaveSimpleName("PeriodicTasks")
+        .should()
+        .callMethodWhere(target(nameMatching("scheduleWithFixedDelay|scheduleAtFixedRate")))
+        .check(CLASSES);
   }
 
   private static void checkDependencies(String module, String allowedModules) {

@@ -1,7 +1,7 @@
 package com.vadelma.vault.client;
 
+import com.vadelma.vault.network.PeriodicTasks;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Probes gateways, and so detects one that has become silent, as a destroyed machine does, without
@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
  * does not count against a gateway. Confined to the first I/O thread.
  */
 final class GatewayMonitor {
+  private static final System.Logger LOG = System.getLogger(GatewayMonitor.class.getName());
   private static final long TICK_MILLIS = 100;
   private static final int PERIODIC_PROBE_TICKS = 5;
 
@@ -36,11 +37,11 @@ final class GatewayMonitor {
 
   void start() {
     if (gateways.size() > 1) {
-      transport
-          .eventLoops
-          .getFirst()
-          .scheduleWithFixedDelay(
-              this::checkGateways, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+      PeriodicTasks.scheduleRepeating(
+          transport.eventLoops.getFirst(),
+          TICK_MILLIS,
+          this::checkGateways,
+          failure -> LOG.log(System.Logger.Level.ERROR, "Checking the gateways failed", failure));
     }
   }
 

@@ -100,7 +100,7 @@ final class PeerMonitor implements AutoCloseable {
                   && Collections.disjoint(report.groups().keySet(), hostedShards);
           Thread.sleep(isUnrelated ? UNRELATED_POLL_INTERVAL : POLL_INTERVAL);
         }
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         if (samples.remove(peer) != null) {
           LOG.warn("gateway {} is unreachable: {}", peer, e.toString());
           continue;

@@ -85,7 +85,12 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
                 metrics,
                 instrumentation.observer(),
                 instrumentation.disabledMechanisms(),
-                task -> Thread.ofPlatform().daemon().name("backup" + shard).start(task)));
+                task ->
+                    Thread.ofPlatform()
+                        .daemon()
+                        .name("backup" + shard)
+                        .uncaughtExceptionHandler((_, failure) -> onFatalError(failure))
+                        .start(task)));
     scheduler.execute(() -> maintainConnections(transport, scheduler));
     // A leader with an outdated keyring could meet pages that it cannot open.
     HostedShard hosted =

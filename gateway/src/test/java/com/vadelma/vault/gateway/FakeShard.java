@@ -28,6 +28,7 @@ final class FakeShard implements Shard {
     volatile long delayNanos;
     volatile List<Integer> unreachableProviders = List.of();
     volatile int oldestKeyGeneration = 1;
+    volatile boolean isStatusFailing;
     volatile UnaryOperator<Outcome> outcomeEditor = UnaryOperator.identity();
 
     synchronized long countWrites() {
@@ -96,6 +97,9 @@ final class FakeShard implements Shard {
 
   @Override
   public CompletableFuture<ShardStatus> getStatus() {
+    if (store.isStatusFailing) {
+      return CompletableFuture.failedFuture(new IllegalStateException("injected"));
+    }
     var leader =
         new ShardStatus.LeaderStatus(null, store.unreachableProviders, 0, 0, 0, 0, 0, List.of());
     return CompletableFuture.completedFuture(

@@ -175,6 +175,23 @@ class ForwardingTest extends FakeClusterTestBase {
   }
 
   @Test
+  void failedStatusShowsInReadinessAndPollingContinues() throws IOException {
+    cluster.store.isStatusFailing = true;
+    try {
+      FakeCluster.waitUntil(
+          () ->
+              parseJson(cluster.send(cluster.createRequest(1, "/readyz")))
+                  .path("detail")
+                  .asText()
+                  .contains("shard 0: its leader cannot report its status"));
+      assertThat(cluster.getFrontEnd(0).getShards().getShard(0).getRecentStatus()).isNull();
+    } finally {
+      cluster.store.isStatusFailing = false;
+    }
+    cluster.waitUntilReady();
+  }
+
+  @Test
   void onlyGatewayCertificatesMayForward() throws IOException, GeneralSecurityException {
     Path providerTls = ProviderConfig.load(cluster.getBundle("p0-n0")).tlsDirectory();
 

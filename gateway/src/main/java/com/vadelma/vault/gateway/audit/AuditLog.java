@@ -1,14 +1,15 @@
 package com.vadelma.vault.gateway.audit;
 
+import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.network.PeriodicTasks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,8 +46,8 @@ public final class AuditLog implements AutoCloseable {
     head = writer.getHead();
     append(AuditEntry.createMarker(Action.START, 0));
     flushBacklog();
-    flusher.scheduleWithFixedDelay(
-        this::flushBacklog, FLUSH_INTERVAL_MILLIS, FLUSH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    PeriodicTasks.scheduleRepeating(
+        flusher, FLUSH_INTERVAL_MILLIS, this::flushBacklog, EventLoopScheduler::haltProcess);
   }
 
   /** Returns whether the gateway may admit requests that need an entry. */

@@ -15,9 +15,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A shard replica of this gateway, with what routing must know about its leadership. */
 public final class HostedShard implements LogStateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedShard.class);
   private static final long NOT_LEADING = -1;
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long START_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -39,6 +42,7 @@ public final class HostedShard implements LogStateMachine {
   private volatile long transferredTerm = NOT_LEADING;
   private long transferCount;
   private volatile @Nullable ShardStatus status;
+  private volatile boolean isStatusFailing;
 
   HostedShard(
       int index,
@@ -61,7 +65,7 @@ public final class HostedShard implements LogStateMachine {
     return shard;
   }
 
-  /** Returns a status that is at most a polling interval old, or null before the first. */
+  /** Returns a status that is at most a polling interval old, or null if there is none. */
   public @Nullable ShardStatus getRecentStatus() {
     return status;
   }
@@ -97,17 +101,25 @@ public final class HostedShard implements LogStateMachine {
   }
 
   void pollStatus() {
+    // The scheduler halts on an exception in recordStatus, which a dependent stage would swallow.
     shard
         .getStatus()
-        .thenAccept(
-            current -> {
-              String previousProblem = describeProblem();
-              status = current;
-              if (!previousProblem.equals(describeProblem())) {
-                onClaimChanged.run();
-              }
-              scheduler.schedule(STATUS_INTERVAL_NANOS, this::pollStatus);
-            });
+        .whenComplete(
+            (current, failure) -> scheduler.execute(() -> recordStatus(current, failure)));
+  }
+
+  /** Reading the status changes no state, so the shard keeps serving after a {@code failure}. */
+  private void recordStatus(@Nullable ShardStatus current, @Nullable Throwable failure) {
+    if (failure != null && !isStatusFailing) {
+      LOG.error("Shard {} cannot report its status", index, failure);
+    }
+    String previousProblem = describeProblem();
+    status = current;
+    isStatusFailing = failure != null;
+    if (!previousProblem.equals(describeProblem())) {
+      onClaimChanged.run();
+    }
+    scheduler.schedule(STATUS_INTERVAL_NANOS, this::pollStatus);
   }
 
   private ShardStatus.@Nullable LeaderStatus getLeaderStatus() {
@@ -123,7 +135,7 @@ public final class HostedShard implements LogStateMachine {
   private String describeProblem() {
     ShardStatus.LeaderStatus leader = getLeaderStatus();
     if (leader == null) {
-      return "its leader is starting";
+      return isStatusFailing ? "its leader cannot report its status" : "its leader is starting";
     }
     if (!leader.unreachableProviders().isEmpty()) {
       return "providers " + leader.unreachableProviders() + " are unreachable";
