@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.documents;
 
 import com.vadelma.vault.common.Credentials;
+import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
@@ -9,6 +10,7 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.routing.CallHandlers;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.gateway.routing.PeerMethod;
+import com.vadelma.vault.network.PeriodicTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,6 @@ public final class ClusterDocuments implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterDocuments.class);
   private static final int TICK_MILLIS = 50;
   private static final long PULL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long MAX_STALENESS_NANOS = Duration.ofSeconds(5).toNanos();
 
   private record KnownVersions(Map<String, Long> versions) {}
 
@@ -46,13 +46,12 @@ public final class ClusterDocuments implements AutoCloseable {
   private final ReplicatedDocument<Credentials> credentials;
   private final ReplicatedDocument<Keyring> keyring;
   private final List<ReplicatedDocument<?>> documents;
-  private final Map<String, Long> lastPullNanos = new ConcurrentHashMap<>();
+  private final PullHistory pulls = new PullHistory(System.nanoTime());
   private final Set<String> pendingPulls = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("documents").daemon().factory());
   private volatile @Nullable PeerCaller caller;
-  private volatile long currentUntilNanos = System.nanoTime();
 
   /** Reads the documents from the bundle and serves them to other gateways. */
   public ClusterDocuments(GatewayConfig config, CallHandlers handlers) throws IOException {
@@ -83,7 +82,8 @@ public final class ClusterDocuments implements AutoCloseable {
 
   public void startReplication(PeerCaller peerCaller) {
     caller = peerCaller;
-    timer.scheduleWithFixedDelay(this::pullFromPeers, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    PeriodicTasks.scheduleRepeating(
+        timer, TICK_MILLIS, this::pullFromPeers, EventLoopScheduler::haltProcess);
   }
 
   /** Change at most one gateway at a time, so that consecutive majorities overlap. */
@@ -101,7 +101,7 @@ public final class ClusterDocuments implements AutoCloseable {
 
   /** Returns whether this gateway holds every change that was acknowledged over 5 s ago. */
   public boolean isCurrent() {
-    return System.nanoTime() - currentUntilNanos < 0;
+    return pulls.isCurrent(System.nanoTime());
   }
 
   private GatewayQuorum getQuorum() {
@@ -118,15 +118,13 @@ public final class ClusterDocuments implements AutoCloseable {
     return new NewerValues(values);
   }
 
-  /** The call to this gateway itself makes it count towards the majority like any other. */
+  /** The call to this gateway itself makes it count towards the quorum like any other. */
   private void pullFromPeers() {
     GatewayQuorum quorum = getQuorum();
     for (GatewayMember member : quorum.membership().gateways()) {
       String peer = member.name();
       long startNanos = System.nanoTime();
-      Long lastNanos = lastPullNanos.get(peer);
-      if ((lastNanos == null || startNanos - lastNanos > PULL_INTERVAL_NANOS)
-          && pendingPulls.add(peer)) {
+      if (!pulls.hasPullSince(peer, startNanos - PULL_INTERVAL_NANOS) && pendingPulls.add(peer)) {
         var versions = new HashMap<String, Long>();
         documents.forEach(document -> versions.put(document.getName(), document.getVersion()));
         quorum
@@ -150,20 +148,11 @@ public final class ClusterDocuments implements AutoCloseable {
         }
       } catch (IOException | RuntimeException e) {
         LOG.error("{} cannot store the new {}: {}", gatewayName, document.getName(), e.toString());
-        lastPullNanos.remove(peer);
+        pulls.removePull(peer);
         return;
       }
     }
-    lastPullNanos.put(peer, startNanos);
-    List<GatewayMember> members = membership.get().gateways();
-    // The majority's oldest pull is the (size / 2 + 1)-th most recent.
-    members.stream()
-        .map(member -> lastPullNanos.get(member.name()))
-        .filter(Objects::nonNull)
-        .sorted((left, right) -> Long.signum(right - left))
-        .skip(members.size() / 2)
-        .findFirst()
-        .ifPresent(oldestNanos -> currentUntilNanos = oldestNanos + MAX_STALENESS_NANOS);
+    pulls.recordPull(peer, startNanos, membership.get());
   }
 
   @Override
