@@ -182,7 +182,7 @@ final class Leader {
     if (phase == Phase.SERVING && outage == null) {
       parts.inventory.listUnverifiedNodes();
       parts.retirement.refuseBlockedFetches();
-      parts.sweeper.updateBudget();
+      parts.sweeper.updateBudget(parts.tracker.hasRecentArrival());
       parts.sweeper.releaseExtents();
     }
   }

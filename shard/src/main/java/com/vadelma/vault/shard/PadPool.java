@@ -77,6 +77,11 @@ final class PadPool {
         : 0;
   }
 
+  /** Returns the slots that this leader found in the directory or has committed since. */
+  long getCommittedSlotCount() {
+    return slotCount;
+  }
+
   int getTargetSize() {
     return targetSize;
   }

@@ -134,8 +134,12 @@ final class RoundScheduler {
             || needsPads()
             || parts.pool.isFlushing()
             || parts.pool.getExcessPages() >= FULL_ROUND_PAGES
-            || (getReadRoom() > 0
-                && parts.sweeper.findNextPage(getIdleBacklogLimit(), true) != Slots.NONE));
+            || (getReadRoom() > 0 && hasSweepWork()));
+  }
+
+  private boolean hasSweepWork() {
+    long minBacklog = parts.sweeper.hasWriteCredit() ? getIdleBacklogLimit() : Long.MAX_VALUE;
+    return parts.sweeper.findNextPage(minBacklog, true) != Slots.NONE;
   }
 
   /** An idle shard that kept a backlog while space is low would refuse stores indefinitely. */
@@ -280,6 +284,10 @@ final class RoundScheduler {
       selector.addSweepPages(
           behind ? Math.max(floor, selector.getBatch().size() + GROUP_PAGES) : floor, 0, true);
       addUrgentPages(selector);
+      // A round writes at least its floor, so only a larger read reduces the backlog.
+      if (quiet && room > 0) {
+        selector.addSweepPages(Math.min(room, FULL_ROUND_PAGES), getIdleBacklogLimit(), false);
+      }
     }
     selector.addCoverPages(floor);
     selector.sendBatch(parts.deferredShares, parts.reader, parts.nodes.isSpaceLow());

@@ -18,7 +18,10 @@ import java.util.function.Consumer;
  * <p>The cursor enters an extent only after its fence has committed, so no page can appear behind
  * the cursor. It advances while stored slots exceed the {@link SpaceBudget}, and through every
  * <em>urgent</em> extent: one that is half the erasure deadline old, sealed under an old key,
- * forged, or stored with an operator that is being replaced.
+ * forged, stored with an operator that is being replaced, or far behind the cursor.
+ *
+ * <p>Without requests, the sweep may cause only a bounded number of writes to free space, so they
+ * stop even if packing cannot reach the budget.
  */
 final class Sweeper {
   private static final int MAX_FENCES_PER_ENTRY = 8;
@@ -34,6 +37,12 @@ final class Sweeper {
    * deadline. The sweep has a quarter of the deadline, but its rate falls with the backlog.
    */
   private static final double URGENT_DEADLINE_FRACTION = 1.0 / 32;
+
+  /**
+   * The slots that the sweep may write after the last request, per slot stored at that time. Each
+   * pass shrinks a store that is mostly dead severalfold, so all passes together write fewer.
+   */
+  private static final int IDLE_WRITES_PER_STORED_SLOT = 2;
 
   private final LeaderContext context;
   private final StorageNodes nodes;
@@ -56,6 +65,10 @@ final class Sweeper {
   private long lastUrgentExtent = NO_EXTENT;
   private long urgentPageCount;
   private long pagesAheadCeiling = Long.MAX_VALUE;
+
+  /** The count of committed slots at which an idle shard stops freeing space. */
+  private long idleSlotLimit = Long.MAX_VALUE;
+
   private int uncommittedFences;
   private int uncommittedReleases;
 
@@ -95,12 +108,15 @@ final class Sweeper {
     return budget.isSpaceLow();
   }
 
-  void updateBudget() {
+  void updateBudget(boolean hasRecentRequest) {
     long storedSlots = 0;
     padSlotsAhead = 0;
     for (Extent extent : context.pages.getExtents()) {
       storedSlots += extent.getWrittenSlotCount();
       padSlotsAhead += extent.getNumber() >= cursorExtent ? countPadSlots(extent) : 0;
+    }
+    if (hasRecentRequest || idleSlotLimit == Long.MAX_VALUE) {
+      idleSlotLimit = padPool.getCommittedSlotCount() + IDLE_WRITES_PER_STORED_SLOT * storedSlots;
     }
     long surplusPadCount = Math.max(0, padPool.size() - padPool.getTargetSize());
     budget.updateLimits(storedSlots, getSlotsAhead(), padPool.getMaxDelaySlots() + surplusPadCount);
@@ -117,6 +133,11 @@ final class Sweeper {
   /** Returns the pages ahead of the cursor beyond those allowed; negative if there are fewer. */
   long getBacklog() {
     return getSlotsAhead() - getAllowedPages();
+  }
+
+  /** Returns whether the sweep may cause rounds in order to free space. */
+  boolean hasWriteCredit() {
+    return padPool.getCommittedSlotCount() < idleSlotLimit;
   }
 
   /**
@@ -142,7 +163,15 @@ final class Sweeper {
    * shard.
    */
   long findLastOverdueExtent() {
-    long lastExtent = isUrgent() ? NO_EXTENT : lastUrgentExtent;
+    return Math.max(isUrgent() ? NO_EXTENT : lastUrgentExtent, findLastPinningExtent());
+  }
+
+  /**
+   * Returns the last extent with a page that has a share far behind the cursor, or {@link
+   * #NO_EXTENT}. After a store shrinks, such shares are the old pads of a larger pad pool.
+   */
+  private long findLastPinningExtent() {
+    long lastExtent = NO_EXTENT;
     long surplusPages = pagesBehindCursor - getAllowedPages();
     for (Extent extent : context.pages.getExtents()) {
       surplusPages -= extent.getPageCount();
@@ -284,6 +313,7 @@ final class Sweeper {
     int keyGeneration = context.environment.keyring().get().getCurrentGeneration();
     boolean hasDrainingNode = nodes.getNodes().stream().anyMatch(node -> node.member.draining());
     long lastReferencing = NO_EXTENT;
+    long lastPinningExtent = hasWriteCredit() ? findLastPinningExtent() : NO_EXTENT;
     lastUrgentExtent = NO_EXTENT;
     for (Extent extent : context.pages.getExtents()) {
       // Extents are released in order, so an urgent one also waits for all before it.
@@ -295,6 +325,7 @@ final class Sweeper {
         lastUrgentExtent = lastReferencing;
       }
     }
+    lastUrgentExtent = Math.max(lastUrgentExtent, lastPinningExtent);
     urgentPageCount =
         context.pages.getExtents().stream()
             .takeWhile(extent -> extent.getNumber() <= lastUrgentExtent)

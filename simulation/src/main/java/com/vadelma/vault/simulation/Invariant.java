@@ -42,6 +42,8 @@ enum Invariant {
   MAKES_PROGRESS,
   /** After faults end, every share of a live page returns to three copies. */
   REDUNDANCY_RETURNS,
+  /** Without requests, no page is written, except for the erasure deadline. */
+  WRITES_STOP,
   /** The sweep keeps the stored slots bounded. */
   SPACE_IS_BOUNDED;
 

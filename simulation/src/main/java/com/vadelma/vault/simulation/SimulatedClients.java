@@ -77,6 +77,16 @@ final class SimulatedClients {
     return sendToAllRecords(Request::createFetch, timeoutNanos);
   }
 
+  /** Runs the simulation until every record is deleted; returns false at the timeout. */
+  boolean deleteAllRecords(long timeoutNanos) {
+    return sendToAllRecords(
+        recordId ->
+            new Request(
+                new Invocation(recordId, Invocation.Method.DELETE, null, null, null, null),
+                new byte[0]),
+        timeoutNanos);
+  }
+
   private boolean sendToAllRecords(Function<String, Request> createRequest, long timeoutNanos) {
     var pendingIds = new ArrayDeque<>(workload.getRecordIds());
     running = true;

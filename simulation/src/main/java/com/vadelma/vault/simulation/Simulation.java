@@ -13,6 +13,7 @@ import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.history.Rule;
 import com.vadelma.vault.history.Violation;
 import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.shard.ShardMetrics.Counter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -23,7 +24,7 @@ import java.util.Optional;
 
 /**
  * One deterministic run: load the records, then twice inject faults under load, end them, read
- * everything back and wait for repair.
+ * everything back and wait for repair. Then grow the store, shrink it and wait for writes to stop.
  */
 final class Simulation {
   private static final int EPISODE_COUNT = 2;
@@ -32,6 +33,10 @@ final class Simulation {
 
   /** A repair request to a node that then crashes is retried after its timeout of 120 s. */
   private static final int REPAIR_TIMEOUT_SECONDS = 180;
+
+  private static final int GROWTH_RECORD_COUNT = 400;
+  private static final int CONVERGENCE_TIMEOUT_SECONDS = 120;
+  private static final int IDLE_SECONDS = 3;
 
   private final SimulatedCluster cluster;
   private final HistoryRecorder recorder;
@@ -130,11 +135,47 @@ final class Simulation {
       cluster.directoryChecker.checkReplica(gateway.getName(), gateway.catchUpDirectory());
     }
     checkSpace();
+    growAndShrinkStore();
     if (!cluster.scenario.hasFaults()) {
       checkService(
           recorder.getHistory().calls().stream().allMatch(Call::hasDefiniteAnswer),
           "a call in a run without faults");
     }
+  }
+
+  private void growAndShrinkStore() {
+    // The sweep for a short erasure deadline never pauses for long.
+    if (cluster.scenario.settings().erasureDeadlineSeconds() < CONVERGENCE_TIMEOUT_SECONDS) {
+      return;
+    }
+    var batches = new ArrayList<SimulatedClients>();
+    while (batches.size() * cluster.scenario.recordCount() < GROWTH_RECORD_COUNT) {
+      batches.add(new SimulatedClients(cluster, recorder, "grown" + batches.size() + "-r"));
+      checkService(batches.getLast().storeAllRecords(SERVICE_TIMEOUT_NANOS), "growing the store");
+    }
+    if (cluster.random.nextBoolean()) {
+      batches.add(clients);
+    }
+    for (SimulatedClients batch : batches) {
+      checkService(batch.deleteAllRecords(SERVICE_TIMEOUT_NANOS), "shrinking the store");
+    }
+    Invariant.WRITES_STOP.check(
+        waitUntilWritesStop(),
+        () -> "pages are written " + CONVERGENCE_TIMEOUT_SECONDS + " s after the last request");
+    checkSpace();
+    batches.forEach(
+        batch -> checkService(batch.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the last read-back"));
+  }
+
+  private boolean waitUntilWritesStop() {
+    for (int seconds = 0; seconds < CONVERGENCE_TIMEOUT_SECONDS; seconds += IDLE_SECONDS) {
+      long writtenPageCount = cluster.metrics.getCount(Counter.PAGES_WRITTEN);
+      cluster.events.runFor(SECONDS.toNanos(IDLE_SECONDS));
+      if (cluster.metrics.getCount(Counter.PAGES_WRITTEN) == writtenPageCount) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void checkService(boolean served, String activity) {
