@@ -1,6 +1,7 @@
 package com.vadelma.vault.consensus;
 
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.consensus.CheckpointFile.Header;
 import com.vadelma.vault.consensus.GroupStatus.Role;
@@ -227,12 +228,19 @@ final class GroupMember {
    * Sets the floor and the term from the peers' reports since {@code startNanos}, if they suffice.
    */
   private boolean establishVoteFloor(long startNanos) throws IOException {
-    Map<String, MemberState> states = collectStates(monitor.getReportsSince(startNanos));
+    Membership membership = config.membership().get();
+    Map<String, PeerReport> reports = monitor.getReportsSince(startNanos);
+    Map<String, MemberState> states = collectStates(reports);
     Set<String> gateways =
-        config.membership().get().gateways().stream()
-            .map(GatewayMember::name)
-            .collect(Collectors.toSet());
+        membership.gateways().stream().map(GatewayMember::name).collect(Collectors.toSet());
     Set<String> awaited = VoteFloor.findAwaitedPeers(config.gatewayName(), states, gateways);
+    // A newer membership may name further gateways, which must be asked too.
+    reports.forEach(
+        (peer, report) -> {
+          if (report.membershipVersion() > membership.version()) {
+            awaited.add(peer);
+          }
+        });
     MemberState newest = VoteFloor.findNewestState(states);
     boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
     if (config.isVoteFloorEnabled()) {

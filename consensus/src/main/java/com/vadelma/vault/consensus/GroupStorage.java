@@ -123,7 +123,8 @@ record GroupStorage(int shard, Path root) {
             Math.max(readTerm(), log.getLastEntry().getTerm()),
             log.getLastEntry(),
             getNames(configuration.getConfigurationEntry().getPeersList()),
-            getNames(configuration.getConfigurationEntry().getOldPeersList()));
+            getNames(configuration.getConfigurationEntry().getOldPeersList()),
+            floor.getEntry());
     return new Contents(state, checkpoint);
   }
 

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param oldMembers the other half of a joint configuration; usually empty
  * @param isConfigurationStable whether {@code members} is committed and not joint
  * @param isLeaderSilent whether the member has received no append request for its silence timeout
+ * @param floorTerm the term of the member's {@link VoteFloor}
+ * @param floorIndex its index
  */
 record MemberState(
     boolean isLogKnown,
@@ -26,19 +28,25 @@ record MemberState(
     List<String> members,
     List<String> oldMembers,
     boolean isConfigurationStable,
-    boolean isLeaderSilent) {
+    boolean isLeaderSilent,
+    long floorTerm,
+    long floorIndex) {
   /** The last entry of an empty log. */
   static final TermIndex NO_ENTRY = TermIndex.valueOf(0, -1);
 
   static final MemberState UNKNOWN =
       new MemberState(
-          false, Role.WAITING, 0, 0, -1, -1, -1, null, List.of(), List.of(), false, false);
+          false, Role.WAITING, 0, 0, -1, -1, -1, null, List.of(), List.of(), false, false, 0, -1);
 
   /** The state of a gateway that does not host the group. */
-  static final MemberState EMPTY = createWaiting(0, NO_ENTRY, List.of(), List.of());
+  static final MemberState EMPTY = createWaiting(0, NO_ENTRY, List.of(), List.of(), NO_ENTRY);
 
   static MemberState createWaiting(
-      long term, TermIndex lastEntry, List<String> members, List<String> oldMembers) {
+      long term,
+      TermIndex lastEntry,
+      List<String> members,
+      List<String> oldMembers,
+      TermIndex floor) {
     return new MemberState(
         true,
         Role.WAITING,
@@ -51,10 +59,16 @@ record MemberState(
         members,
         oldMembers,
         false,
-        false);
+        false,
+        floor.getTerm(),
+        floor.getIndex());
   }
 
   TermIndex getLastEntry() {
     return TermIndex.valueOf(lastTerm, lastIndex);
+  }
+
+  TermIndex getVoteFloor() {
+    return TermIndex.valueOf(floorTerm, floorIndex);
   }
 }

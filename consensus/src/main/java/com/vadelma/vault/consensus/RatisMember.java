@@ -168,6 +168,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
     DivisionInfo info = division.getInfo();
     RaftConfiguration configuration = division.getRaftConf();
     long commitIndex = getLog().getLastCommittedIndex();
+    TermIndex floor = transport.getVoteFloor();
     return new MemberState(
         true,
         info.isLeader() ? Role.LEADER : info.isCandidate() ? Role.CANDIDATE : Role.FOLLOWER,
@@ -181,7 +182,9 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
         toNames(configuration.getPreviousPeers()),
         configuration.getPreviousPeers().isEmpty()
             && configuration.getLogEntryIndex() <= commitIndex,
-        silenceDetector.isLeaderSilent());
+        silenceDetector.isLeaderSilent(),
+        floor.getTerm(),
+        floor.getIndex());
   }
 
   @Override

@@ -72,6 +72,10 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     return List.copyOf(appenders);
   }
 
+  TermIndex getVoteFloor() {
+    return floor.getEntry();
+  }
+
   long getLastVoteRequestNanos() {
     return lastVoteRequestNanos;
   }

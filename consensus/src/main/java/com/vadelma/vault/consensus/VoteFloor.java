@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.zip.CRC32C;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last entry that a candidate must have to get this member's vote, or to ask for votes itself.
@@ -45,6 +46,10 @@ final class VoteFloor {
     }
   }
 
+  TermIndex getEntry() {
+    return floor;
+  }
+
   boolean admitsCandidate(TermIndex lastEntry) {
     return lastEntry.compareTo(floor) >= 0;
   }
@@ -76,6 +81,10 @@ final class VoteFloor {
   /**
    * Returns the gateways whose state is still needed; empty if {@code states} suffice.
    *
+   * <p>The newest known configuration may be outdated. Enough of its members must therefore answer
+   * to include one that holds any later configuration. A member that has lost or deleted its log is
+   * no such witness, and without enough witnesses any gateway may hold the latest entries.
+   *
    * @param states the known states by gateway name, that of {@code self} included
    * @param gateways all gateways; a group is new only if none of them knows it
    */
@@ -91,6 +100,11 @@ final class VoteFloor {
       int toleratedCount = members.size() / 2 - (members.contains(self) ? 1 : 0);
       if (members.stream().filter(member -> !states.containsKey(member)).count() > toleratedCount) {
         awaited.addAll(members);
+      } else if (members.stream()
+              .filter(member -> !member.equals(self) && !isWitness(states.get(member), newest))
+              .count()
+          > toleratedCount) {
+        awaited.addAll(gateways);
       }
     }
     // A live leader may still count an acknowledgement that this member has lost.
@@ -101,6 +115,16 @@ final class VoteFloor {
     }
     awaited.removeAll(states.keySet());
     return awaited;
+  }
+
+  /**
+   * Returns whether {@code state} shows that its member knows nothing after {@code newest}. A
+   * removed member has no log, and one that was added again has a floor above its partial log.
+   */
+  private static boolean isWitness(@Nullable MemberState state, MemberState newest) {
+    return state != null
+        && state.lastIndex() >= 0
+        && state.getVoteFloor().compareTo(newest.getLastEntry()) <= 0;
   }
 
   private static byte[] encodeFloor(TermIndex entry) {

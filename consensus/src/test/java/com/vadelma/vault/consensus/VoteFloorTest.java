@@ -3,6 +3,7 @@ package com.vadelma.vault.consensus;
 import static com.vadelma.vault.consensus.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.TestCluster.Node;
 import java.nio.file.Path;
@@ -104,6 +105,35 @@ class VoteFloorTest {
       member.stop();
       member.rollBackDisk();
       member.start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void wipedMemberWaitsForTheSuccessorOfARemovedMember() throws Exception {
+    try (var cluster = new TestCluster(root, 4, 3, 1)) {
+      Node wiped = cluster.nodes.get(0);
+      Node standby = cluster.nodes.get(1);
+      Node removed = cluster.nodes.get(2);
+      Node added = cluster.nodes.get(3);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> wiped.isLeading(0));
+      assertThat(cluster.findLostValues()).isEmpty();
+      standby.stop();
+      cluster.setOnlyDrainingNode(removed);
+      waitUntil("g2 deletes its replica", removed.replicas::isEmpty);
+      cluster.appendValues(5);
+      added.stop();
+      wiped.stop();
+      DurableFiles.deleteRecursively(wiped.directory);
+      standby.start();
+      wiped.start();
+      Thread.sleep(ELECTION_WINDOW);
+      assertThat(cluster.findLeader(0)).isNull();
+      waitUntil("g0 names g3", () -> wiped.getStatus().detail().contains("[g3]"));
+
+      added.start();
 
       assertThat(cluster.findLostValues()).isEmpty();
     }
