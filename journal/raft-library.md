@@ -32,18 +32,45 @@ round trip share the next batch. Pipelining could save up to half a round trip o
 
 ## The vote floor
 
-It follows the design, with three additions.
+It follows the design, with four additions.
 
 - With five replicas, three answers can miss the leader, which may still count the lost acknowledgement. A member
   therefore also waits for any leader that an answer names.
 - A member that discards damaged entries raises its own floor to the last one that it can still read. Otherwise damaged
   checkpoints on all members would start an empty group. First thought: pass floors on to the peers. That deadlocks when
   the entry was never committed and exists nowhere else, so peers report only their real last entry.
+- At first every answer counted. A removed member deletes its log, so after a change of members that one member missed,
+  a wiped leader heard the stale member and the empty one, and five acknowledged entries were lost. Now only a member with
+  a log is a witness, and without enough witnesses all gateways of the latest membership must answer. A member that was
+  removed and added again may hold an old prefix, so a floor above every reported entry also disqualifies. Disqualifying
+  every member below its own floor was rejected: after a power loss the first member to set its floor is usually below it,
+  and one dead gateway outside the group would then block the others.
 - The override was first a file that the next start consumed. A forgotten file would disable the floor months later, so
   the command now needs a running gateway and withdraws the request otherwise.
 
 `VoteFloorTest` runs one fault sequence three ways: with the floor nothing is lost, and without it, or with the
 override, exactly the one entry is.
+
+## Safety fixes that Ratis has not released
+
+Ratis 3.3.1 has none of these. We went through the titles of the 53 commits to `ratis-server` after 3.3.0, and read those
+that touch elections, the log or its storage. `RatisSafetyTest` failed on the first four rows before the change.
+
+| Fault | What we do |
+| --- | --- |
+| RATIS-2644: a follower checks the term, releases the monitor, votes in a higher term, and then appends and acknowledges. | The check and the append are one step under the monitor. Ratis's own fix checks the term again before the reply. That saves the entry, but a member that has become leader meanwhile could still truncate its own log. |
+| RATIS-2761: the election thread locks an adapter, not the division. It can write `raft-meta` beside a vote, and a paused one can make its member leader of a later term. | `TermFile`, and `VoteTally`, which refuses a leadership without a majority in that term. Taking the adapter's lock in our handlers would deadlock, since they wait for the election thread. |
+| RATIS-2645: after a failed write of `raft-meta`, the next append of that term is acknowledged. Its rename is never synced. | `TermFile` is written before any vote or acknowledgement, and its failure closes the member. It adds two fsyncs per member and term. |
+| Not fixed upstream: no directory is synced after a segment is created, renamed or deleted, nor a segment after its truncation. | `LogDirectorySync`, from the callback before each fsync. It costs one `stat` per fsync. The directory's mtime was rejected as too coarse. |
+| RATIS-2906: after a truncation an append can complete before its fsync. | Covered already: success requires the flush index. |
+| RATIS-2717: an entry within a few bytes of the limit cannot be read back. | Covered already: our limit is 1,024 bytes lower. |
+| RATIS-2719: the deadlock below. | Covered already. |
+| RATIS-2646, 2843: a leader steps down late; a cache of followers never hits. | Nothing. Every answer waits for a commit, and the cache is rebuilt on each use. |
+| RATIS-2647, 2661, 2795, 2845, 2846, 2872, 2902: asynchronous flush, bootstrap configuration, reads, leases, snapshot installation. | Not used. |
+
+A failed fsync was recognized by the words "Failed to flush". Now it is the failure of the entry for which Ratis has just
+announced an fsync. A full disk is still recognized by its message, since Java exposes no errno; an unknown message stops
+the gateway.
 
 ## Measurements
 

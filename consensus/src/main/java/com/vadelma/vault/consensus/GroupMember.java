@@ -191,7 +191,7 @@ final class GroupMember {
           host.closeReplica(shard);
         }
       } catch (IOException | RuntimeException | Error e) {
-        if (!GroupStorage.isDiskFull(e) || isLogSyncFailure(e)) {
+        if (!GroupStorage.isDiskFull(e)) {
           setDetail("stopped after a fatal error: " + e);
           host.onFatalError(e);
           return;
@@ -200,13 +200,6 @@ final class GroupMember {
         Thread.sleep(RETRY_DELAY);
       }
     }
-  }
-
-  /**
-   * Returns whether {@code failure} came from the log's fsync, after which its content is unknown.
-   */
-  private static boolean isLogSyncFailure(Throwable failure) {
-    return String.valueOf(failure.getMessage()).contains("Failed to flush");
   }
 
   private boolean waitUntilStartable() throws IOException, InterruptedException {
@@ -285,7 +278,13 @@ final class GroupMember {
 
   private void runMember(@Nullable Header checkpoint) throws IOException, InterruptedException {
     storage.writeMetadataDurably(minimumTerm, config.gatewayName(), checkpoint);
-    var transport = new RatisTransport(shard, network, floor, () -> isDraining);
+    var transport =
+        new RatisTransport(
+            shard,
+            network,
+            floor,
+            new TermFile(storage.getTermFile(), minimumTerm),
+            () -> isDraining);
     var running =
         new RatisMember(
             config,
@@ -310,7 +309,7 @@ final class GroupMember {
         member = null;
       }
     }
-    Throwable logFailure = running.getStateMachine().getLogFailure();
+    Throwable logFailure = running.getDiskFailure();
     if (logFailure != null) {
       throw new IOException(
           "cannot write the log in " + storage.root() + ": " + logFailure.getMessage(), logFailure);

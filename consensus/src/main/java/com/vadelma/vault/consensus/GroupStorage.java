@@ -2,6 +2,7 @@ package com.vadelma.vault.consensus;
 
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.consensus.CheckpointFile.Header;
+import com.vadelma.vault.consensus.RatisStateMachine.LogSyncException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * shard-N/checkpoint                 see CheckpointFile
+ * shard-N/term                       see TermFile
  * shard-N/vote-floor                 see VoteFloor
  * shard-N/ratis/GROUP-ID/current/    log segments, term and vote, in the formats of Ratis
  * </pre>
@@ -58,6 +60,10 @@ record GroupStorage(int shard, Path root) {
     return root.resolve("checkpoint.download");
   }
 
+  Path getTermFile() {
+    return root.resolve("term");
+  }
+
   Path getVoteFloorFile() {
     return root.resolve("vote-floor");
   }
@@ -74,15 +80,18 @@ record GroupStorage(int shard, Path root) {
     return root.toFile().getUsableSpace() >= MIN_FREE_BYTES;
   }
 
-  /** Returns whether a full disk or quota explains {@code failure}. */
+  /** Returns whether a full disk or quota explains {@code failure}, and a retry is safe. */
   static boolean isDiskFull(Throwable failure) {
+    boolean isFull = false;
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      String message = String.valueOf(cause.getMessage());
-      if (message.contains("No space left on device") || message.contains("quota exceeded")) {
-        return true;
+      if (cause instanceof LogSyncException) {
+        return false;
       }
+      // Java exposes no errno. A message that is not recognized stops the gateway, which is safe.
+      String message = String.valueOf(cause.getMessage());
+      isFull |= message.contains("No space left on device") || message.contains("quota exceeded");
     }
-    return false;
+    return isFull;
   }
 
   /** Verifies all files and discards what is damaged, after raising {@code floor} to cover it. */
@@ -118,9 +127,10 @@ record GroupStorage(int shard, Path root) {
       configuration =
           checkpoint == null ? LogEntryProto.getDefaultInstance() : checkpoint.configuration();
     }
+    long storedTerm = Math.max(readTerm(getTermFile()), readTerm(getMetadataFile()));
     MemberState state =
         MemberState.createWaiting(
-            Math.max(readTerm(), log.getLastEntry().getTerm()),
+            Math.max(storedTerm, log.getLastEntry().getTerm()),
             log.getLastEntry(),
             getNames(configuration.getConfigurationEntry().getPeersList()),
             getNames(configuration.getConfigurationEntry().getOldPeersList()),
@@ -140,19 +150,18 @@ record GroupStorage(int shard, Path root) {
     } else {
       DurableFiles.writeAtomically(configurationFile, checkpoint.configuration().toByteArray());
     }
-    DurableFiles.writeAtomically(getTermFile(), "term=" + term + "\nvotedFor=" + self + "\n");
+    DurableFiles.writeAtomically(getMetadataFile(), "term=" + term + "\nvotedFor=" + self + "\n");
   }
 
-  private Path getTermFile() {
+  private Path getMetadataFile() {
     return getLogDirectory().resolve("raft-meta");
   }
 
-  private long readTerm() throws IOException {
-    if (!Files.exists(getTermFile())) {
+  private static long readTerm(Path file) throws IOException {
+    if (!Files.exists(file)) {
       return 0;
     }
-    Matcher term =
-        TERM_PATTERN.matcher(Files.readString(getTermFile(), StandardCharsets.ISO_8859_1));
+    Matcher term = TERM_PATTERN.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
     return term.find() ? Long.parseLong(term.group(1)) : 0;
   }
 

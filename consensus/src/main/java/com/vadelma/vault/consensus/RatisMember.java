@@ -37,6 +37,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
@@ -60,6 +61,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   private final RatisTransport transport;
   private final StateMachineDriver driver;
   private final RatisStateMachine stateMachine;
+  private final LogDirectorySync directorySync;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final PreVoteLimiter preVoteLimiter = new PreVoteLimiter();
@@ -85,8 +87,10 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
     this.transport = transport;
     this.driver = driver;
     groupId = storage.getGroupId();
+    directorySync = new LogDirectorySync(storage.getLogDirectory());
     stateMachine =
-        new RatisStateMachine(driver, checkpointEntry, this::startLeading, this::stopCacheEviction);
+        new RatisStateMachine(
+            driver, directorySync, checkpointEntry, this::startLeading, this::stopCacheEviction);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.gatewayName()))
@@ -126,7 +130,14 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   boolean isHealthy() {
     return division.getInfo().isAlive()
         && getLog().isOpened()
-        && stateMachine.getLogFailure() == null;
+        && getDiskFailure() == null
+        && !transport.hasInvalidElection();
+  }
+
+  /** Returns the failure of a write or sync of the log or the term. */
+  @Nullable Throwable getDiskFailure() {
+    Throwable logFailure = stateMachine.getLogFailure();
+    return logFailure != null ? logFailure : transport.getTermFile().getFailure();
   }
 
   /**
@@ -220,13 +231,20 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
       }
       silenceDetector.startAppend();
       try {
-        AppendEntriesReplyProto reply = server.appendEntriesAsync(request).get(1, TimeUnit.MINUTES);
+        AppendEntriesReplyProto reply = submitAppend(request).get(1, TimeUnit.MINUTES);
+        if (reply.getResult() != AppendResult.SUCCESS) {
+          return reply;
+        }
         long matchIndex =
             (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1)
                 + request.getEntriesCount();
-        if (reply.getResult() == AppendResult.SUCCESS && getLog().getFlushIndex() < matchIndex) {
+        if (getLog().getFlushIndex() < matchIndex) {
           throw new IOException("entry " + matchIndex + " is not on disk yet");
         }
+        if (request.getEntriesCount() > 0) {
+          directorySync.finishTruncation();
+        }
+        transport.getTermFile().raiseDurably(request.getLeaderTerm());
         return reply;
       } finally {
         silenceDetector.finishAppend();
@@ -240,7 +258,9 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     transport.checkVoteFloor(request);
     if (!request.getPreVote()) {
-      return server.requestVote(request);
+      RequestVoteReplyProto vote = server.requestVote(request);
+      transport.getTermFile().raiseDurably(vote.getTerm());
+      return vote;
     }
     preVoteLimiter.checkRequest(request.getCandidateTerm(), System.nanoTime());
     RequestVoteReplyProto reply = server.requestVote(request);
@@ -323,6 +343,31 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
         throw new IOException("Ratis did not close " + groupId + " within " + CLOSE_TIMEOUT);
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+    }
+  }
+
+  /**
+   * Checks the term and changes the log in one step. Ratis releases the division's monitor between
+   * the two, and could vote for a candidate that lacks the entries, or overwrite those that it has
+   * appended as a leader meanwhile (RATIS-2644).
+   */
+  private CompletableFuture<AppendEntriesReplyProto> submitAppend(AppendEntriesRequestProto request)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    var protocol = (RaftServerAsynchronousProtocol) division;
+    if (!division.getInfo().isFollower()) {
+      // Stepping down waits for the election thread, which may need the monitor.
+      var heartbeat =
+          protocol.appendEntriesAsync(
+              request.toBuilder().clearEntries().setLeaderCommit(-1).build());
+      if (heartbeat.get(1, TimeUnit.MINUTES).getResult() != AppendResult.SUCCESS) {
+        return heartbeat;
+      }
+    }
+    synchronized (division) {
+      if (!division.getInfo().isFollower()) {
+        throw new IOException("this member has started an election");
+      }
+      return protocol.appendEntriesAsync(request);
     }
   }
 

@@ -1,5 +1,6 @@
 package com.vadelma.vault.consensus;
 
+import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,20 +24,33 @@ final class RatisStateMachine extends BaseStateMachine {
   private static final CompletableFuture<Message> EMPTY_REPLY =
       CompletableFuture.completedFuture(Message.EMPTY);
 
+  /** A failed fsync of the log, whose content is then unknown, even if the disk was only full. */
+  static final class LogSyncException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    LogSyncException(Throwable cause) {
+      super("fsync failed: " + cause, cause);
+    }
+  }
+
   private final StateMachineDriver driver;
   private final Runnable leaderReadyListener;
   private final Runnable logFailureListener;
   private final AtomicLong appliedBytes = new AtomicLong();
   private final AtomicReference<@Nullable Throwable> logFailure = new AtomicReference<>();
+  private final LogDirectorySync directorySync;
   private volatile @Nullable SnapshotInfo checkpoint;
+  private volatile long syncingIndex = -1;
 
   RatisStateMachine(
       StateMachineDriver driver,
+      LogDirectorySync directorySync,
       @Nullable TermIndex checkpointEntry,
       Runnable leaderReadyListener,
       Runnable logFailureListener) {
     this.logFailureListener = logFailureListener;
     this.driver = driver;
+    this.directorySync = directorySync;
     this.leaderReadyListener = leaderReadyListener;
     if (checkpointEntry != null) {
       setCheckpointEntry(checkpointEntry);
@@ -93,9 +107,29 @@ final class RatisStateMachine extends BaseStateMachine {
     driver.stopLeading();
   }
 
+  /** Ratis calls this on the log's writer thread, just before it syncs up to {@code index}. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    syncingIndex = index;
+    try {
+      directorySync.syncChanges();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    directorySync.startTruncation(index);
+    return CompletableFuture.completedFuture(null);
+  }
+
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
     logFailureListener.run();
-    logFailure.compareAndSet(null, cause);
+    // Ratis syncs in the task that writes the last entry of a batch.
+    boolean isSyncFailure = failedEntry != null && failedEntry.getIndex() == syncingIndex;
+    logFailure.compareAndSet(null, isSyncFailure ? new LogSyncException(cause) : cause);
   }
 }

@@ -49,15 +49,23 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   private final int shard;
   private final PeerNetwork network;
   private final VoteFloor floor;
+  private final TermFile termFile;
+  private final VoteTally tally = new VoteTally();
   private final BooleanSupplier isDraining;
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
   private volatile long lastVoteRequestNanos = System.nanoTime();
 
-  RatisTransport(int shard, PeerNetwork network, VoteFloor floor, BooleanSupplier isDraining) {
+  RatisTransport(
+      int shard,
+      PeerNetwork network,
+      VoteFloor floor,
+      TermFile termFile,
+      BooleanSupplier isDraining) {
     this.isDraining = isDraining;
     this.shard = shard;
     this.network = network;
     this.floor = floor;
+    this.termFile = termFile;
   }
 
   Parameters toParameters() {
@@ -74,6 +82,15 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
   TermIndex getVoteFloor() {
     return floor.getEntry();
+  }
+
+  TermFile getTermFile() {
+    return termFile;
+  }
+
+  /** Returns whether Ratis has tried to lead in a term that this member did not win. */
+  boolean hasInvalidElection() {
+    return tally.hasFailed();
   }
 
   long getLastVoteRequestNanos() {
@@ -97,15 +114,17 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       throw new IOException("a draining gateway asks for no votes");
     }
     String peer = request.getServerRequest().getReplyId().toStringUtf8();
-    byte[] reply =
-        network.sendRequest(
-            peer, PeerConnection.FrameType.REQUEST_VOTE, shard, request.toByteArray());
+    termFile.raiseDurably(request.getCandidateTerm());
+    var reply =
+        RequestVoteReplyProto.parseFrom(
+            network.sendRequest(
+                peer, PeerConnection.FrameType.REQUEST_VOTE, shard, request.toByteArray()));
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      tally.recordVote(request.getCandidateTerm(), RaftPeerId.valueOf(peer));
+    }
     // Without the voter's last entry Ratis counts the vote of a member that is still being
     // refilled, which the floor makes safe. GroupMember decides when a removed member stops.
-    return RequestVoteReplyProto.parseFrom(reply).toBuilder()
-        .clearLastEntry()
-        .clearShouldShutdown()
-        .build();
+    return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();
   }
 
   @Override
@@ -120,6 +139,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    tally.checkElection(
+        division.getInfo().getCurrentTerm(), division.getId(), division.getRaftConf());
     var appender = new FollowerAppender(division, leader, follower, shard, network);
     appenders.add(appender);
     return appender;

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -162,16 +163,17 @@ class DiskFaultTest {
       GroupMember group = cluster.findLeader(0).server.getGroup(0);
       RatisMember failed = group.getRunningMember();
       var diskFull = new IOException("No space left on device");
+      LogEntryProto entry = LogEntryProto.newBuilder().setIndex(1000).build();
 
-      failed.getStateMachine().notifyLogFailed(diskFull, null);
+      failed.getStateMachine().notifyLogFailed(diskFull, entry);
       waitUntil("Ratis closes", () -> !failed.getLog().isOpened());
       assertThat(cluster.findLostValues()).isEmpty();
       assertThat(cluster.fatalErrors).isEmpty();
 
-      group
-          .getRunningMember()
-          .getStateMachine()
-          .notifyLogFailed(new IOException("Failed to flush", diskFull), null);
+      // The same exception, after Ratis has announced the fsync of that entry.
+      RatisStateMachine stateMachine = group.getRunningMember().getStateMachine();
+      stateMachine.flush(entry.getIndex()).join();
+      stateMachine.notifyLogFailed(diskFull, entry);
       waitUntil("the host is told", () -> cluster.fatalErrors.size() == 1);
       cluster.fatalErrors.clear();
     }

@@ -1,0 +1,59 @@
+package com.vadelma.vault.consensus;
+
+import com.vadelma.vault.common.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Syncs what Ratis does not: the creation, renaming, deletion and truncation of log segments.
+ * Without it a power loss can drop a whole segment of acknowledged entries. Thread-safe.
+ */
+final class LogDirectorySync {
+  private static final long NO_TRUNCATION = -1;
+
+  private final Path directory;
+  private volatile long truncationIndex = NO_TRUNCATION;
+
+  // Used by the log's writer thread only.
+  private @Nullable Path openSegment;
+
+  LogDirectorySync(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Syncs if the segments have changed. The log's writer thread calls this before each fsync. */
+  void syncChanges() throws IOException {
+    // A truncation may replace the open segment with another of the same name.
+    long firstRemovedIndex = truncationIndex;
+    if (firstRemovedIndex == NO_TRUNCATION && openSegment != null && Files.exists(openSegment)) {
+      return;
+    }
+    try (var segments = Files.newDirectoryStream(directory, "log_*")) {
+      for (Path segment : segments) {
+        String name = segment.getFileName().toString();
+        if (name.startsWith("log_inprogress_")) {
+          openSegment = segment;
+        } else if (name.endsWith("-" + (firstRemovedIndex - 1))) {
+          try (var channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+            channel.force(true);
+          }
+        }
+      }
+    }
+    DurableFiles.syncDirectory(directory);
+  }
+
+  /** The entries from {@code index} on are about to be removed. */
+  void startTruncation(long index) {
+    truncationIndex = index;
+  }
+
+  /** The entries that replace any removed ones are on disk. */
+  void finishTruncation() {
+    truncationIndex = NO_TRUNCATION;
+  }
+}
