@@ -61,6 +61,8 @@ run_jar() {
     # One compiler thread saves a quarter of the CPU time on a machine with many cores.
     options+=(-XX:CICompilerCount=1)
   fi
+  # Files that libraries and the JVM create, such as Raft logs and crash reports, hold secrets too.
+  umask 077
   # The JVM decodes arguments and file names in the locale's encoding, and ids are UTF-8.
   LC_ALL=C.UTF-8 exec "${scheduler[@]}" "$JAVA_HOME/bin/java" "@$options_directory/common.jvm" \
     "${options[@]}" "${extra_options[@]}" -jar "$jar" "$@"

@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.directory.RecordTag;
@@ -8,6 +9,7 @@ import com.vadelma.vault.gateway.audit.AuditReader;
 import com.vadelma.vault.gateway.http.EntityTags;
 import com.vadelma.vault.shard.RecordLocator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -116,6 +118,10 @@ final class AuditCommand {
   }
 
   private static void printLine(Line line) {
-    System.out.println(Json.toText(line));
+    try {
+      StandardStreams.printLine(Json.toText(line));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

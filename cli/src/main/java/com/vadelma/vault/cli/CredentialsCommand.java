@@ -1,7 +1,9 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
+import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Grant;
@@ -47,7 +49,27 @@ final class CredentialsCommand {
       throws IOException {
     byte[] grant = Json.toBytes(new Grant(name, rights, idPrefixes, requestsPerSecond));
     ApiResponse response = cluster.callApi(ApiRequest.of("POST", PATH).withBody(grant));
-    System.out.println(Json.fromBytes(response.getBody(), IssuedToken.class).token());
+    try {
+      StandardStreams.printLine(Json.fromBytes(response.getBody(), IssuedToken.class).token());
+      StandardStreams.syncStandardOutput();
+    } catch (IOException e) {
+      throw new IOException(e.getMessage() + "; " + revokeUnwrittenToken(name, cluster), e);
+    }
+  }
+
+  /** Revokes a credential whose only token is lost, and returns the result and the next step. */
+  private static String revokeUnwrittenToken(String name, ClusterOption cluster) {
+    try {
+      cluster.callApi(createRevocation(name));
+      return "credential " + name + " is revoked, so issue it again with a writable output";
+    } catch (IOException | VaultException e) {
+      return "revoking the credential failed too (%s); run 'vadelma credentials revoke %s'"
+          .formatted(e.getMessage(), name);
+    }
+  }
+
+  private static ApiRequest createRevocation(String name) {
+    return ApiRequest.of("DELETE", PATH + "/" + URLEncoder.encode(name, StandardCharsets.UTF_8));
   }
 
   @Command(name = "list", description = "Print one line of JSON for each credential.")
@@ -63,8 +85,7 @@ final class CredentialsCommand {
           String name,
       @Mixin ClusterOption cluster)
       throws IOException {
-    cluster.callApi(
-        ApiRequest.of("DELETE", PATH + "/" + URLEncoder.encode(name, StandardCharsets.UTF_8)));
+    cluster.callApi(createRevocation(name));
     System.out.println("Credential " + name + " is revoked.");
   }
 }

@@ -4,7 +4,6 @@ import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -22,7 +21,7 @@ final class GetCommand implements Callable<Integer> {
   @Option(
       names = {"-o", "--output"},
       paramLabel = "FILE",
-      description = "Write to FILE, which is left unchanged if the record cannot be fetched.")
+      description = "Replace FILE, with mode 0600. It is left unchanged if the command fails.")
   private @Nullable Path outputFile;
 
   @Option(names = "--etag", description = "Also print the ETag, on standard error.")
@@ -41,7 +40,7 @@ final class GetCommand implements Callable<Integer> {
       if (outputFile == null) {
         StandardStreams.openStandardOutput().write(record.get().body());
       } else {
-        Files.write(outputFile, record.get().body());
+        StandardStreams.writePrivateFile(outputFile, record.get().body());
       }
       if (printEtag) {
         System.err.println(record.get().etag());

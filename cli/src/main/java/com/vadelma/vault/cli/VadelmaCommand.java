@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.verification.VerifyCommand;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -53,7 +54,16 @@ public final class VadelmaCommand {
       System.err.println("vadelma: an argument is not valid UTF-8; convert it to UTF-8");
       System.exit(ExitCode.USAGE);
     }
-    System.exit(executeCommand(arguments));
+    int exitCode = executeCommand(arguments);
+    // System.out swallows write errors, and remembers only that there was one.
+    if (System.out.checkError()) {
+      System.err.println(
+          "vadelma: "
+              + StandardStreams.WRITE_FAILURE
+              + "; the command ran, but its output is incomplete");
+      exitCode = exitCode == ExitCode.OK ? ExitCode.FAILURE : exitCode;
+    }
+    System.exit(exitCode);
   }
 
   /** Runs the command in this process and returns its exit code. */

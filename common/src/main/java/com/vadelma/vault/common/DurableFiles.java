@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.Objects;
 
@@ -41,11 +42,13 @@ public final class DurableFiles {
     }
   }
 
-  /** Creates {@code directory} and its missing ancestors durably. */
+  /** Creates {@code directory} and its missing ancestors durably, with mode 0700. */
   public static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(getParent(directory));
-      Files.createDirectories(directory);
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       syncDirectory(getParent(directory));
     }
   }

@@ -1,17 +1,22 @@
 package com.vadelma.vault.cli.transfer;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.DurableFiles;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SyncFailedException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** The command line's inputs and output, as bytes. */
 public final class StandardStreams {
   public static final Path STANDARD_INPUT = Path.of("-");
+  public static final String WRITE_FAILURE = "cannot write to standard output";
 
   private StandardStreams() {}
 
@@ -23,7 +28,51 @@ public final class StandardStreams {
 
   /** Returns an unbuffered stream that, unlike {@code System.out}, reports write errors. */
   public static OutputStream openStandardOutput() {
-    return new FileOutputStream(FileDescriptor.out);
+    return new FileOutputStream(FileDescriptor.out) {
+      @Override
+      public void write(byte[] bytes) throws IOException {
+        write(bytes, 0, bytes.length);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        try {
+          super.write(bytes, offset, length);
+        } catch (IOException e) {
+          throw new IOException(WRITE_FAILURE + ": " + e.getMessage(), e);
+        }
+      }
+    };
+  }
+
+  /** Prints one line on standard output, and throws if that fails. */
+  public static void printLine(String line) throws IOException {
+    openStandardOutput().write((line + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Syncs standard output if it is a file. Some file systems report a full disk only then. */
+  public static void syncStandardOutput() throws IOException {
+    if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+      try {
+        FileDescriptor.out.sync();
+      } catch (SyncFailedException e) {
+        throw new IOException(WRITE_FAILURE + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /**
+   * Replaces {@code file} atomically, with mode 0600, or writes to it if it is a pipe or device.
+   */
+  public static void writePrivateFile(Path file, byte[] content) throws IOException {
+    if (Files.isRegularFile(file)) {
+      DurableFiles.writeAtomically(file.toRealPath(), content);
+    } else if (Files.exists(file)) {
+      Files.write(file, content, StandardOpenOption.WRITE);
+    } else {
+      Path directory = file.toAbsolutePath().resolveSibling("").toRealPath();
+      DurableFiles.writeAtomically(directory.resolve(file.getFileName()), content);
+    }
   }
 
   static void checkInput(Path file) {
