@@ -23,3 +23,21 @@ The test that flips every byte showed that a larger length field in the very fir
 whole first file look like a torn write, and the next file like the start of an archived log: two
 warnings and no error. The reader now takes the expected first block number from the oldest file's
 name.
+
+## Truncated files and removed gateways
+
+The writer kept its own offset. After `truncate -s 0`, as logrotate's `copytruncate` does, it wrote
+behind a hole of zeros, and the reader stopped at the first byte that was no block: 0 of 5 later
+accesses were listed. One damaged block hid all later ones of its file in the same way, and a restart
+then continued the chain from before the damage.
+
+- **The writer** starts a new file when the current one is shorter than what it wrote, and appends
+  with `O_APPEND`, since a truncation can fall between the check and the write. Refusing requests
+  would have turned a nightly logrotate job into an outage of all gateways at once.
+- **The reader** searches for the next authentic block after damage. That also recovers the entries
+  behind the holes in existing files. The damage stays an error.
+- **Not built:** a file with the newest head, to notice a truncation while the gateway is stopped.
+  Whoever can empty the log can remove that file too, so it would not replace the saved `--head`.
+
+The MAC covers the gateway's name, which only its bundle supplied, and the procedure for removal
+erases the bundle. The key is the same at all gateways, so `--gateway` with any bundle is enough.

@@ -1,13 +1,12 @@
 package com.vadelma.vault.gateway.audit;
 
 import com.vadelma.vault.gateway.audit.AuditChain.Block;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -16,6 +15,16 @@ import org.jspecify.annotations.Nullable;
 /** The files of an audit log. Each is a run of blocks, named after the number of its first. */
 final class AuditFiles {
   private static final Pattern NAME_PATTERN = Pattern.compile("audit-[0-9]{12}\\.log");
+  private static final int SEARCH_WINDOW_BYTES = 1 << 16;
+
+  /**
+   * What a file holds besides its authentic blocks.
+   *
+   * @param damageOffset the first byte that is neither in such a block nor in an incomplete last
+   *     block; -1 if there is none
+   * @param partialBlockOffset the start of an incomplete last block; -1 if there is none
+   */
+  record Scan(long blockCount, long damageOffset, long partialBlockOffset) {}
 
   @FunctionalInterface
   interface BlockVisitor {
@@ -42,39 +51,73 @@ final class AuditFiles {
     }
   }
 
-  /** Visits the blocks before the first incomplete or unauthentic one, and returns their length. */
-  static long readBlocks(Path file, AuditChain chain, BlockVisitor visitor) throws IOException {
-    long validBytes = 0;
-    try (var input = new BufferedInputStream(Files.newInputStream(file))) {
-      Block block;
-      while ((block = readBlock(input)) != null && chain.isAuthentic(block)) {
+  /** Visits every authentic block of {@code file}, also those that follow damaged bytes. */
+  static Scan readBlocks(Path file, AuditChain chain, BlockVisitor visitor) throws IOException {
+    try (var channel = FileChannel.open(file)) {
+      long fileBytes = channel.size();
+      long blockCount = 0;
+      long damageOffset = -1;
+      long lastBlockEnd = 0;
+      for (long offset = 0; offset < fileBytes; ) {
+        Block block = readBlock(channel, offset, fileBytes);
+        if (block == null || !chain.isAuthentic(block)) {
+          offset = findHeader(channel, offset + 1, fileBytes);
+          continue;
+        }
+        if (offset > lastBlockEnd && damageOffset < 0) {
+          damageOffset = lastBlockEnd;
+        }
         visitor.visitBlock(block);
-        validBytes += block.getLength();
+        blockCount++;
+        offset += block.getLength();
+        lastBlockEnd = offset;
+      }
+      if (lastBlockEnd == fileBytes) {
+        return new Scan(blockCount, damageOffset, -1);
+      }
+      return isPartialBlock(channel, lastBlockEnd, fileBytes)
+          ? new Scan(blockCount, damageOffset, lastBlockEnd)
+          : new Scan(blockCount, damageOffset < 0 ? lastBlockEnd : damageOffset, -1);
+    }
+  }
+
+  /** Returns the next offset, from {@code start}, that holds the format version; or {@code end}. */
+  private static long findHeader(FileChannel channel, long start, long end) throws IOException {
+    for (long offset = start; offset < end; offset += SEARCH_WINDOW_BYTES) {
+      var window =
+          ByteBuffer.wrap(readBytes(channel, offset, SEARCH_WINDOW_BYTES + Integer.BYTES - 1));
+      for (int index = 0; index + Integer.BYTES <= window.limit(); index++) {
+        if (window.getInt(index) == AuditChain.FORMAT_VERSION) {
+          return offset + index;
+        }
       }
     }
-    return validBytes;
+    return end;
   }
 
-  /** Returns whether the bytes of {@code file} from {@code offset} are the start of one block. */
-  static boolean endsWithPartialBlock(Path file, long offset) throws IOException {
-    try (var input = Files.newInputStream(file)) {
-      input.skipNBytes(offset);
-      byte[] header = input.readNBytes(AuditChain.HEADER_BYTES);
-      return header.length < AuditChain.HEADER_BYTES
-          || getContentLength(header) + AuditChain.MAC_BYTES > Files.size(file) - offset;
-    }
+  private static boolean isPartialBlock(FileChannel channel, long offset, long end)
+      throws IOException {
+    int contentLength = getContentLength(readBytes(channel, offset, AuditChain.HEADER_BYTES));
+    return offset + AuditChain.HEADER_BYTES > end
+        || (contentLength >= 0 && offset + contentLength + AuditChain.MAC_BYTES > end);
   }
 
-  private static @Nullable Block readBlock(InputStream input) throws IOException {
-    byte[] header = input.readNBytes(AuditChain.HEADER_BYTES);
-    int contentLength = header.length < AuditChain.HEADER_BYTES ? -1 : getContentLength(header);
-    if (contentLength < 0) {
+  private static @Nullable Block readBlock(FileChannel channel, long offset, long end)
+      throws IOException {
+    int contentLength = getContentLength(readBytes(channel, offset, AuditChain.HEADER_BYTES));
+    if (contentLength < 0 || offset + contentLength + AuditChain.MAC_BYTES > end) {
       return null;
     }
-    byte[] content = Arrays.copyOf(header, contentLength);
-    input.readNBytes(content, header.length, contentLength - header.length);
-    byte[] mac = input.readNBytes(AuditChain.MAC_BYTES);
-    return mac.length < AuditChain.MAC_BYTES ? null : new Block(content, mac);
+    return new Block(
+        readBytes(channel, offset, contentLength),
+        readBytes(channel, offset + contentLength, AuditChain.MAC_BYTES));
+  }
+
+  /** Returns {@code length} bytes, with zeros for those beyond the end of the file. */
+  private static byte[] readBytes(FileChannel channel, long offset, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    Channels.newInputStream(channel.position(offset)).readNBytes(bytes, 0, length);
+    return bytes;
   }
 
   /** Returns the length of the header and the entries, or -1 if the header is invalid. */

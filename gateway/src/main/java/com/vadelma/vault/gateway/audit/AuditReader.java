@@ -6,7 +6,6 @@ import com.vadelma.vault.gateway.audit.AuditChain.Head;
 import com.vadelma.vault.gateway.audit.AuditEntry.Action;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -61,19 +60,21 @@ public final class AuditReader {
       warnings.add("the log starts at block " + firstNumber + "; older files are elsewhere");
     }
     for (Path file : files) {
-      long fileBytes = Files.size(file);
-      long validBytes = AuditFiles.readBlocks(file, chain, block -> readBlock(file, block));
-      if (validBytes >= fileBytes) {
-        continue;
+      AuditFiles.Scan scan = AuditFiles.readBlocks(file, chain, block -> readBlock(file, block));
+      if (scan.damageOffset() >= 0) {
+        errors.add(
+            "%s: the block at byte %d is not authentic".formatted(file, scan.damageOffset()));
       }
-      if (AuditFiles.endsWithPartialBlock(file, validBytes)) {
-        warnings.add("%s ends with an incomplete block at byte %d".formatted(file, validBytes));
-      } else {
-        errors.add("%s: the block at byte %d is not authentic".formatted(file, validBytes));
+      if (scan.partialBlockOffset() >= 0) {
+        warnings.add(
+            "%s ends with an incomplete block at byte %d"
+                .formatted(file, scan.partialBlockOffset()));
       }
     }
     if (head == null) {
-      errors.add("the directory holds no authentic block; check the path and the bundle");
+      errors.add(
+          "the directory holds no authentic block; check the path, the bundle and the gateway"
+              + " name");
     }
     if (unseenHead != null) {
       errors.add("the log lacks the known head " + unseenHead + "; blocks were removed");

@@ -6,10 +6,11 @@ import com.vadelma.vault.gateway.audit.AuditChain.Head;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends blocks to the audit files. Not thread-safe.
@@ -18,6 +19,8 @@ import java.util.List;
  * stays there for verification to judge.
  */
 final class AuditWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditWriter.class);
+
   private final Path directory;
   private final AuditChain chain;
   private final long rotationBytes;
@@ -36,12 +39,17 @@ final class AuditWriter {
 
   private void findHead(List<Path> files) throws IOException {
     for (Path candidate : files.reversed()) {
-      if (AuditFiles.readBlocks(candidate, chain, block -> head = block.getHeadAfter()) > 0) {
+      AuditFiles.Scan scan =
+          AuditFiles.readBlocks(candidate, chain, block -> head = block.getHeadAfter());
+      if (scan.blockCount() > 0) {
         return;
       }
-      if (!AuditFiles.endsWithPartialBlock(candidate, 0)) {
+      long firstBlockNumber = AuditFiles.getFirstBlockNumber(candidate);
+      // Without an older file to continue, the numbers of archived files would be used again.
+      if (scan.damageOffset() >= 0
+          || (candidate.equals(files.getFirst()) && firstBlockNumber > 0)) {
         // Keep the damaged file: continue under the next name, with a visible break in the chain.
-        head = new Head(AuditFiles.getFirstBlockNumber(candidate) + 1, Head.EMPTY.mac());
+        head = new Head(firstBlockNumber + 1, Head.EMPTY.mac());
         return;
       }
     }
@@ -53,15 +61,16 @@ final class AuditWriter {
 
   /** After a failure, the next call overwrites whatever part of the block reached the file. */
   void appendDurably(ByteBuffer entries) throws IOException {
-    if (fileBytes >= rotationBytes || (fileBytes > 0 && !Files.exists(file))) {
+    if (fileBytes >= rotationBytes || hasLostBytes()) {
       file = AuditFiles.getPath(directory, head.nextNumber());
       fileBytes = 0;
     }
     Block block = chain.sealBlock(head, entries);
     ByteBuffer[] parts = {ByteBuffer.wrap(block.content()), ByteBuffer.wrap(block.mac())};
+    // With APPEND, a truncation by another program after the check above leaves no hole.
     try (var channel =
-        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      channel.truncate(fileBytes).position(fileBytes);
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      channel.truncate(fileBytes);
       while (parts[1].hasRemaining()) {
         channel.write(parts);
       }
@@ -72,5 +81,19 @@ final class AuditWriter {
     }
     fileBytes += block.getLength();
     head = block.getHeadAfter();
+  }
+
+  /** Returns whether another program has removed, replaced or truncated the current file. */
+  private boolean hasLostBytes() {
+    long actualBytes = file.toFile().length();
+    if (actualBytes < fileBytes) {
+      LOG.warn(
+          "Audit file {} has {} bytes instead of {}; continuing in a new file. If it was copied or"
+              + " moved, restore it under its name, or 'audit verify' reports missing blocks",
+          file,
+          actualBytes,
+          fileBytes);
+    }
+    return actualBytes < fileBytes;
   }
 }

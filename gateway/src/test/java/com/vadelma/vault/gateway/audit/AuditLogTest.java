@@ -8,8 +8,10 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.audit.AuditEntry.Action;
 import com.vadelma.vault.gateway.audit.AuditReader.Report;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -122,6 +126,71 @@ class AuditLogTest {
     assertThat(report.errors()).isEmpty();
     assertThat(report.warnings()).anyMatch(warning -> warning.contains("crashed"));
     assertThat(read).containsAll(written);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 100})
+  void truncatedFileIsLeftAloneAndItsCopyRestoresTheChain(int remainingBytes) throws IOException {
+    Path file = AuditFiles.getPath(directory, 0);
+    byte[] copy;
+    try (AuditLog log = openLog(AuditLog.ROTATION_BYTES)) {
+      copy = Files.readAllBytes(file);
+      Files.write(file, Arrays.copyOf(copy, remainingBytes));
+      appendEntries(log, 5);
+    }
+
+    assertThat(readLog(null).errors()).singleElement().asString().contains("does not continue");
+    assertThat(read).isEqualTo(written);
+    Files.write(file, copy);
+    assertThat(readLog(null).errors()).isEmpty();
+    assertThat(read).isEqualTo(written);
+  }
+
+  @Test
+  void blocksAfterAnyDamageAreListedAndTheChainContinuesAfterThem() throws IOException {
+    Path file = AuditFiles.getPath(directory, 0);
+    var writer = new AuditWriter(directory, new AuditChain(keyring, "g0"), Long.MAX_VALUE);
+    var entry = new AuditEntry(1, Action.FETCH, "lab", null, 1, 200);
+    var entries = ByteBuffer.allocate(AuditEntry.MAX_BYTES);
+    entry.writeTo(entries);
+    writer.appendDurably(entries.flip());
+    byte[] firstBlock = Files.readAllBytes(file);
+    writer.appendDurably(entries.rewind());
+    byte[] original = Files.readAllBytes(file);
+
+    for (int trial = 0; trial < 200; trial++) {
+      // Zeros are what release 0.1.0 left after a truncation. The lengths span a search window.
+      byte[] damage = new byte[trial < 100 ? (1 << 16) - 50 + trial : 1 + random.nextInt(300)];
+      if (trial >= 150) {
+        damage = Arrays.copyOf(firstBlock, 1 + random.nextInt(firstBlock.length - 1));
+      } else if (trial >= 100) {
+        random.nextBytes(damage);
+      }
+      Files.write(file, damage);
+      Files.write(
+          file,
+          Arrays.copyOfRange(original, firstBlock.length, original.length),
+          StandardOpenOption.APPEND);
+
+      assertThat(readLog(null).errors()).anyMatch(error -> error.contains("is not authentic"));
+      assertThat(read).as("trial %d", trial).containsExactly(entry);
+      var reopened = new AuditWriter(directory, new AuditChain(keyring, "g0"), Long.MAX_VALUE);
+      assertThat(reopened.getHead().matches(writer.getHead())).isTrue();
+    }
+  }
+
+  @Test
+  void emptiedFileDoesNotRestartTheNumberingOfArchivedFiles() throws IOException {
+    writeSession(AuditLog.ROTATION_BYTES);
+    writeSession(AuditLog.ROTATION_BYTES);
+    List<Path> files = AuditFiles.listFiles(directory);
+    Files.delete(files.getFirst());
+    Files.write(files.getLast(), new byte[0]);
+
+    writeSession(AuditLog.ROTATION_BYTES);
+
+    assertThat(files.getFirst()).doesNotExist();
+    assertThat(readLog(null).errors()).singleElement().asString().contains("does not continue");
   }
 
   @Test
