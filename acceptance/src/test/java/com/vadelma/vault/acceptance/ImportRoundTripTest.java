@@ -7,10 +7,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.cli.VadelmaCommand;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.deployment.Polling;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +97,76 @@ class ImportRoundTripTest {
     assertThat(cluster.runCli("import", file.toString()).assertExitCode(1).errorText())
         .contains("bad.ndjson:2: invalid JSON");
     cluster.assertRecords(Map.of("Basic/repeated", line.formatted(2).strip().getBytes(UTF_8)));
+  }
+
+  @Test
+  void damagedGzipChangesNoRecordFromAFileOrStandardInput() throws IOException {
+    String line = "{\"resourceType\":\"Basic\",\"id\":\"dose\",\"value\":%d}";
+    cluster.runCli(compress(line.formatted(237) + "\n"), "import", "-").assertSuccess();
+    byte[] member = compress(line.formatted(267) + "\n");
+    byte[] wrongChecksum = member.clone();
+    wrongChecksum[member.length - 8] ^= 1;
+    byte[] truncatedMember = Arrays.copyOf(member, member.length + 6);
+    System.arraycopy(member, 0, truncatedMember, member.length, 6);
+
+    for (byte[] content : List.of(wrongChecksum, truncatedMember)) {
+      Path file = Files.write(directory.resolve("damaged.ndjson.gz"), content);
+      for (String argument : List.of(file.toString(), "-")) {
+        CommandResult result = cluster.runCli(content, "import", argument);
+        cluster.assertRecords(Map.of("Basic/dose", line.formatted(237).getBytes(UTF_8)));
+        assertThat(result.assertExitCode(1).errorText()).contains("nothing from it is stored");
+      }
+    }
+  }
+
+  @Test
+  void interruptedExportIsNeitherImportedNorResumedWithOtherSettings() throws Exception {
+    Path exported = directory.resolve("export");
+    String directoryOption = "--output-directory=" + exported;
+    cluster.storeRecords(TestCluster.generateRecords("resumed", 20, 100, 1));
+    String token =
+        cluster
+            .runCli("credentials", "issue", "exporter", "--rights=read", "--id-prefix=resumed/")
+            .assertSuccess()
+            .getText();
+    String tokenOption = "--token-file=" + Files.writeString(directory.resolve("token"), token);
+    Process process =
+        TestCluster.buildCommand(
+                List.of(
+                    "export",
+                    directoryOption,
+                    tokenOption,
+                    "--concurrency=1",
+                    "--cluster=" + cluster.nodes.getClusterFile()))
+            .start();
+    Path firstFile = exported.resolve("part-00000.ndjson");
+    try {
+      assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> Files.exists(firstFile))).isTrue();
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+
+    assertThat(cluster.runCli("import", firstFile.toString()).assertExitCode(2).errorText())
+        .contains("is incomplete");
+    assertThat(cluster.runCli("export", directoryOption, "--resume").assertExitCode(2).errorText())
+        .contains("another token");
+    cluster.runCli("export", directoryOption, "--resume", tokenOption, "--gzip").assertExitCode(2);
+    cluster.runCli("export", directoryOption, "--resume", tokenOption).assertSuccess();
+
+    var arguments = new ArrayList<>(List.of("import"));
+    listFiles(exported, "").forEach(file -> arguments.add(file.toString()));
+    assertThat(cluster.runCli(arguments.toArray(String[]::new)).assertSuccess().errorText())
+        .contains("imported 20 records");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(exported)))
+        .isEqualTo("rwx------");
+  }
+
+  private static byte[] compress(String text) throws IOException {
+    var compressed = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(compressed)) {
+      output.write(text.getBytes(UTF_8));
+    }
+    return compressed.toByteArray();
   }
 
   private void importFiles(List<Path> files) throws IOException {

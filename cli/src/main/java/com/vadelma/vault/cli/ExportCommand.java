@@ -3,6 +3,7 @@ package com.vadelma.vault.cli;
 import com.vadelma.vault.cli.transfer.Exporter;
 import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.ConfigException;
 import java.io.IOException;
@@ -25,7 +26,9 @@ final class ExportCommand implements Callable<Integer> {
 
   @Option(
       names = "--resume",
-      description = "Keep the partitions that an earlier export completed in --output-directory.")
+      description =
+          "Keep the partitions that an earlier export with the same token and --gzip setting"
+              + " completed in --output-directory.")
   private boolean resume;
 
   @Option(names = "--gzip", description = "Compress the output.")
@@ -44,7 +47,8 @@ final class ExportCommand implements Callable<Integer> {
     if (resume && outputDirectory == null) {
       throw new ConfigException("--resume needs --output-directory");
     }
-    try (VaultClient client = cluster.openClient()) {
+    ClientConfig config = cluster.readClientConfig();
+    try (var client = new VaultClient(config)) {
       int partitionCount =
           client
               .call(ApiRequest.of("GET", "/v1/export"))
@@ -60,8 +64,9 @@ final class ExportCommand implements Callable<Integer> {
               System.err);
       if (outputDirectory == null) {
         exporter.exportToStream(StandardStreams.openStandardOutput());
+        StandardStreams.syncStandardOutput();
       } else {
-        exporter.exportToDirectory(outputDirectory, resume);
+        exporter.exportToDirectory(outputDirectory, resume, config.getToken());
       }
     }
     return ExitCode.OK;

@@ -1,6 +1,7 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.cli.transfer.Importer;
+import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,7 +18,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Store the records of FHIR NDJSON files, plain or gzip.",
       "The id is resourceType/id, and of lines with the same id the last one wins. A bad line is"
-          + " reported and skipped, and makes the exit code 1."
+          + " reported and skipped, and makes the exit code 1. So is a whole gzip file that fails"
+          + " its checksum."
     })
 final class ImportCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "'-' is standard input.")
@@ -40,9 +42,9 @@ final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (var client =
-        new VaultClient(cluster.readClientConfig().setHttp2(true).setRouteCacheSize(0))) {
-      var importer = new Importer(client::putAsync, concurrency, System.err);
+    ClientConfig config = cluster.readClientConfig().setHttp2(true).setRouteCacheSize(0);
+    try (var client = new VaultClient(config)) {
+      var importer = new Importer(client::putAsync, config.getToken(), concurrency, System.err);
       return importer.importFiles(files, checkpointFile) == 0 ? ExitCode.OK : ExitCode.FAILURE;
     }
   }

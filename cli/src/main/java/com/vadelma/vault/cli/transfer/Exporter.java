@@ -2,14 +2,13 @@ package com.vadelma.vault.cli.transfer;
 
 import com.vadelma.vault.client.RefusedException;
 import com.vadelma.vault.common.ConfigException;
-import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Json;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +20,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -29,11 +27,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.zip.GZIPOutputStream;
 
 /** Reads the cluster's export partitions in parallel and writes them in the form of an import. */
 public final class Exporter {
-  private static final int BUFFER_BYTES = 1 << 16;
   private static final int MAX_ATTEMPTS = 8;
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(100);
   private static final byte[] END_PREFIX = {'{', '"', 'e', 'n', 'd', '"'};
@@ -68,53 +64,56 @@ public final class Exporter {
     progress = new Progress(messages, "exported");
   }
 
-  /** Writes all records to {@code target} and closes it. */
+  /** Writes all records to {@code target}, which stays open. */
   public void exportToStream(OutputStream target) throws IOException, InterruptedException {
-    try (OutputStream output = wrapOutput(target)) {
-      runTasks(partition -> copyPartition(partition, output));
-    }
+    var output = new LineWriter(target, gzip);
+    runTasks(partition -> copyPartition(partition, output));
+    output.finishOutput();
   }
 
-  /** Writes one file for each partition. A file gets its name only when it is complete. */
-  public void exportToDirectory(Path directory, boolean resume)
+  /**
+   * Writes one file for each partition, and the manifest. A file gets its name only when it is
+   * complete.
+   *
+   * @param token the one that the source sends
+   */
+  public void exportToDirectory(Path directory, boolean resume, String token)
       throws IOException, InterruptedException {
-    DurableFiles.createDirectories(directory);
-    try (var entries = Files.list(directory)) {
-      if (!resume && entries.findAny().isPresent()) {
-        throw new ConfigException(
-            directory + " is not empty; give a new directory, or add --resume");
+    ExportManifest manifest =
+        ExportManifest.createIncomplete(token, gzip, partitionCount)
+            .openDirectory(directory, resume);
+    // A second export would replace this one's temporary files just before they get their names.
+    Path manifestFile = directory.resolve(ExportManifest.FILE_NAME);
+    try (var lockChannel = FileChannel.open(manifestFile, StandardOpenOption.WRITE)) {
+      if (lockChannel.tryLock() == null) {
+        throw new ConfigException("another export writes to " + directory + "; wait until it ends");
       }
+      runTasks(
+          partition ->
+              manifest.hasPartition(directory, partition)
+                  || writePartitionFile(manifest.getFile(directory, partition), partition));
+      manifest.markComplete(directory);
     }
-    runTasks(partition -> writePartitionFile(directory, partition));
-    DurableFiles.syncDirectory(directory);
   }
 
-  private boolean writePartitionFile(Path directory, int partition)
+  private boolean writePartitionFile(Path file, int partition)
       throws IOException, InterruptedException {
-    String name = String.format(Locale.ROOT, "part-%05d.ndjson%s", partition, gzip ? ".gz" : "");
-    if (Files.exists(directory.resolve(name))) {
-      return true;
-    }
-    Path temporaryFile = directory.resolve("." + name + ".tmp");
+    Path temporaryFile = file.resolveSibling("." + file.getFileName() + ".tmp");
     Files.deleteIfExists(temporaryFile);
-    Files.createFile(
-        temporaryFile,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    try (OutputStream output = wrapOutput(Files.newOutputStream(temporaryFile))) {
+    try (var channel =
+        FileChannel.open(
+            temporaryFile,
+            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+      var output = new LineWriter(Channels.newOutputStream(channel), gzip);
       if (!copyPartition(partition, output)) {
         return false;
       }
-    }
-    try (var channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+      output.finishOutput();
       channel.force(true);
     }
-    Files.move(temporaryFile, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     return true;
-  }
-
-  private OutputStream wrapOutput(OutputStream target) throws IOException {
-    return new BufferedOutputStream(
-        gzip ? new GZIPOutputStream(target, BUFFER_BYTES) : target, BUFFER_BYTES);
   }
 
   /** Goes on after a failed partition, but gives up when as many have failed as run at once. */
@@ -147,7 +146,7 @@ public final class Exporter {
   }
 
   /** Retries a broken stream without writing any record twice. */
-  private boolean copyPartition(int partition, OutputStream output) throws InterruptedException {
+  private boolean copyPartition(int partition, LineWriter output) throws InterruptedException {
     var writtenIds = new HashSet<String>();
     for (int attempt = 1; ; attempt++) {
       try (InputStream input = source.openPartition(partition)) {
@@ -167,7 +166,7 @@ public final class Exporter {
     }
   }
 
-  private void copyRecords(LineReader reader, Set<String> writtenIds, OutputStream output)
+  private void copyRecords(LineReader reader, Set<String> writtenIds, LineWriter output)
       throws IOException, BadLineException {
     for (byte[] line = reader.readLine(); line != null; line = reader.readLine()) {
       if (Arrays.mismatch(line, END_PREFIX) == END_PREFIX.length) {
@@ -186,14 +185,11 @@ public final class Exporter {
   }
 
   /** Throws an unchecked exception, because a failure of the output must not be retried. */
-  private void writeLine(OutputStream output, byte[] line) {
-    synchronized (output) {
-      try {
-        output.write(line);
-        output.write('\n');
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+  private static void writeLine(LineWriter output, byte[] line) {
+    try {
+      output.writeLine(line);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

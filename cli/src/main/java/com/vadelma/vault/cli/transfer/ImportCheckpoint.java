@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * A position in an import's input up to which every line is stored or reported. Saved as JSON.
  *
- * @param inputs each file's path, size and modification time
+ * @param inputs the token's fingerprint, then each file's path, size and modification time
  * @param lineNumber the last finished line of the file with {@code fileIndex}
  */
 record ImportCheckpoint(
@@ -19,8 +19,9 @@ record ImportCheckpoint(
   static final int FORMAT_VERSION = 1;
 
   /** Reads {@code checkpointFile}, or returns the start of {@code files} if it does not exist. */
-  static ImportCheckpoint load(Path checkpointFile, List<Path> files) throws IOException {
-    var inputs = new ArrayList<String>();
+  static ImportCheckpoint load(Path checkpointFile, List<Path> files, String tokenFingerprint)
+      throws IOException {
+    var inputs = new ArrayList<>(List.of(tokenFingerprint));
     for (Path file : files) {
       if (!Files.isRegularFile(file)) {
         throw new ConfigException("--checkpoint needs regular files, which '" + file + "' is not");
@@ -35,7 +36,8 @@ record ImportCheckpoint(
     if (saved.formatVersion != FORMAT_VERSION || !saved.inputs.equals(inputs)) {
       throw new ConfigException(
           checkpointFile
-              + " belongs to other input files, or they have changed; delete it to start again");
+              + " belongs to another token or to other input files, or they have changed; delete it"
+              + " to start again");
     }
     return saved;
   }

@@ -35,6 +35,7 @@ public final class Importer {
   private static final Set<Integer> LINE_REFUSAL_STATUSES = Set.of(400, 403, 413);
 
   private final BiFunction<String, byte[], CompletableFuture<?>> store;
+  private final String tokenFingerprint;
   private final int maxWindowLines;
   private final Semaphore storePermits;
   private final PrintStream messages;
@@ -47,31 +48,38 @@ public final class Importer {
   private ImportCheckpoint position =
       new ImportCheckpoint(ImportCheckpoint.FORMAT_VERSION, List.of(), 0, 0, 0);
 
+  /** {@code lineNumber} is 0 for the rejection of a whole file. */
   private record PendingLine(
-      int fileIndex, long lineNumber, String id, int byteCount, CompletableFuture<?> result) {}
+      int fileIndex, long lineNumber, String id, int byteCount, CompletableFuture<?> result) {
+    static PendingLine ofRejection(int fileIndex, long lineNumber, BadLineException cause) {
+      return new PendingLine(fileIndex, lineNumber, "", 0, CompletableFuture.failedFuture(cause));
+    }
+  }
 
-  /** {@code store} takes an id and a body, and retries by itself. */
+  /** {@code store} takes an id and a body, sends {@code token}, and retries by itself. */
   public Importer(
       BiFunction<String, byte[], CompletableFuture<?>> store,
+      String token,
       int concurrency,
       PrintStream messages) {
     if (concurrency < 1 || concurrency > 65_536) {
       throw new ConfigException("--concurrency is " + concurrency + "; use 1 to 65536");
     }
     this.store = store;
+    tokenFingerprint = TokenFingerprint.compute(token);
     maxWindowLines = WINDOW_LINES_PER_STORE * concurrency;
     storePermits = new Semaphore(concurrency);
     this.messages = messages;
     progress = new Progress(messages, "imported");
   }
 
-  /** Returns the number of rejected lines, including those before the checkpoint. */
+  /** Returns the number of rejected lines and files, including those before the checkpoint. */
   public long importFiles(List<Path> inputFiles, @Nullable Path checkpoint) throws IOException {
-    files = inputFiles;
     checkpointFile = checkpoint;
-    files.forEach(StandardStreams::checkInput);
+    inputFiles.forEach(StandardStreams::checkInput);
+    files = ExportManifest.selectDataFiles(inputFiles);
     if (checkpoint != null) {
-      position = ImportCheckpoint.load(checkpoint, files);
+      position = ImportCheckpoint.load(checkpoint, files, tokenFingerprint);
       saveCheckpoint();
     }
     ImportCheckpoint start = position;
@@ -79,9 +87,7 @@ public final class Importer {
       messages.println("resuming after " + files.get(start.fileIndex()) + ":" + start.lineNumber());
     }
     for (int index = start.fileIndex(); index < files.size(); index++) {
-      try (InputStream input = StandardStreams.openInput(files.get(index))) {
-        importFile(index, input, index == start.fileIndex() ? start.lineNumber() : 0);
-      }
+      importFile(index, index == start.fileIndex() ? start.lineNumber() : 0);
     }
     while (!window.isEmpty()) {
       finishOldestLine();
@@ -90,18 +96,31 @@ public final class Importer {
       Files.delete(checkpoint);
     }
     progress.printLine(
-        position.rejectedCount() == 0 ? "" : "; rejected lines: " + position.rejectedCount());
+        position.rejectedCount() == 0
+            ? ""
+            : "; rejected lines and files: " + position.rejectedCount());
     return position.rejectedCount();
   }
 
-  private void importFile(int fileIndex, InputStream input, long skippedLineCount)
+  private void importFile(int fileIndex, long skippedLineCount) throws IOException {
+    InputStream input;
+    try {
+      input = ImportInput.openVerified(files.get(fileIndex));
+    } catch (IOException e) {
+      var cause = new BadLineException("nothing from it is stored: " + e.getMessage());
+      addToWindow(PendingLine.ofRejection(fileIndex, 0, cause));
+      return;
+    }
+    try (input) {
+      importLines(fileIndex, new LineReader(input), skippedLineCount);
+    }
+  }
+
+  private void importLines(int fileIndex, LineReader reader, long skippedLineCount)
       throws IOException {
-    LineReader reader = null;
-    boolean readable = true;
-    for (long lineNumber = 1; readable; lineNumber++) {
+    for (long lineNumber = 1; ; lineNumber++) {
       PendingLine pending;
       try {
-        reader = reader == null ? new LineReader(input) : reader;
         byte[] line = reader.readLine();
         if (line == null) {
           return;
@@ -111,14 +130,13 @@ public final class Importer {
         }
         pending = sendLine(fileIndex, lineNumber, RecordLine.parse(line));
       } catch (BadLineException e) {
-        pending = new PendingLine(fileIndex, lineNumber, "", 0, CompletableFuture.failedFuture(e));
+        pending = PendingLine.ofRejection(fileIndex, lineNumber, e);
       } catch (IOException e) {
-        readable = false;
-        var failure =
+        var cause =
             new BadLineException(
                 "the rest of the file is unreadable (" + e + "); replace it with an intact copy");
-        pending =
-            new PendingLine(fileIndex, lineNumber, "", 0, CompletableFuture.failedFuture(failure));
+        addToWindow(PendingLine.ofRejection(fileIndex, lineNumber, cause));
+        return;
       }
       if (lineNumber > skippedLineCount) {
         addToWindow(pending);
@@ -160,7 +178,8 @@ public final class Importer {
       }
     } catch (CompletionException e) {
       Throwable cause = Objects.requireNonNull(e.getCause());
-      String location = files.get(line.fileIndex()) + ":" + line.lineNumber();
+      String location =
+          files.get(line.fileIndex()) + (line.lineNumber() == 0 ? "" : ":" + line.lineNumber());
       if (!concernsOneLine(cause)) {
         saveCheckpoint();
         progress.printLine("; stopped at " + location + "; run the same command again");

@@ -3,9 +3,7 @@ package com.vadelma.vault.cli.transfer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PushbackInputStream;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +15,6 @@ final class LineReader {
   static final int MAX_LINE_BYTES = 23 << 20;
 
   private static final int BUFFER_BYTES = 1 << 16;
-  private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
   private final InputStream input;
@@ -27,13 +24,9 @@ final class LineReader {
   private int limit;
   private long lineNumber;
 
-  /** Reads {@code source}, which is decompressed if it is gzip. The caller closes it. */
-  LineReader(InputStream source) throws IOException {
-    var peekable = new PushbackInputStream(source, GZIP_MAGIC.length);
-    byte[] magic = peekable.readNBytes(GZIP_MAGIC.length);
-    peekable.unread(magic);
-    input =
-        Arrays.equals(magic, GZIP_MAGIC) ? new GZIPInputStream(peekable, BUFFER_BYTES) : peekable;
+  /** The caller closes {@code input}. */
+  LineReader(InputStream input) {
+    this.input = input;
   }
 
   /** Returns the number of the line that was read last, from 1. */

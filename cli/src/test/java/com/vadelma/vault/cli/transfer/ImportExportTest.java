@@ -10,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ImportExportTest {
+  private static final String TOKEN = "token";
   private static final String FIRST = formatResource(1, "Päivi");
   private static final String SECOND = formatResource(2, "Åke");
 
@@ -86,12 +88,53 @@ class ImportExportTest {
   }
 
   @Test
-  void truncatedGzipAndUtf16AreReported() throws IOException {
-    byte[] compressed = compress((FIRST + "\n" + SECOND + "\n").getBytes(UTF_8));
-    assertThat(importContent(Arrays.copyOf(compressed, compressed.length - 12))).isOne();
-    assertThat(records).containsOnlyKeys("Patient/1");
+  void utf16IsReported() throws IOException {
     assertThat(importContent(SECOND.getBytes(UTF_16))).isOne();
-    assertThat(messageBytes.toString(UTF_8)).contains("input:2: the rest of the file", "in UTF-8");
+    assertThat(messageBytes.toString(UTF_8)).contains("in UTF-8");
+  }
+
+  @Test
+  void gzipWithAFlippedBitIsStoredExactlyOrNotAtAll() throws IOException {
+    byte[] intact = concatenate(compress(FIRST + "\n"), compress(SECOND + "\n"));
+    int rejectedCount = 0;
+    for (int bit = 0; bit < intact.length * Byte.SIZE; bit++) {
+      byte[] damaged = intact.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      records.clear();
+      if (importContent(damaged) == 0) {
+        assertBothRecordsAreStored();
+      } else {
+        assertThat(records).as("bit %d", bit).isEmpty();
+        rejectedCount++;
+      }
+    }
+    // No checksum covers the 10 bytes of a header, and the padding bits of its data.
+    assertThat(rejectedCount).isGreaterThanOrEqualTo((intact.length - 2 * 11) * Byte.SIZE);
+  }
+
+  @Test
+  void truncatedOrExtendedGzipStoresNothingAndLaterFilesAreImported() throws IOException {
+    // The second line spans both members.
+    byte[] firstMember = compress(FIRST + "\n" + SECOND.substring(0, 9));
+    byte[] intact = concatenate(firstMember, compress(SECOND.substring(9)));
+    var contents = new ArrayList<byte[]>();
+    IntStream.range(0, intact.length)
+        .filter(length -> length != firstMember.length)
+        .forEach(length -> contents.add(Arrays.copyOf(intact, length)));
+    contents.add(concatenate(intact, new byte[512]));
+    contents.add(concatenate(intact, FIRST.getBytes(UTF_8)));
+    Path laterFile = Files.writeString(directory.resolve("later"), formatResource(3, "later"));
+
+    for (byte[] content : contents) {
+      records.clear();
+      Path file = Files.write(directory.resolve("input.gz"), content);
+      assertThat(importFiles(List.of(file, laterFile))).as("%d bytes", content.length).isOne();
+      assertThat(records).containsOnlyKeys("Patient/3");
+    }
+    assertThat(messageBytes.toString(UTF_8)).contains("input.gz: nothing from it is stored");
+    records.clear();
+    assertThat(importContent(intact)).isZero();
+    assertBothRecordsAreStored();
   }
 
   @Test
@@ -120,6 +163,7 @@ class ImportExportTest {
               }
               return storeLater(id, body);
             },
+            TOKEN,
             2,
             messages);
     Path file = Files.write(directory.resolve("input"), formatLines(10, 10));
@@ -140,18 +184,24 @@ class ImportExportTest {
                 id.equals("Patient/60")
                     ? CompletableFuture.failedFuture(new IOException("outage"))
                     : storeLater(id, body),
+            TOKEN,
             8,
             messages);
     assertThatThrownBy(() -> failing.importFiles(files, checkpoint)).hasRootCauseMessage("outage");
     assertThatThrownBy(
             () ->
-                new Importer(this::storeLater, 8, messages)
+                new Importer(this::storeLater, TOKEN, 8, messages)
                     .importFiles(files.reversed(), checkpoint))
         .hasMessageContaining("other input files");
+    assertThatThrownBy(
+            () ->
+                new Importer(this::storeLater, "other", 8, messages).importFiles(files, checkpoint))
+        .hasMessageContaining("another token");
 
     var resumedIds = new ArrayList<String>();
     var resumed =
-        new Importer((id, _) -> CompletableFuture.completedFuture(resumedIds.add(id)), 8, messages);
+        new Importer(
+            (id, _) -> CompletableFuture.completedFuture(resumedIds.add(id)), TOKEN, 8, messages);
     assertThat(resumed.importFiles(files, checkpoint)).isOne();
     assertThat(resumedIds).hasSize(40).startsWith("Patient/60");
     assertThat(checkpoint).doesNotExist();
@@ -209,20 +259,95 @@ class ImportExportTest {
               formatExportStream(Map.of("id" + partition, new byte[1])));
         };
     var exporter = new Exporter(source, 5, 2, true, messages);
-    exporter.exportToDirectory(outputDirectory, false);
+    exporter.exportToDirectory(outputDirectory, false, TOKEN);
     Files.delete(outputDirectory.resolve("part-00003.ndjson.gz"));
     openedPartitions.clear();
 
-    assertThatThrownBy(() -> exporter.exportToDirectory(outputDirectory, false))
+    assertThatThrownBy(() -> exporter.exportToDirectory(outputDirectory, false, TOKEN))
         .hasMessageContaining("--resume");
-    exporter.exportToDirectory(outputDirectory, true);
+    exporter.exportToDirectory(outputDirectory, true, TOKEN);
     assertThat(openedPartitions).containsOnly(3);
-    assertThat(outputDirectory.toFile().list()).hasSize(5);
+    assertThat(outputDirectory.toFile().list()).hasSize(6).contains(ExportManifest.FILE_NAME);
+  }
+
+  @Test
+  void exportIsResumedOnlyWithItsOwnSettings() throws Exception {
+    createExporter(5, false, -1).exportToDirectory(directory, false, TOKEN);
+
+    assertThatThrownBy(() -> createExporter(5, false, -1).exportToDirectory(directory, true, "b"))
+        .hasMessageContaining("another token");
+    assertThatThrownBy(() -> createExporter(6, false, -1).exportToDirectory(directory, true, TOKEN))
+        .hasMessageContaining("another cluster");
+    assertThatThrownBy(() -> createExporter(5, true, -1).exportToDirectory(directory, true, TOKEN))
+        .hasMessageContaining("without --gzip");
+    Files.delete(directory.resolve(ExportManifest.FILE_NAME));
+    assertThatThrownBy(() -> createExporter(5, false, -1).exportToDirectory(directory, true, TOKEN))
+        .hasMessageContaining("cannot be resumed");
+    assertThat(directory.toFile().list()).hasSize(5);
+  }
+
+  @Test
+  void exportIsImportedOnlyWhileItIsComplete() throws Exception {
+    List<Path> files = List.of(directory.resolve("part-00000.ndjson"));
+    Path otherFile = directory.resolve("part-00003.ndjson");
+    Exporter exporter = createExporter(5, false, -1);
+    assertThatThrownBy(() -> createExporter(5, false, 3).exportToDirectory(directory, false, TOKEN))
+        .hasRootCauseMessage("interrupted");
+    assertThatThrownBy(() -> importFiles(files)).hasMessageContaining("has not finished");
+
+    exporter.exportToDirectory(directory, true, TOKEN);
+    Files.write(otherFile, new byte[0]);
+    assertThatThrownBy(() -> importFiles(files)).hasMessageContaining("00003.ndjson is missing");
+    Files.delete(otherFile);
+    assertThatThrownBy(() -> importFiles(files)).hasMessageContaining("00003.ndjson is missing");
+    assertThat(records).isEmpty();
+
+    Files.write(otherFile, new byte[0]);
+    exporter.exportToDirectory(directory, true, TOKEN);
+    try (var entries = Files.list(directory)) {
+      assertThat(importFiles(entries.toList())).isZero();
+    }
+    assertThat(records).hasSize(5);
+  }
+
+  @Test
+  void streamOfAFailedExportIsNotAValidImport() throws IOException {
+    for (boolean gzip : List.of(false, true)) {
+      for (int failingPartition = 1; failingPartition < 5; failingPartition++) {
+        var output = new ByteArrayOutputStream();
+        Exporter exporter = createExporter(5, gzip, failingPartition);
+        assertThatThrownBy(() -> exporter.exportToStream(output))
+            .hasRootCauseMessage("interrupted");
+        assertThat(importContent(output.toByteArray())).isOne();
+      }
+    }
+  }
+
+  /** Each partition holds one record that exceeds the output's buffer. */
+  private Exporter createExporter(int partitionCount, boolean gzip, int failingPartition) {
+    Exporter.Source source =
+        partition -> {
+          if (partition == failingPartition) {
+            throw new IllegalStateException("interrupted");
+          }
+          return new ByteArrayInputStream(
+              formatExportStream(Map.of("id" + partition, new byte[100_000])));
+        };
+    return new Exporter(source, partitionCount, 1, gzip, messages);
+  }
+
+  private void assertBothRecordsAreStored() {
+    assertThat(records)
+        .containsExactlyInAnyOrderEntriesOf(
+            Map.of("Patient/1", FIRST.getBytes(UTF_8), "Patient/2", SECOND.getBytes(UTF_8)));
   }
 
   private long importContent(byte[] content) throws IOException {
-    return new Importer(this::storeLater, 256, messages)
-        .importFiles(List.of(Files.write(directory.resolve("input"), content)), null);
+    return importFiles(List.of(Files.write(directory.resolve("input"), content)));
+  }
+
+  private long importFiles(List<Path> files) throws IOException {
+    return new Importer(this::storeLater, TOKEN, 256, messages).importFiles(files, null);
   }
 
   private CompletableFuture<?> storeLater(String id, byte[] body) {
@@ -250,6 +375,14 @@ class ImportExportTest {
     return text.append("{\"end\":true,\"count\":" + bodies.size() + "}\n")
         .toString()
         .getBytes(UTF_8);
+  }
+
+  private static byte[] concatenate(byte[] first, byte[] second) {
+    return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+  }
+
+  private static byte[] compress(String text) throws IOException {
+    return compress(text.getBytes(UTF_8));
   }
 
   private static byte[] compress(byte[] content) throws IOException {
