@@ -14,7 +14,8 @@ a special case. The handshake tests passed without it, and it was removed.
 
 A new key with each renewal means two files that must change together, and a secret that travels to
 each provider again. With the same key, a renewal is one public file, and one key manager that rereads
-it serves Netty and the Raft transport alike. The cost: an exposed key needs a new node name.
+it serves Netty and the Raft transport alike. An exposed key is replaced by a
+[revocation](certificate-revocation.md).
 
 `status` opens a new connection to each node to read its certificate. Recording the certificate of the
 data connections was simpler, but they outlive a renewal and would show the old expiry.

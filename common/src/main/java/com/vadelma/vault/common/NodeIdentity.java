@@ -42,11 +42,7 @@ public record NodeIdentity(int provider, String name) {
 
   /** Returns the peer of a completed handshake. */
   public static NodeIdentity fromSession(SSLSession session) throws SSLPeerUnverifiedException {
-    try {
-      return fromCertificate((X509Certificate) session.getPeerCertificates()[0]);
-    } catch (CertificateException e) {
-      throw new SSLPeerUnverifiedException(e.getMessage());
-    }
+    return NodeCertificate.fromSession(session).identity();
   }
 
   public boolean isGateway() {

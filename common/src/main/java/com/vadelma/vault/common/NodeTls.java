@@ -1,17 +1,22 @@
 package com.vadelma.vault.common;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's TLS material. Thread-safe. Every context and key manager presents a renewed certificate
@@ -30,21 +35,54 @@ public final class NodeTls {
 
   private final X509TrustManager gatewayAuthority;
   private final X509TrustManager providerAuthority;
+  private final RevocationStore revocations;
   private final ReloadingKeyManager keyManager;
 
-  private NodeTls(Path directory) {
+  private NodeTls(Path directory, @Nullable Path savedListFile) {
     gatewayAuthority = PemFiles.readTrustManager(directory.resolve(GATEWAY_AUTHORITY_FILE));
     providerAuthority = PemFiles.readTrustManager(directory.resolve(PROVIDER_AUTHORITY_FILE));
+    revocations =
+        new RevocationStore(
+            gatewayAuthority.getAcceptedIssuers()[0],
+            directory.resolve(RevocationList.FILE_NAME),
+            savedListFile);
     keyManager =
         new ReloadingKeyManager(
             directory.resolve(CERTIFICATE_FILE),
             directory.resolve(KEY_FILE),
-            new RoleTrustManager(gatewayAuthority, providerAuthority, _ -> true));
+            new RoleTrustManager(gatewayAuthority, providerAuthority, revocations, _ -> true));
+    try {
+      revocations.checkNotRevoked(NodeCertificate.fromCertificate(keyManager.getCertificate()));
+    } catch (CertificateException e) {
+      throw new ConfigException(
+          "%s: %s; copy the node's new %s and %s from its bundle"
+              .formatted(directory, e.getMessage(), KEY_FILE, CERTIFICATE_FILE),
+          e);
+    }
   }
 
-  /** Reads the four PEM files in {@code tlsDirectory}. */
+  /** Reads the PEM files in {@code tlsDirectory}. Newer revocation lists stay in memory. */
   public static NodeTls load(Path tlsDirectory) {
-    return new NodeTls(tlsDirectory);
+    return new NodeTls(tlsDirectory, null);
+  }
+
+  /** Reads {@code tlsDirectory}, and keeps the newest revocation list in {@code dataDirectory}. */
+  public static NodeTls load(Path tlsDirectory, Path dataDirectory) {
+    return new NodeTls(tlsDirectory, dataDirectory.resolve(RevocationList.FILE_NAME));
+  }
+
+  public RevocationStore getRevocations() {
+    return revocations;
+  }
+
+  /**
+   * Returns the TLS handler for one connection between nodes. It ends the connection once the
+   * peer's certificate is revoked.
+   *
+   * @param context from {@link #createServerContext} or {@link #createClientContext}
+   */
+  public ChannelHandler createHandler(SslContext context, Channel channel) {
+    return new RevocationHandler(context.newHandler(channel.alloc()), revocations);
   }
 
   /** Returns a server context for mutual TLS that admits the peers that pass {@code isAllowed}. */
@@ -79,7 +117,12 @@ public final class NodeTls {
 
   /** Returns a trust manager that admits the peers that pass {@code isAllowed}. */
   public X509ExtendedTrustManager createTrustManager(Predicate<NodeIdentity> isAllowed) {
-    return new RoleTrustManager(gatewayAuthority, providerAuthority, isAllowed);
+    return new RoleTrustManager(gatewayAuthority, providerAuthority, revocations, isAllowed);
+  }
+
+  /** Returns the certificate in use. */
+  public X509Certificate getCertificate() {
+    return keyManager.getCertificate();
   }
 
   /** Returns when the certificate in use expires. */

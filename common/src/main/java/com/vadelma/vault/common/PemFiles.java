@@ -15,7 +15,7 @@ import java.util.Base64;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
-/** PEM files that hold one certificate or one PKCS #8 elliptic-curve key. */
+/** PEM files that hold one certificate, revocation list or PKCS #8 elliptic-curve key. */
 public final class PemFiles {
   private PemFiles() {}
 
@@ -50,7 +50,7 @@ public final class PemFiles {
     }
   }
 
-  /** Writes {@code der} as one block of {@code type}: "CERTIFICATE" or "PRIVATE KEY". */
+  /** Writes {@code der} as one block of {@code type}, such as "CERTIFICATE". */
   public static void writeDurably(Path file, String type, byte[] der) throws IOException {
     String body =
         Base64.getMimeEncoder(64, "\n".getBytes(StandardCharsets.US_ASCII)).encodeToString(der);
@@ -58,8 +58,8 @@ public final class PemFiles {
         file, "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----\n");
   }
 
-  private static byte[] readBlock(Path file) {
+  static byte[] readBlock(Path file) {
     return Base64.getMimeDecoder()
-        .decode(ConfigFiles.readText(file).replaceAll("-----[A-Z ]+-----", ""));
+        .decode(ConfigFiles.readText(file).replaceAll("-----[A-Z0-9 ]+-----", ""));
   }
 }

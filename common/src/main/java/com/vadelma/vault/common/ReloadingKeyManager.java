@@ -2,8 +2,11 @@ package com.vadelma.vault.common;
 
 import java.net.Socket;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.Principal;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
@@ -16,77 +19,114 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Presents the node's certificate, and rereads its file at most once a second. A renewal keeps the
- * key and the subject, so it replaces one file atomically. An invalid replacement is logged and
- * ignored. Thread-safe.
+ * Presents the node's certificate, and rereads its file at most once a second. A new certificate is
+ * used once the key file holds its key, so the two files may be replaced in either order. An
+ * invalid replacement is logged and ignored. Thread-safe.
  */
 final class ReloadingKeyManager extends X509ExtendedKeyManager {
   private static final Logger LOG = LoggerFactory.getLogger(ReloadingKeyManager.class);
-  private static final String ALIAS = "node";
+  private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final long RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private record KeyMaterial(X509Certificate certificate, PrivateKey privateKey) {
+    String getAlias() {
+      return certificate.getSerialNumber().toString();
+    }
+  }
+
   private final Path certificateFile;
-  private final PrivateKey privateKey;
+  private final Path keyFile;
   private final X509TrustManager verifier;
-  private X509Certificate certificate;
+  private KeyMaterial current;
+
+  /** Serves the handshakes that chose their alias before the last reload. */
+  private KeyMaterial previous;
+
   private long lastReloadNanos = System.nanoTime();
   private String lastFailure = "";
 
   ReloadingKeyManager(Path certificateFile, Path keyFile, X509TrustManager verifier) {
     this.certificateFile = certificateFile;
-    this.privateKey = PemFiles.readPrivateKey(keyFile);
-    this.certificate = PemFiles.readCertificate(certificateFile);
+    this.keyFile = keyFile;
+    current =
+        new KeyMaterial(
+            PemFiles.readCertificate(certificateFile), PemFiles.readPrivateKey(keyFile));
+    previous = current;
     this.verifier = verifier;
   }
 
-  synchronized X509Certificate getCertificate() {
+  X509Certificate getCertificate() {
+    return reloadIfDue().certificate();
+  }
+
+  private synchronized KeyMaterial reloadIfDue() {
     if (System.nanoTime() - lastReloadNanos >= RELOAD_INTERVAL_NANOS) {
       lastReloadNanos = System.nanoTime();
       try {
         reloadCertificate();
         lastFailure = "";
-      } catch (ConfigException | CertificateException e) {
+      } catch (ConfigException | GeneralSecurityException e) {
         if (!lastFailure.equals(e.toString())) {
           lastFailure = e.toString();
           LOG.warn("Ignoring the new content of {}: {}", certificateFile, e.getMessage());
         }
       }
     }
-    return certificate;
+    return current;
   }
 
-  private void reloadCertificate() throws CertificateException {
+  private void reloadCertificate() throws GeneralSecurityException {
     X509Certificate candidate = PemFiles.readCertificate(certificateFile);
-    if (candidate.equals(certificate)) {
+    if (candidate.equals(current.certificate())) {
       return;
     }
-    if (!candidate.getPublicKey().equals(certificate.getPublicKey())
-        || !candidate.getSubjectX500Principal().equals(certificate.getSubjectX500Principal())) {
-      throw new CertificateException("it is for another key or node; copy this node's renewal");
+    PrivateKey privateKey = PemFiles.readPrivateKey(keyFile);
+    if (!candidate.getSubjectX500Principal().equals(current.certificate().getSubjectX500Principal())
+        || !isKeyPair(candidate.getPublicKey(), privateKey)) {
+      throw new CertificateException(
+          "it is for another key or node; copy this node's certificate and key from its bundle");
     }
     verifier.checkClientTrusted(new X509Certificate[] {candidate}, "EC");
-    certificate = candidate;
+    previous = current;
+    current = new KeyMaterial(candidate, privateKey);
     LOG.info("Loaded a certificate that expires at {}", candidate.getNotAfter().toInstant());
+  }
+
+  private static boolean isKeyPair(PublicKey publicKey, PrivateKey privateKey)
+      throws GeneralSecurityException {
+    var algorithm = Signature.getInstance(SIGNATURE_ALGORITHM);
+    algorithm.initSign(privateKey);
+    byte[] signature = algorithm.sign();
+    algorithm.initVerify(publicKey);
+    return algorithm.verify(signature);
+  }
+
+  private synchronized KeyMaterial getKeyMaterial(String alias) {
+    return previous.getAlias().equals(alias) ? previous : current;
+  }
+
+  private String getCurrentAlias() {
+    return reloadIfDue().getAlias();
   }
 
   @Override
   public X509Certificate[] getCertificateChain(String alias) {
-    return new X509Certificate[] {getCertificate()};
+    return new X509Certificate[] {getKeyMaterial(alias).certificate()};
   }
 
   @Override
   public PrivateKey getPrivateKey(String alias) {
-    return privateKey;
+    return getKeyMaterial(alias).privateKey();
   }
 
   @Override
   public String[] getClientAliases(String keyType, Principal[] issuers) {
-    return new String[] {ALIAS};
+    return new String[] {getCurrentAlias()};
   }
 
   @Override
   public String[] getServerAliases(String keyType, Principal[] issuers) {
-    return new String[] {ALIAS};
+    return new String[] {getCurrentAlias()};
   }
 
   @Override
@@ -111,7 +151,7 @@ final class ReloadingKeyManager extends X509ExtendedKeyManager {
     return chooseAlias(type);
   }
 
-  private static @Nullable String chooseAlias(String... keyTypes) {
-    return Arrays.asList(keyTypes).contains("EC") ? ALIAS : null;
+  private @Nullable String chooseAlias(String... keyTypes) {
+    return Arrays.asList(keyTypes).contains("EC") ? getCurrentAlias() : null;
   }
 }

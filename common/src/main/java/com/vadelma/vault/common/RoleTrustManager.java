@@ -9,26 +9,31 @@ import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 
 /**
- * Accepts a peer if the authority of its role signed its certificate and its identity is allowed.
- * The node name takes the place of host name verification.
+ * Accepts a peer if the authority of its role signed its certificate, the certificate is not
+ * revoked and its identity is allowed. The node name takes the place of host name verification.
  */
 final class RoleTrustManager extends X509ExtendedTrustManager {
   private final X509TrustManager gatewayAuthority;
   private final X509TrustManager providerAuthority;
+  private final RevocationStore revocations;
   private final Predicate<NodeIdentity> isAllowed;
 
   RoleTrustManager(
       X509TrustManager gatewayAuthority,
       X509TrustManager providerAuthority,
+      RevocationStore revocations,
       Predicate<NodeIdentity> isAllowed) {
+    this.revocations = revocations;
     this.gatewayAuthority = gatewayAuthority;
     this.providerAuthority = providerAuthority;
     this.isAllowed = isAllowed;
   }
 
   private void checkPeer(X509Certificate[] chain) throws CertificateException {
-    NodeIdentity peer = NodeIdentity.fromCertificate(chain[0]);
+    NodeCertificate certificate = NodeCertificate.fromCertificate(chain[0]);
+    NodeIdentity peer = certificate.identity();
     (peer.isGateway() ? gatewayAuthority : providerAuthority).checkClientTrusted(chain, "EC");
+    revocations.checkNotRevoked(certificate);
     if (!isAllowed.test(peer)) {
       throw new CertificateException(peer.toSubject() + " is not allowed on this connection");
     }

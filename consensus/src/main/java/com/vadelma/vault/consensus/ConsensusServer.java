@@ -191,6 +191,7 @@ public final class ConsensusServer implements AutoCloseable {
         getGroup(request.shard()).sendCheckpoint(connection);
         yield new byte[0];
       }
+      case EXCHANGE_REVOCATIONS -> connection.answerRevocations(payload);
       case REPLY, ERROR -> throw new ProtocolException(request.type() + " is not a request");
     };
   }

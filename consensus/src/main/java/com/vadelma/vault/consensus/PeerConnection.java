@@ -1,5 +1,9 @@
 package com.vadelma.vault.consensus;
 
+import com.vadelma.vault.common.NodeCertificate;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.RevocationList;
+import com.vadelma.vault.common.RevocationStore;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -8,8 +12,12 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CRLException;
 import java.time.Duration;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -37,7 +45,9 @@ final class PeerConnection implements AutoCloseable {
     APPEND_ENTRIES,
     START_ELECTION,
     OFFER_CHECKPOINT,
-    FETCH_CHECKPOINT;
+    FETCH_CHECKPOINT,
+    /** Carries the sender's revocation list; the reply carries the receiver's. */
+    EXCHANGE_REVOCATIONS;
 
     private static final FrameType[] VALUES = values();
   }
@@ -54,9 +64,24 @@ final class PeerConnection implements AutoCloseable {
   private final Socket socket;
   private final DataInputStream input;
   private final DataOutputStream output;
+  private final SSLSocket tlsSocket;
+  private final RevocationStore revocations;
+  private final Predicate<NodeIdentity> isAllowed;
+  private @Nullable NodeCertificate peer;
+  private RevocationList sentList = RevocationList.EMPTY;
   private volatile long deadlineNanos;
 
-  PeerConnection(Socket socket, SSLSocket tlsSocket, Duration timeout) throws IOException {
+  /** The connection ends once its peer is revoked or fails {@code isAllowed}. */
+  PeerConnection(
+      Socket socket,
+      SSLSocket tlsSocket,
+      Duration timeout,
+      RevocationStore revocations,
+      Predicate<NodeIdentity> isAllowed)
+      throws IOException {
+    this.tlsSocket = tlsSocket;
+    this.revocations = revocations;
+    this.isAllowed = isAllowed;
     this.socket = socket;
     input = new DataInputStream(new BufferedInputStream(tlsSocket.getInputStream(), BUFFER_BYTES));
     output =
@@ -73,12 +98,28 @@ final class PeerConnection implements AutoCloseable {
     return socket.isClosed() || System.nanoTime() - deadlineNanos > 0;
   }
 
-  /** Sends a request and returns the payload of its reply. */
+  /** Sends any new revocation list, then a request, and returns the payload of its reply. */
   byte[] sendRequest(FrameType type, int shard, byte[] payload, Duration timeout)
       throws IOException {
     setTimeout(timeout);
+    if (!revocations.getList().equals(sentList)) {
+      exchangeRevocations();
+    }
     writeFrame(type, shard, payload);
     return readReply();
+  }
+
+  /** Leaves both gateways with the newer of their revocation lists. */
+  void exchangeRevocations() throws IOException {
+    sentList = revocations.getList();
+    writeFrame(FrameType.EXCHANGE_REVOCATIONS, 0, sentList.getEncoded());
+    offerRevocations(readReply());
+  }
+
+  /** Returns the reply to an EXCHANGE_REVOCATIONS request with {@code payload}. */
+  byte[] answerRevocations(byte[] payload) throws IOException {
+    offerRevocations(payload);
+    return revocations.getList().getEncoded();
   }
 
   byte[] readReply() throws IOException {
@@ -90,6 +131,7 @@ final class PeerConnection implements AutoCloseable {
   }
 
   void writeFrame(FrameType type, int shard, byte[] payload) throws IOException {
+    checkPeer();
     output.writeByte(VERSION);
     output.writeByte(type.ordinal());
     output.writeInt(shard);
@@ -99,6 +141,7 @@ final class PeerConnection implements AutoCloseable {
   }
 
   Frame readFrame() throws IOException {
+    checkPeer();
     int version = input.readUnsignedByte();
     int type = input.readUnsignedByte();
     int shard = input.readInt();
@@ -113,7 +156,29 @@ final class PeerConnection implements AutoCloseable {
     }
     byte[] payload = new byte[length];
     input.readFully(payload);
+    checkPeer();
     return new Frame(FrameType.VALUES[type], shard, payload);
+  }
+
+  private void offerRevocations(byte[] der) throws IOException {
+    try {
+      revocations.offerList(der);
+    } catch (CRLException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Runs for each frame, because the trust manager sees no open connection or resumed session. */
+  private void checkPeer() throws IOException {
+    if (peer == null) {
+      tlsSocket.startHandshake();
+      peer = NodeCertificate.fromSession(tlsSocket.getSession());
+    }
+    if (revocations.getList().isRevoked(peer) || !isAllowed.test(peer.identity())) {
+      close();
+      throw new SSLPeerUnverifiedException(
+          "gateway " + peer.identity().name() + " is not a member, or its certificate is revoked");
+    }
   }
 
   /** Closes the TCP socket, because closing the TLS socket waits for a blocked writer. */

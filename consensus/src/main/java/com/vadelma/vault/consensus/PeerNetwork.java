@@ -2,6 +2,7 @@ package com.vadelma.vault.consensus;
 
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.RevocationList;
 import com.vadelma.vault.consensus.PeerConnection.Frame;
 import com.vadelma.vault.consensus.PeerConnection.FrameType;
 import java.io.IOException;
@@ -10,10 +11,13 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -24,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens and accepts mutual-TLS connections between gateways. Thread-safe.
+ * Opens and accepts mutual-TLS connections between the gateways of the membership. Thread-safe.
  *
  * <p>Each connection has its own blocking thread, so that a log entry crosses no event loop on its
  * way from the leader's appender to the follower's log. See journal/raft-library.md.
@@ -34,6 +38,7 @@ final class PeerNetwork implements AutoCloseable {
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+  private static final Duration REVOCATION_FETCH_TIMEOUT = Duration.ofSeconds(2);
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final int MAX_CONNECTION_COUNT = 2048;
   private static final String[] PROTOCOLS = {"TLSv1.3"};
@@ -44,17 +49,25 @@ final class PeerNetwork implements AutoCloseable {
     byte[] handleRequest(Frame request, PeerConnection connection) throws IOException;
   }
 
+  /**
+   * A factory's connections resume earlier sessions, with the certificates of those sessions. It is
+   * therefore replaced when {@code certificate} or {@code revocations} changes.
+   */
+  private record ClientFactory(
+      X509Certificate certificate, RevocationList revocations, SSLSocketFactory factory) {}
+
   private final ConsensusConfig config;
   private final ServerSocket listener = new ServerSocket();
   private final Set<PeerConnection> connections = ConcurrentHashMap.newKeySet();
-  private final Map<String, SSLSocketFactory> clientFactories = new ConcurrentHashMap<>();
+  private final Map<String, ClientFactory> clientFactories = new ConcurrentHashMap<>();
 
   PeerNetwork(ConsensusConfig config) throws IOException {
     this.config = config;
   }
 
-  /** Binds this gateway's Raft port and serves it in the background. */
+  /** Fetches missed revocations, binds this gateway's Raft port and serves it in the background. */
   void startListening(Handler handler) throws IOException {
+    fetchRevocations();
     InetSocketAddress address = config.listenAddress();
     listener.setReuseAddress(true);
     try {
@@ -63,15 +76,13 @@ final class PeerNetwork implements AutoCloseable {
       throw new IOException(
           "cannot bind the Raft port " + address + "; free it or change raft_port", e);
     }
-    SSLSocketFactory factory = createSocketFactory(NodeIdentity::isGateway);
+    SSLSocketFactory factory = createSocketFactory(this::isMember);
     Threads.startDaemon("raft-accept", () -> acceptConnections(factory, handler));
   }
 
   /** Returns a new connection whose first request performs the TLS handshake. */
   PeerConnection openConnection(String peer) throws IOException {
-    SSLSocketFactory factory =
-        clientFactories.computeIfAbsent(
-            peer, _ -> createSocketFactory(NodeIdentity.ofGateway(peer)::equals));
+    SSLSocketFactory factory = getClientFactory(peer);
     InetSocketAddress address = getAddress(peer);
     var socket = new Socket();
     try {
@@ -107,6 +118,51 @@ final class PeerNetwork implements AutoCloseable {
   public void close() throws IOException {
     listener.close();
     connections.forEach(PeerConnection::close);
+  }
+
+  /** Asks all other gateways in parallel, and waits for those that answer within the timeout. */
+  private void fetchRevocations() {
+    CompletableFuture<?>[] exchanges =
+        config.membership().get().gateways().stream()
+            .map(GatewayMember::name)
+            .filter(peer -> !peer.equals(config.gatewayName()))
+            .map(
+                peer ->
+                    CompletableFuture.runAsync(
+                        () -> exchangeRevocations(peer), Thread::startVirtualThread))
+            .toArray(CompletableFuture[]::new);
+    CompletableFuture.allOf(exchanges)
+        .completeOnTimeout(null, REVOCATION_FETCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private void exchangeRevocations(String peer) {
+    try (PeerConnection connection = openConnection(peer)) {
+      connection.exchangeRevocations();
+    } catch (IOException e) {
+      LOG.debug("gateway {} sent no revocation list", peer, e);
+    }
+  }
+
+  private boolean isMember(NodeIdentity peer) {
+    return peer.isGateway()
+        && config.membership().get().gateways().stream()
+            .anyMatch(gateway -> gateway.name().equals(peer.name()));
+  }
+
+  private SSLSocketFactory getClientFactory(String peer) {
+    X509Certificate certificate = config.tls().getCertificate();
+    RevocationList revocations = config.tls().getRevocations().getList();
+    ClientFactory cached = clientFactories.get(peer);
+    if (cached == null
+        || !cached.certificate().equals(certificate)
+        || !cached.revocations().equals(revocations)) {
+      cached =
+          new ClientFactory(
+              certificate, revocations, createSocketFactory(NodeIdentity.ofGateway(peer)::equals));
+      clientFactories.put(peer, cached);
+    }
+    return cached.factory();
   }
 
   private void acceptConnections(SSLSocketFactory factory, Handler handler)
@@ -150,7 +206,9 @@ final class PeerNetwork implements AutoCloseable {
   private PeerConnection registerConnection(Socket socket, SSLSocket tlsSocket) throws IOException {
     socket.setTcpNoDelay(true);
     tlsSocket.setEnabledProtocols(PROTOCOLS);
-    var connection = new PeerConnection(socket, tlsSocket, REQUEST_TIMEOUT);
+    var connection =
+        new PeerConnection(
+            socket, tlsSocket, REQUEST_TIMEOUT, config.tls().getRevocations(), this::isMember);
     connections.add(connection);
     if (listener.isClosed()) {
       connection.close();

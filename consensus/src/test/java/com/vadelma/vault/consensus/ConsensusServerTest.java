@@ -87,9 +87,10 @@ class ConsensusServerTest {
       waitUntilMembersAre(cluster, List.of("g0", "g2", "g3"));
 
       cluster.addNode().start();
-      cluster.removeFromMembership(leader);
+      cluster.setOnlyDrainingNode(leader);
       waitUntilMembersAre(cluster, List.of("g2", "g3", "g4"));
       waitUntil("g0 leaves both groups", leader.replicas::isEmpty);
+      cluster.removeFromMembership(leader);
 
       assertThat(cluster.findLostValues()).isEmpty();
       assertThat(Files.exists(leader.getStorage().root())).isFalse();

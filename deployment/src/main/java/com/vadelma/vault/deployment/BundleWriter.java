@@ -7,10 +7,12 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.KeyWrapping;
 import com.vadelma.vault.common.MembershipFile;
+import com.vadelma.vault.common.NodeCertificate;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.PemFiles;
 import com.vadelma.vault.common.ProviderConfig;
+import com.vadelma.vault.common.RevocationList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * public certificates, and nothing else. Paths inside a bundle are relative, so it can be moved.
  */
 final class BundleWriter {
-  private static final Path TLS_DIRECTORY = Path.of("tls");
+  static final Path TLS_DIRECTORY = Path.of("tls");
   private static final Path MEMBERSHIP_FILE = Path.of("membership.json");
   private static final Path POSTGRESQL_DIRECTORY = Path.of("postgresql");
   private static final String STATE_DIRECTORY = "/var/lib/vadelma/";
@@ -38,11 +40,13 @@ final class BundleWriter {
   private final Deployment deployment;
   private final Topology topology;
   private final DeploymentState state;
+  private final RevocationList revocations;
 
   BundleWriter(Deployment deployment, Topology topology, DeploymentState state) {
     this.deployment = deployment;
     this.topology = topology;
     this.state = state;
+    revocations = deployment.getRevocations().readList();
   }
 
   /** Writes the bundles and returns their description. */
@@ -67,6 +71,8 @@ final class BundleWriter {
   List<Path> renewCertificates() throws IOException {
     var files = new ArrayList<Path>();
     for (var entry : listCertificateHosts().entrySet()) {
+      // Replaces a revoked key first, which a renewal would make valid again.
+      writeTlsFiles(entry.getKey(), entry.getValue());
       Path file = getTlsFile(entry.getKey(), NodeTls.CERTIFICATE_FILE);
       PublicKey publicKey = PemFiles.readCertificate(file).getPublicKey();
       issueCertificate(entry.getKey(), publicKey, entry.getValue());
@@ -93,16 +99,19 @@ final class BundleWriter {
     return hostsByNode;
   }
 
+  /** Writes a new key and certificate unless the bundle has a certificate that is not revoked. */
   private void writeTlsFiles(NodeIdentity node, List<String> hosts) throws IOException {
-    if (Files.exists(getTlsFile(node, NodeTls.CERTIFICATE_FILE))) {
-      return;
+    if (deployment.getRevocations().findValidSerialNumber(node.name(), revocations).isEmpty()) {
+      Deployment.createPrivateDirectory(deployment.getBundleDirectory(node.name()));
+      DurableFiles.createDirectories(getTlsFile(node, ""));
+      copyIfAbsent(NodeTls.GATEWAY_AUTHORITY_FILE, getTlsFile(node, ""));
+      copyIfAbsent(NodeTls.PROVIDER_AUTHORITY_FILE, getTlsFile(node, ""));
+      PublicKey publicKey = CertificateAuthority.writeNewKey(getTlsFile(node, NodeTls.KEY_FILE));
+      issueCertificate(node, publicKey, hosts);
     }
-    Deployment.createPrivateDirectory(deployment.getBundleDirectory(node.name()));
-    DurableFiles.createDirectories(getTlsFile(node, ""));
-    copyIfAbsent(NodeTls.GATEWAY_AUTHORITY_FILE, getTlsFile(node, ""));
-    copyIfAbsent(NodeTls.PROVIDER_AUTHORITY_FILE, getTlsFile(node, ""));
-    PublicKey publicKey = CertificateAuthority.writeNewKey(getTlsFile(node, NodeTls.KEY_FILE));
-    issueCertificate(node, publicKey, hosts);
+    if (!revocations.isEmpty()) {
+      revocations.writeDurably(getTlsFile(node, RevocationList.FILE_NAME));
+    }
   }
 
   private void issueCertificate(NodeIdentity node, PublicKey publicKey, List<String> hosts)
@@ -112,7 +121,7 @@ final class BundleWriter {
     new CertificateAuthority(deployment.getAuthorityFile(authorityFile))
         .issueCertificate(
             getTlsFile(node, NodeTls.CERTIFICATE_FILE),
-            node,
+            new NodeCertificate(node, revocations.getValidGeneration(node.name())),
             publicKey,
             hosts,
             Duration.ofDays(topology.resolveCertificateDays()));

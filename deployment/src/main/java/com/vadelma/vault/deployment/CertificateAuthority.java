@@ -1,7 +1,8 @@
 package com.vadelma.vault.deployment;
 
-import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.NodeCertificate;
 import com.vadelma.vault.common.PemFiles;
+import com.vadelma.vault.common.RevocationList;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -10,24 +11,30 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
-import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Set;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLNumber;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.Extensions;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
@@ -36,7 +43,6 @@ import org.bouncycastle.util.IPAddress;
 final class CertificateAuthority {
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
   private static final Duration CLOCK_SKEW = Duration.ofDays(1);
-  private static final int SERIAL_BITS = 127;
 
   private final X509Certificate certificate;
   private final PrivateKey key;
@@ -52,9 +58,10 @@ final class CertificateAuthority {
     PublicKey publicKey = writeNewKey(getKeyFile(certificateFile));
     var subject = new X500Principal("CN=" + commonName);
     X509v3CertificateBuilder builder =
-        startCertificate(subject, publicKey, subject, publicKey, AUTHORITY_VALIDITY)
+        startCertificate(subject, publicKey, subject, publicKey, 0, AUTHORITY_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+            .addExtension(
+                Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
     writeSigned(certificateFile, builder, PemFiles.readPrivateKey(getKeyFile(certificateFile)));
   }
 
@@ -73,7 +80,7 @@ final class CertificateAuthority {
 
   /** Writes a client and server certificate for {@code node}, valid for {@code hosts}. */
   void issueCertificate(
-      Path file, NodeIdentity node, PublicKey publicKey, List<String> hosts, Duration validity)
+      Path file, NodeCertificate node, PublicKey publicKey, List<String> hosts, Duration validity)
       throws IOException {
     GeneralName[] names =
         hosts.stream()
@@ -88,8 +95,9 @@ final class CertificateAuthority {
         startCertificate(
                 certificate.getSubjectX500Principal(),
                 certificate.getPublicKey(),
-                node.toSubject(),
+                node.identity().toSubject(),
                 publicKey,
+                node.keyGeneration(),
                 validity)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
@@ -98,11 +106,40 @@ final class CertificateAuthority {
     writeSigned(file, builder, key);
   }
 
+  /** Returns a signed list of {@code entries}, whose CRL number is their count. */
+  RevocationList signRevocations(Set<RevocationList.Entry> entries) throws IOException {
+    try {
+      var builder =
+          new JcaX509v2CRLBuilder(certificate, Date.from(Instant.now().minus(CLOCK_SKEW)));
+      builder
+          .setNextUpdate(certificate.getNotAfter())
+          .addExtension(
+              Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(entries.size())))
+          .addExtension(
+              Extension.authorityKeyIdentifier,
+              false,
+              new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
+      for (RevocationList.Entry entry : entries) {
+        var nodeName =
+            Extension.create(
+                new ASN1ObjectIdentifier(RevocationList.NODE_NAME_OID),
+                false,
+                new DERUTF8String(entry.nodeName()));
+        builder.addCRLEntry(
+            entry.serialNumber(), Date.from(entry.revocationTime()), new Extensions(nodeName));
+      }
+      return RevocationList.parse(builder.build(createSigner(key)).getEncoded(), certificate);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot sign the revocation list: " + e.getMessage(), e);
+    }
+  }
+
   private static X509v3CertificateBuilder startCertificate(
       X500Principal issuer,
       PublicKey issuerKey,
       X500Principal subject,
       PublicKey subjectKey,
+      long keyGeneration,
       Duration validity)
       throws IOException {
     Instant now = Instant.now();
@@ -110,7 +147,7 @@ final class CertificateAuthority {
       var identifiers = new JcaX509ExtensionUtils();
       return new JcaX509v3CertificateBuilder(
               issuer,
-              new BigInteger(SERIAL_BITS, new SecureRandom()),
+              NodeCertificate.createSerialNumber(keyGeneration),
               Date.from(now.minus(CLOCK_SKEW)),
               Date.from(now.plus(validity)),
               subject,
@@ -130,11 +167,14 @@ final class CertificateAuthority {
 
   private static void writeSigned(Path file, X509v3CertificateBuilder builder, PrivateKey key)
       throws IOException {
+    PemFiles.writeDurably(file, "CERTIFICATE", builder.build(createSigner(key)).getEncoded());
+  }
+
+  private static ContentSigner createSigner(PrivateKey key) {
     try {
-      var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(key);
-      PemFiles.writeDurably(file, "CERTIFICATE", builder.build(signer).getEncoded());
+      return new JcaContentSignerBuilder("SHA256withECDSA").build(key);
     } catch (OperatorCreationException e) {
-      throw new IllegalStateException("cannot sign " + file, e);
+      throw new IllegalStateException("the JDK lacks ECDSA", e);
     }
   }
 

@@ -125,15 +125,27 @@ public final class Deployment {
     return target;
   }
 
-  /** Remembers a membership that the cluster has committed, for the bundles of new gateways. */
+  /**
+   * Remembers a membership that the cluster has committed, for the bundles of new gateways. It
+   * first revokes the certificates of the members that have left, so that an interruption skips
+   * none.
+   */
   public void recordMembership(Membership committed) throws IOException {
     DeploymentState state = readState();
+    if (committed.version() < state.membership().version()) {
+      return;
+    }
+    getRevocations().revokeRemovedMembers(state.membership(), committed);
     Json.writeFileDurably(getStateFile(), state.withMembers(state.storageNodeNames(), committed));
   }
 
   /** Issues every node a new certificate for its existing key, and returns the files written. */
   public List<Path> renewCertificates() throws IOException {
     return new BundleWriter(this, readTopology(), readState()).renewCertificates();
+  }
+
+  public RevocationAuthority getRevocations() {
+    return new RevocationAuthority(this);
   }
 
   Path getAuthorityFile(String name) {

@@ -67,7 +67,7 @@ public record Topology(
           name, host, port, resolveForwardPort(), resolveRaftPort(), Boolean.TRUE.equals(draining));
     }
 
-    String formatUrl() {
+    public String formatUrl() {
       return "https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     }
   }

@@ -96,7 +96,8 @@ public final class GatewayRecovery {
               .combineWith(
                   resources.add(
                       new NettyStorageTransport(
-                          resources.addStorageLoops(), NodeTls.load(config.tlsDirectory()))));
+                          resources.addStorageLoops(),
+                          NodeTls.load(config.tlsDirectory(), config.dataDirectory()))));
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
         if (Placement.selectMembers(membership, shard, config.shardCount(), config.replicaCount())

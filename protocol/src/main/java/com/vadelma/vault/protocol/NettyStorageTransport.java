@@ -45,10 +45,6 @@ public final class NettyStorageTransport implements StorageTransport, AutoClosea
 
   private NodeClient createClient(Endpoint endpoint) {
     var identity = NodeIdentity.ofProviderNode(endpoint.provider(), endpoint.name());
-    return new NodeClient(
-        eventLoops.next(),
-        () -> tls.createClientContext(identity),
-        endpoint.host(),
-        endpoint.port());
+    return new NodeClient(eventLoops.next(), tls, identity, endpoint.host(), endpoint.port());
   }
 }

@@ -1,11 +1,12 @@
 package com.vadelma.vault.protocol;
 
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.NodeTls;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a connection to one node and reopens it on demand. State belongs to the event loop. */
@@ -16,16 +17,18 @@ final class NodeClient {
   private static final String CLOSED_REASON = "the transport is closed";
 
   private final EventLoop eventLoop;
-  private final Supplier<SslContext> contextFactory;
+  private final NodeTls tls;
+  private final NodeIdentity identity;
   private final String host;
   private final int port;
   private @Nullable SslContext context;
   private @Nullable NodeConnection connection;
   private boolean isClosed;
 
-  NodeClient(EventLoop eventLoop, Supplier<SslContext> contextFactory, String host, int port) {
+  NodeClient(EventLoop eventLoop, NodeTls tls, NodeIdentity identity, String host, int port) {
     this.eventLoop = eventLoop;
-    this.contextFactory = contextFactory;
+    this.tls = tls;
+    this.identity = identity;
     this.host = host;
     this.port = port;
   }
@@ -59,10 +62,10 @@ final class NodeClient {
 
   private NodeConnection getConnection() {
     if (context == null) {
-      context = contextFactory.get();
+      context = tls.createClientContext(identity);
     }
     if (connection == null || connection.hasFailedBefore(RECONNECT_DELAY_NANOS)) {
-      connection = new NodeConnection(eventLoop, context, host, port);
+      connection = new NodeConnection(eventLoop, tls, context, host, port);
     }
     return connection;
   }

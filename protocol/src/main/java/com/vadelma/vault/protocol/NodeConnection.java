@@ -1,5 +1,8 @@
 package com.vadelma.vault.protocol;
 
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.RevocationList;
+import com.vadelma.vault.common.RevocationStore;
 import com.vadelma.vault.network.EventLoops;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -9,7 +12,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
@@ -35,7 +37,6 @@ final class NodeConnection {
   static final int MAX_UNSENT_BYTES = 16 << 20;
 
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-  private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
   // A machine that lost power or its link resets nothing, and TCP backs off for minutes.
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -44,10 +45,12 @@ final class NodeConnection {
 
   private final EventLoop eventLoop;
   private final Channel channel;
+  private final RevocationStore revocations;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
 
   // A random origin keeps the ids of two providers' connections apart.
   private long nextRequestId = RANDOM.nextLong();
+  private RevocationList sentList = RevocationList.EMPTY;
   private long unsentBytes;
   private boolean isReady;
   private boolean isAwaitingReply;
@@ -57,7 +60,8 @@ final class NodeConnection {
 
   private record Call(Request request, Consumer<Response> callback, Future<?> timeout) {}
 
-  NodeConnection(EventLoop eventLoop, SslContext context, String host, int port) {
+  NodeConnection(EventLoop eventLoop, NodeTls tls, SslContext context, String host, int port) {
+    revocations = tls.getRevocations();
     this.eventLoop = eventLoop;
     ChannelFuture connect =
         EventLoops.createBootstrap(eventLoop, CONNECT_TIMEOUT_MILLIS)
@@ -65,9 +69,7 @@ final class NodeConnection {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    SslHandler tls = context.newHandler(channel.alloc());
-                    tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
-                    channel.pipeline().addLast(tls);
+                    channel.pipeline().addLast(tls.createHandler(context, channel));
                     WireFormat.addFraming(channel);
                     channel.pipeline().addLast(new ReplyHandler());
                   }
@@ -118,7 +120,17 @@ final class NodeConnection {
     failedCalls.forEach(call -> completeCall(call, unreachable));
   }
 
+  /** Sends the revocation list if this connection has not carried it yet. */
+  private void writeNewRevocations() {
+    RevocationList list = revocations.getList();
+    if (!list.equals(sentList)) {
+      sentList = list;
+      channel.write(RevocationFrame.encode(channel.alloc(), list)).addListener(this::failOnError);
+    }
+  }
+
   private void writeRequest(long requestId, Request request) {
+    writeNewRevocations();
     if (!isAwaitingReply) {
       isAwaitingReply = true;
       awaitingSinceNanos = System.nanoTime();

@@ -1,16 +1,20 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.common.NodeCertificate;
 import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.RevocationStore;
 import com.vadelma.vault.protocol.ReplyCodec;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.RequestCodec;
 import com.vadelma.vault.protocol.Response.Reply;
+import com.vadelma.vault.protocol.RevocationFrame;
 import com.vadelma.vault.protocol.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.security.cert.CRLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,22 +30,56 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final StorageService service;
   private final @Nullable RequestLog requestLog;
-  private @Nullable NodeIdentity peer;
+  private final RevocationStore revocations;
+  private final StartupGate gate;
+  private @Nullable NodeCertificate peerCertificate;
 
-  ConnectionHandler(StorageService service, @Nullable RequestLog requestLog) {
+  ConnectionHandler(
+      StorageService service,
+      @Nullable RequestLog requestLog,
+      RevocationStore revocations,
+      StartupGate gate) {
     this.service = service;
     this.requestLog = requestLog;
+    this.revocations = revocations;
+    this.gate = gate;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
-      throws SSLPeerUnverifiedException {
-    if (peer == null) {
-      peer =
-          NodeIdentity.fromSession(context.pipeline().get(SslHandler.class).engine().getSession());
+      throws SSLPeerUnverifiedException, CRLException {
+    if (peerCertificate == null) {
+      peerCertificate =
+          NodeCertificate.fromSession(
+              context.pipeline().get(SslHandler.class).engine().getSession());
     }
+    NodeCertificate peer = peerCertificate;
     long requestId = WireFormat.readRequestId(frame);
+    if (RevocationFrame.isRevocationFrame(frame)) {
+      revocations.offerList(RevocationFrame.decode(frame));
+      return;
+    }
     Request request = RequestCodec.decode(frame);
+    gate.recordRequest(peer.identity());
+    if (gate.isOpen()) {
+      serveRequest(context, peer, requestId, request);
+    } else {
+      context.channel().config().setAutoRead(false);
+      gate.runWhenOpen(
+          () -> {
+            context.channel().config().setAutoRead(true);
+            serveRequest(context, peer, requestId, request);
+          });
+    }
+  }
+
+  private void serveRequest(
+      ChannelHandlerContext context, NodeCertificate certificate, long requestId, Request request) {
+    if (revocations.getList().isRevoked(certificate)) {
+      context.close();
+      return;
+    }
+    NodeIdentity peer = certificate.identity();
     if (requestLog != null) {
       String address = String.valueOf(context.channel().remoteAddress());
       requestLog.appendRequest(peer.name(), address, requestId, request);

@@ -40,7 +40,9 @@ import org.slf4j.LoggerFactory;
 public final class ProviderNode implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ProviderNode.class);
 
+  /** The connections share a {@link StartupGate}, which is confined to one thread. */
   private static final int NETWORK_THREAD_COUNT = 1;
+
   private static final int READER_THREAD_COUNT = 8;
   private static final int MAX_CONNECTIONS = 4096;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
@@ -78,9 +80,9 @@ public final class ProviderNode implements Closeable {
 
   private void startServices(ProviderConfig config) throws IOException {
     long startNanos = System.nanoTime();
-    NodeTls tls = NodeTls.load(config.tlsDirectory());
     var directory = DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name());
     resources.add(directory::close);
+    NodeTls tls = NodeTls.load(config.tlsDirectory(), directory.getPath());
     EventLoopGroup network = EventLoops.createGroup("network", NETWORK_THREAD_COUNT);
     resources.addFirst(() -> stopThreads(network));
     ExecutorService readers =
@@ -124,6 +126,7 @@ public final class ProviderNode implements Closeable {
         tls.createServerContext(peer -> peer.isGateway() || peer.provider() == config.provider());
     ChannelGroup channels = new DefaultChannelGroup(network.next(), true);
     resources.addFirst(() -> channels.close().awaitUninterruptibly());
+    var gate = new StartupGate();
     Consumer<Channel> acceptor =
         channel -> {
           if (channels.size() > MAX_CONNECTIONS) {
@@ -131,9 +134,11 @@ public final class ProviderNode implements Closeable {
             return;
           }
           channels.add(channel);
-          channel.pipeline().addLast(context.newHandler(channel.alloc()));
+          channel.pipeline().addLast(tls.createHandler(context, channel));
           WireFormat.addFraming(channel);
-          channel.pipeline().addLast(new ConnectionHandler(service, requestLog));
+          channel
+              .pipeline()
+              .addLast(new ConnectionHandler(service, requestLog, tls.getRevocations(), gate));
         };
     ChannelFuture bind =
         EventLoops.createServerBootstrap(network, acceptor)
@@ -147,6 +152,7 @@ public final class ProviderNode implements Closeable {
               .formatted(config.host(), config.port(), bind.cause(), ProviderConfig.FILE_NAME));
     }
     channels.add(bind.channel());
+    gate.startTimeout(new EventLoopScheduler(network.next()));
   }
 
   private Scheduler startThread(String name) {

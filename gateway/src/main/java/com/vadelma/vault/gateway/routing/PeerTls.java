@@ -4,8 +4,8 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.NodeTls;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -25,13 +25,14 @@ public final class PeerTls {
                     .anyMatch(member -> NodeIdentity.ofGateway(member.name()).equals(peer)));
   }
 
-  SslHandler createServerHandler(Channel channel) {
-    return serverContext.newHandler(channel.alloc());
+  ChannelHandler createServerHandler(Channel channel) {
+    return tls.createHandler(serverContext, channel);
   }
 
-  SslHandler createClientHandler(Channel channel, String gateway) {
-    return clientContexts
-        .computeIfAbsent(gateway, name -> tls.createClientContext(NodeIdentity.ofGateway(name)))
-        .newHandler(channel.alloc());
+  ChannelHandler createClientHandler(Channel channel, String gateway) {
+    SslContext context =
+        clientContexts.computeIfAbsent(
+            gateway, name -> tls.createClientContext(NodeIdentity.ofGateway(name)));
+    return tls.createHandler(context, channel);
   }
 }

@@ -1,0 +1,156 @@
+package com.vadelma.vault.common;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CRLException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
+import java.security.cert.X509CRLEntry;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The cluster's X.509 certificate revocation list, verified against the gateways' authority, which
+ * signs it for all nodes. Immutable.
+ *
+ * <p>An entry has a serial number and, in the extension {@link #NODE_NAME_OID}, a node's name as a
+ * UTF8String. It revokes every certificate of that node up to the serial number's {@linkplain
+ * NodeCertificate key generation}. Entries are never removed, so a list is newer than another if it
+ * has all of the other's entries and more. The list does not expire.
+ */
+public final class RevocationList {
+  public static final String FILE_NAME = "revocations.crl";
+
+  /** The last arc is the format version. */
+  public static final String NODE_NAME_OID = "2.25.90953597824463302699742288481983326744.1";
+
+  /** The list of a cluster that has revoked nothing. Its encoding has zero bytes. */
+  public static final RevocationList EMPTY = new RevocationList(new byte[0], Set.of());
+
+  /** Enough for 7,000 entries. */
+  private static final int MAX_BYTES = 1 << 20;
+
+  /** The DER tags and lengths of the extension's OCTET STRING and UTF8String. */
+  private static final int NAME_OFFSET = 4;
+
+  /** One revocation of the node {@code nodeName}. */
+  public record Entry(String nodeName, BigInteger serialNumber, Instant revocationTime) {}
+
+  private final byte[] encoded;
+  private final Set<Entry> entries;
+  private final Map<String, Long> validGenerations = new HashMap<>();
+
+  private RevocationList(byte[] encoded, Set<Entry> entries) {
+    this.encoded = encoded;
+    this.entries = Set.copyOf(entries);
+    for (Entry entry : entries) {
+      long generation = NodeCertificate.getKeyGeneration(entry.serialNumber());
+      validGenerations.merge(entry.nodeName(), generation + 1, Math::max);
+    }
+  }
+
+  /** Parses {@code der}, and throws unless {@code authority} signed it. */
+  public static RevocationList parse(byte[] der, X509Certificate authority) throws CRLException {
+    if (der.length == 0) {
+      return EMPTY;
+    }
+    if (der.length > MAX_BYTES) {
+      throw new CRLException(
+          "the revocation list has %d bytes, more than %d".formatted(der.length, MAX_BYTES));
+    }
+    X509CRL list;
+    try {
+      list =
+          (X509CRL)
+              CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(der));
+      list.verify(authority.getPublicKey());
+    } catch (GeneralSecurityException | RuntimeException e) {
+      throw new CRLException(
+          "the revocation list is damaged, or this cluster's authority did not sign it", e);
+    }
+    var entries = new HashSet<Entry>();
+    for (X509CRLEntry entry :
+        Objects.requireNonNullElse(list.getRevokedCertificates(), Set.<X509CRLEntry>of())) {
+      entries.add(parseEntry(entry));
+    }
+    return new RevocationList(list.getEncoded(), entries);
+  }
+
+  /** Reads the PEM {@code file}, or returns {@link #EMPTY} if it does not exist. */
+  public static RevocationList read(Path file, X509Certificate authority) {
+    if (Files.notExists(file)) {
+      return EMPTY;
+    }
+    try {
+      byte[] der = PemFiles.readBlock(file);
+      if (der.length == 0) {
+        throw new CRLException("the file is empty");
+      }
+      return parse(der, authority);
+    } catch (CRLException | IllegalArgumentException e) {
+      throw new ConfigException(
+          "%s: %s; replace it with the %s of another node"
+              .formatted(file, e.getMessage(), FILE_NAME),
+          e);
+    }
+  }
+
+  public void writeDurably(Path file) throws IOException {
+    PemFiles.writeDurably(file, "X509 CRL", encoded);
+  }
+
+  public boolean isRevoked(NodeCertificate certificate) {
+    return certificate.keyGeneration() < getValidGeneration(certificate.identity().name());
+  }
+
+  /** Returns the lowest key generation of {@code nodeName} that is not revoked. */
+  public long getValidGeneration(String nodeName) {
+    return validGenerations.getOrDefault(nodeName, 0L);
+  }
+
+  /** Returns whether this list has every entry of {@code other}. */
+  public boolean containsAll(RevocationList other) {
+    return entries.containsAll(other.entries);
+  }
+
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  public Set<Entry> getEntries() {
+    return entries;
+  }
+
+  /** Returns the DER encoding. */
+  public byte[] getEncoded() {
+    return encoded.clone();
+  }
+
+  boolean hasEncoding(byte[] der) {
+    return Arrays.equals(encoded, der);
+  }
+
+  private static Entry parseEntry(X509CRLEntry entry) throws CRLException {
+    byte[] extension = entry.getExtensionValue(NODE_NAME_OID);
+    if (extension == null || extension.length <= NAME_OFFSET) {
+      throw new CRLException(
+          "an entry of the revocation list lacks the extension %s; run the same release on all nodes"
+              .formatted(NODE_NAME_OID));
+    }
+    return new Entry(
+        new String(extension, NAME_OFFSET, extension.length - NAME_OFFSET, StandardCharsets.UTF_8),
+        entry.getSerialNumber(),
+        entry.getRevocationDate().toInstant());
+  }
+}

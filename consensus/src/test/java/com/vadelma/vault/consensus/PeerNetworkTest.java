@@ -1,0 +1,40 @@
+package com.vadelma.vault.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.consensus.PeerConnection.FrameType;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PeerNetworkTest {
+  @TempDir Path root;
+
+  @Test
+  void gatewayOutsideTheMembershipGetsNoStatusAndNoCheckpoint() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      cluster.appendValues(200);
+      try (var member = createNetwork(cluster, "g1");
+          var stranger = createNetwork(cluster, "removed")) {
+        assertThat(sendRequest(member, FrameType.STATUS)).isNotEmpty();
+        assertThatIOException().isThrownBy(() -> sendRequest(stranger, FrameType.STATUS));
+        assertThatIOException()
+            .isThrownBy(() -> sendRequest(stranger, FrameType.FETCH_CHECKPOINT))
+            .isNotInstanceOf(PeerConnection.RefusedException.class);
+      }
+    }
+  }
+
+  private static PeerNetwork createNetwork(TestCluster cluster, String name) throws Exception {
+    return new PeerNetwork(
+        cluster.nodes.get(1).createConfig(cluster.issueCertificate(NodeIdentity.ofGateway(name))));
+  }
+
+  private static byte[] sendRequest(PeerNetwork network, FrameType type) throws IOException {
+    return network.sendRequest("g0", type, 0, new byte[0]);
+  }
+}

@@ -1,0 +1,103 @@
+package com.vadelma.vault.deployment;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.NodeCertificate;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.PemFiles;
+import com.vadelma.vault.common.RevocationList;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CRLException;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Maintains {@code authority/revocations.crl}. {@link Deployment#writeBundles} then copies the list
+ * into each bundle, and gives each revoked node of the topology a new key.
+ */
+public final class RevocationAuthority {
+  private final Deployment deployment;
+  private final Path listFile;
+  private final Path authorityFile;
+
+  RevocationAuthority(Deployment deployment) {
+    this.deployment = deployment;
+    listFile = deployment.getAuthorityFile(RevocationList.FILE_NAME);
+    authorityFile = deployment.getAuthorityFile(NodeTls.GATEWAY_AUTHORITY_FILE);
+  }
+
+  public RevocationList readList() {
+    return RevocationList.read(listFile, PemFiles.readCertificate(authorityFile));
+  }
+
+  /** Revokes every certificate that has been issued to {@code nodeNames}, members or not. */
+  public void revokeCertificates(Collection<String> nodeNames) throws IOException {
+    RevocationList current = readList();
+    var entries = new HashSet<>(current.getEntries());
+    for (String name : Set.copyOf(nodeNames)) {
+      if (!NodeIdentity.NAME_PATTERN.matcher(name).matches()) {
+        throw new ConfigException(
+            "'" + name + "' is not a node name; use lowercase letters, digits and hyphens");
+      }
+      // Nodes use only the key generation. The actual serial number serves other TLS programs.
+      BigInteger serialNumber =
+          findValidSerialNumber(name, current)
+              .orElseGet(
+                  () -> NodeCertificate.createSerialNumber(current.getValidGeneration(name)));
+      entries.add(new RevocationList.Entry(name, serialNumber, Instant.now()));
+    }
+    writeList(entries);
+  }
+
+  /**
+   * Adds the entries of the cluster's list {@code der}, which the file lacks if the directory was
+   * restored from an old backup. Nodes accept only a list that has all of their entries.
+   */
+  public void mergeList(byte[] der) throws IOException {
+    RevocationList other;
+    try {
+      other = RevocationList.parse(der, PemFiles.readCertificate(authorityFile));
+    } catch (CRLException e) {
+      throw new IOException("a gateway sent an invalid list: " + e.getMessage(), e);
+    }
+    var entries = new HashSet<>(readList().getEntries());
+    if (entries.addAll(other.getEntries())) {
+      writeList(entries);
+    }
+  }
+
+  void revokeRemovedMembers(Membership previous, Membership next) throws IOException {
+    var names = new HashSet<>(previous.listAddresses().keySet());
+    names.removeAll(next.listAddresses().keySet());
+    previous.nodes().stream()
+        .filter(node -> node.kind() == StorageKind.POSTGRESQL)
+        .forEach(node -> names.remove(node.name()));
+    if (!names.isEmpty()) {
+      revokeCertificates(names);
+    }
+  }
+
+  /** Returns the serial number of the certificate in the node's bundle, unless it is revoked. */
+  Optional<BigInteger> findValidSerialNumber(String nodeName, RevocationList list) {
+    Path tlsDirectory = deployment.getBundleDirectory(nodeName).resolve(BundleWriter.TLS_DIRECTORY);
+    return Optional.of(tlsDirectory.resolve(NodeTls.CERTIFICATE_FILE))
+        .filter(Files::exists)
+        .map(file -> PemFiles.readCertificate(file).getSerialNumber())
+        .filter(
+            serialNumber ->
+                NodeCertificate.getKeyGeneration(serialNumber)
+                    >= list.getValidGeneration(nodeName));
+  }
+
+  private void writeList(Set<RevocationList.Entry> entries) throws IOException {
+    new CertificateAuthority(authorityFile).signRevocations(entries).writeDurably(listFile);
+  }
+}
