@@ -34,6 +34,14 @@ public record ItemId(int kind, int shard, long epoch, long sequence) {
     }
   }
 
+  /**
+   * Returns whether this id can name an extent of {@code expectedShard}. That does not authenticate
+   * it: one in 2^23 random ids passes.
+   */
+  public boolean isExtentOf(int expectedShard) {
+    return shard == expectedShard && (kind == KIND_DATA || kind == KIND_BACKUP);
+  }
+
   static ItemId fromBytes(byte[] block) {
     var input = ByteBuffer.wrap(block);
     long high = input.getLong();

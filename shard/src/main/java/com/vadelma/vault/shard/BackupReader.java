@@ -2,7 +2,6 @@ package com.vadelma.vault.shard;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.ShareCode;
@@ -14,8 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackupReader {
   private static final int WINDOW_BATCH_COUNT = 32;
+
+  /** A window may hold more than a node returns in one reply. */
+  private static final int MAX_GET_BYTES = 4 << 20;
 
   /** One readable batch. */
   record Batch(long timeMillis, byte[] data) {}
@@ -40,7 +40,11 @@ final class BackupReader {
   private final List<StorageMember> holders;
   private final int pageBytes;
   private final ShareCode code;
-  private final BiFunction<StorageMember, Request, CompletableFuture<Response>> sender;
+  private final BackupSource source;
+
+  /** The providers that must return a share before its page counts as present. */
+  private final int requiredProviderCount;
+
   private final BackupPadPool<List<byte[]>> padPool = new BackupPadPool<>();
 
   /** By slot id and provider, the pieces that the nodes returned in the current window. */
@@ -50,19 +54,17 @@ final class BackupReader {
   private int maxBatchPageCount = 1;
 
   BackupReader(
-      BackupFormat format,
-      List<StorageMember> holders,
-      int pageBytes,
-      ShareCode code,
-      BiFunction<StorageMember, Request, CompletableFuture<Response>> sender) {
+      BackupName name, BackupFormat format, int pageBytes, ShareCode code, BackupSource source) {
     this.format = format;
-    this.holders = holders;
+    holders = source.getHolders(name.toItemId());
     this.pageBytes = pageBytes;
     this.code = code;
-    this.sender = sender;
+    this.source = source;
+    // Backup shares have no MAC, so a node can return one for a label that was never written.
+    requiredProviderCount = name.kind() == BackupName.Kind.HEDGE ? 1 : 2;
   }
 
-  /** Returns whether a node had any requested label, which proves the format's key generation. */
+  /** Returns whether any requested page was present, which proves the format's key generation. */
   boolean hasFoundShare() {
     return lastPresentPageId >= 0;
   }
@@ -166,19 +168,24 @@ final class BackupReader {
   }
 
   private void fetchSlots(List<Long> pageIds) throws IOException {
-    if (pageIds.isEmpty()) {
-      return;
+    int maxPageCount = MAX_GET_BYTES / pageBytes;
+    for (int start = 0; start < pageIds.size(); start += maxPageCount) {
+      fetchSlotsInOneGet(pageIds.subList(start, Math.min(pageIds.size(), start + maxPageCount)));
     }
-    var responses = new ArrayList<CompletableFuture<Response>>();
-    for (StorageMember node : holders) {
-      List<Label> labels =
-          pageIds.stream().map(pageId -> format.computeLabel(node.provider(), pageId)).toList();
-      responses.add(sender.apply(node, new Request.Get(labels)));
-    }
+  }
+
+  private void fetchSlotsInOneGet(List<Long> pageIds) throws IOException {
+    Map<StorageMember, Response.Shares> replies =
+        source.collectReplies(
+            holders,
+            node ->
+                new Request.Get(
+                    pageIds.stream().map(id -> format.computeLabel(node.provider(), id)).toList()),
+            Response.Shares.class);
     for (int index = 0; index < pageIds.size(); index++) {
       long pageId = pageIds.get(index);
-      List<List<byte[]>> pieces = collectPieces(responses, index);
-      if (!pieces.stream().allMatch(List::isEmpty)) {
+      List<List<byte[]>> pieces = collectPieces(replies, index);
+      if (pieces.stream().filter(list -> !list.isEmpty()).count() >= requiredProviderCount) {
         lastPresentPageId = Math.max(lastPresentPageId, pageId);
       }
       slots.put(pageId, pieces);
@@ -186,23 +193,18 @@ final class BackupReader {
   }
 
   /** Returns, for each provider, the pieces that its nodes returned at {@code index}. */
-  private List<List<byte[]>> collectPieces(List<CompletableFuture<Response>> responses, int index)
-      throws IOException {
+  private List<List<byte[]>> collectPieces(Map<StorageMember, Response.Shares> replies, int index) {
     List<List<byte[]>> pieces =
         IntStream.range(0, Membership.PROVIDER_COUNT)
             .<List<byte[]>>mapToObj(_ -> new ArrayList<>())
             .toList();
-    for (int holder = 0; holder < holders.size(); holder++) {
-      StorageMember node = holders.get(holder);
-      if (!(responses.get(holder).join() instanceof Response.Shares reply)) {
-        throw new IOException(
-            "node " + node.name() + " stopped answering during the recovery; run it again");
-      }
-      byte[] piece = reply.shares().get(index);
-      if (piece != null && piece.length == code.getPieceBytes(pageBytes)) {
-        pieces.get(node.provider()).add(piece);
-      }
-    }
+    replies.forEach(
+        (node, reply) -> {
+          byte[] piece = reply.shares().get(index);
+          if (piece != null && piece.length == code.getPieceBytes(pageBytes)) {
+            pieces.get(node.provider()).add(piece);
+          }
+        });
     return pieces;
   }
 }

@@ -1,7 +1,6 @@
 package com.vadelma.vault.shard;
 
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.crypto.ItemId;
@@ -12,8 +11,6 @@ import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.LogEntryCodec;
-import com.vadelma.vault.protocol.Request;
-import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.BackupName.Kind;
@@ -29,20 +26,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds one shard's directory from the keys and the providers. Blocks, and only reads. */
 public final class BackupRestorer {
-  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
   /** Exceeds the entries and extents that the old cluster can have used without leaving a trace. */
   private static final long POSITION_MARGIN = 1L << 32;
 
@@ -67,16 +58,21 @@ public final class BackupRestorer {
   private final int pageBytes;
   private final ShareCode code;
   private final Keyring keyring;
-  private final StorageTransport transport;
   private final ShardKeys keys;
-  private final NavigableMap<BackupName, List<StorageMember>> holders =
-      new TreeMap<>(
+  private final BackupSource source;
+
+  /** The listed extents that a gateway provably wrote. */
+  private final NavigableSet<BackupName> extents =
+      new TreeSet<>(
           Comparator.comparingLong(BackupName::position)
               .thenComparing(BackupName::kind)
               .thenComparingLong(BackupName::epoch));
+
   private final List<String> damage = new ArrayList<>();
   private final List<List<List<byte[]>>> hedgePadSlots = new ArrayList<>();
-  private final Set<BackupName> nonEmptyExtents = new HashSet<>();
+
+  /** The other listed extents: invented ones, and those of one provider under an unknown key. */
+  private final List<BackupName> unprovenExtents = new ArrayList<>();
 
   /** The extents whose shares have labels of no generation in the keyring. */
   private final Set<BackupName> unknownKeyExtents = new HashSet<>();
@@ -95,8 +91,8 @@ public final class BackupRestorer {
     pageBytes = settings.pageBytes();
     code = ShareCode.of(settings.dataPieces());
     this.keyring = keyring;
-    this.transport = transport;
     keys = new ShardKeys(shard, () -> keyring);
+    source = new BackupSource(shard, keyring, keys, transport);
     directory = new Directory(PageCipher.getCapacity(pageBytes));
   }
 
@@ -109,60 +105,33 @@ public final class BackupRestorer {
       StorageTransport transport)
       throws IOException {
     var restorer = new BackupRestorer(shard, settings, keyring, transport);
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      restorer.listProvider(provider, membership);
-    }
+    restorer.listExtents(membership);
     restorer.loadCheckpoint();
     restorer.replayLog();
     restorer.reportUnknownKeys();
     return restorer.prepareShard();
   }
 
-  private void listProvider(int provider, Membership membership) throws IOException {
-    List<StorageMember> nodes =
-        membership.nodes().stream().filter(node -> node.provider() == provider).toList();
-    var request = new Request.ListExtents(keys.getOwner(provider));
-    var responses = nodes.stream().map(node -> sendRequest(node, request)).toList();
-    var silentNodes = new ArrayList<StorageMember>();
-    for (int index = 0; index < nodes.size(); index++) {
-      if (responses.get(index).join() instanceof Response.Extents listing) {
-        addListing(nodes.get(index), listing);
-      } else {
-        silentNodes.add(nodes.get(index));
+  private void listExtents(Membership membership) throws IOException {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      String listingDamage = source.listProvider(provider, membership);
+      if (listingDamage != null) {
+        damage.add(listingDamage);
       }
     }
-    List<String> names = silentNodes.stream().map(StorageMember::name).toList();
-    if (silentNodes.size() == nodes.size()) {
-      throw new IOException(
-          "no node of provider "
-              + provider
-              + " answers; start "
-              + names
-              + " and run the recovery again");
-    } else if (silentNodes.size() > 1
-        || silentNodes.stream().anyMatch(node -> node.kind() != Membership.StorageKind.NATIVE)) {
-      damage.add(
-          "nodes " + names + " do not answer, and may hold the only copies of the latest backup");
+    for (ItemId id : source.getListedExtents(ItemId.KIND_BACKUP)) {
+      (source.isAuthentic(id) ? extents : unprovenExtents).add(BackupName.fromItemId(id));
     }
-  }
-
-  private void addListing(StorageMember node, Response.Extents listing) {
-    for (Response.ExtentSummary summary : listing.extents()) {
-      ItemId id = keys.decodeExtentLabel(node.provider(), summary.extent());
-      if (id.shard() == shard && id.kind() == ItemId.KIND_BACKUP) {
-        holders.computeIfAbsent(BackupName.fromItemId(id), _ -> new ArrayList<>()).add(node);
-        if (summary.shareCount() > 0) {
-          nonEmptyExtents.add(BackupName.fromItemId(id));
-        }
-      } else if (id.shard() == shard && id.kind() == ItemId.KIND_DATA) {
-        lastDataExtent = Math.max(lastDataExtent, id.sequence());
+    for (ItemId id : source.getListedExtents(ItemId.KIND_DATA)) {
+      if (id.sequence() > lastDataExtent && source.isAuthentic(id)) {
+        lastDataExtent = id.sequence();
       }
     }
   }
 
   /** Loads the newest complete checkpoint. Without one, the log must begin at position 1. */
   private void loadCheckpoint() throws IOException {
-    for (BackupName name : holders.descendingKeySet()) {
+    for (BackupName name : extents.descendingSet()) {
       List<Batch> batches = name.isCheckpoint() ? readExtent(name).batches() : List.of();
       if (!batches.isEmpty() && batches.getLast().data().length == 0) {
         var streams =
@@ -181,7 +150,7 @@ public final class BackupRestorer {
   private void replayLog() throws IOException {
     // The position that a damaged segment ends at; harmless if another segment goes beyond it.
     long damagedPosition = -1;
-    for (BackupName name : holders.keySet()) {
+    for (BackupName name : extents) {
       if (name.isCheckpoint()) {
         continue;
       } else if (name.kind() == Kind.HEDGE_PADS) {
@@ -244,7 +213,13 @@ public final class BackupRestorer {
    */
   private void reportUnknownKeys() {
     long garbagePosition = Math.min(checkpointPosition, confirmedPosition);
-    if (unknownKeyExtents.stream().anyMatch(name -> name.position() > garbagePosition)) {
+    // An invented position is random, so it practically never lies among those of the replay.
+    unprovenExtents.stream()
+        .filter(name -> name.position() <= position + 1)
+        .forEach(unknownKeyExtents::add);
+    if (unknownKeyExtents.stream()
+        .anyMatch(
+            name -> name.position() > garbagePosition && source.mayHoldAcknowledgedShares(name))) {
       damage.add(
           "a part of the backup is under a key that is not among the keyring's generations "
               + new TreeSet<>(keyring.getGenerations()));
@@ -274,10 +249,10 @@ public final class BackupRestorer {
     // No leader draws a negative epoch.
     applyEntry(new LogEntry(0, -1 - position, 0, 0, commands));
     directory.getPages().skipExtentNumbersBelow(lastDataExtent + EXTENT_NUMBER_MARGIN);
-    Map.Entry<BackupName, List<StorageMember>> newest = holders.lastEntry();
     var tail =
         new BackupTail(
-            Math.max(position, newest == null ? 0 : newest.getKey().position()) + POSITION_MARGIN);
+            Math.max(position, extents.isEmpty() ? 0 : extents.getLast().position())
+                + POSITION_MARGIN);
     return new RestoredShard(
         ShardReplica.createCheckpoint(directory, tail),
         directory.getRecords().getRecordCount(),
@@ -301,7 +276,7 @@ public final class BackupRestorer {
       }
       hasFoundShare |= reader.hasFoundShare();
     }
-    if (!hasFoundShare && nonEmptyExtents.contains(name)) {
+    if (!hasFoundShare) {
       unknownKeyExtents.add(name);
     }
     return new Contents(List.of(), false);
@@ -315,13 +290,6 @@ public final class BackupRestorer {
 
   private BackupReader createReader(BackupName name, int generation) {
     var format = new BackupFormat(keyring, keys, name, generation, pageBytes);
-    return new BackupReader(
-        format, holders.getOrDefault(name, List.of()), pageBytes, code, this::sendRequest);
-  }
-
-  private CompletableFuture<Response> sendRequest(StorageMember node, Request request) {
-    var response = new CompletableFuture<Response>();
-    transport.send(node, request, REQUEST_TIMEOUT_NANOS, response::complete);
-    return response;
+    return new BackupReader(name, format, pageBytes, code, source);
   }
 }

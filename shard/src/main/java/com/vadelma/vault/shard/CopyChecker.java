@@ -127,16 +127,12 @@ final class CopyChecker {
                     && checkLabels(extent, node, listing.labels())));
   }
 
-  /** A copy that equals a checked one needs no labels computed: a closed extent gains no share. */
   private boolean checkLabels(Extent extent, StorageNode node, List<Label> labels) {
-    long number = extent.getNumber();
-    Content content = computeContent(labels);
     boolean isComplete =
-        Arrays.stream(extent.getReplicas(node.getProvider()))
-                .anyMatch(id -> content.equals(getContents(id).complete.get(number)))
-            || hasAllShares(extent, node.getProvider(), new HashSet<>(labels));
+        labels.size() <= extent.getCapacity()
+            && hasAllShares(extent, node.getProvider(), new HashSet<>(labels));
     if (isComplete) {
-      getContents(node.getId()).complete.put(number, content);
+      getContents(node.getId()).complete.put(extent.getNumber(), computeContent(labels));
     }
     return isComplete;
   }

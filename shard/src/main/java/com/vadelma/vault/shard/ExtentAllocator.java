@@ -8,6 +8,7 @@ import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Slots;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -30,10 +31,16 @@ final class ExtentAllocator {
   /** An extent costs directory memory even if empty, so each filled one earns one abandonment. */
   private static final int MAX_ABANDONMENT_CREDITS = 4 * READY_EXTENTS;
 
+  /** With the period, limits the extents that are closed to repair one node's copy. */
+  private static final int REPAIR_CLOSE_BURST = 16;
+
+  private static final Duration REPAIR_CLOSE_PERIOD = Duration.ofSeconds(30);
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final Inventory inventory;
   private final Proposer proposer;
+  private final NodeRateLimit repairCloseLimit;
   private final ArrayDeque<OpenExtent> ready = new ArrayDeque<>();
   private final LongSet extentsInUse = new LongOpenHashSet();
   private long nextNumber;
@@ -88,6 +95,7 @@ final class ExtentAllocator {
     this.nodes = nodes;
     this.inventory = inventory;
     this.proposer = proposer;
+    repairCloseLimit = new NodeRateLimit(context, REPAIR_CLOSE_BURST, REPAIR_CLOSE_PERIOD);
   }
 
   /** Returns the open extents to which shares have been sent. */
@@ -212,7 +220,8 @@ final class ExtentAllocator {
                   node ->
                       node.member.draining()
                           || (node.acceptsWrites()
-                              && inventory.isIncomplete(extent.getNumber(), node.getId())));
+                              && inventory.isIncomplete(extent.getNumber(), node.getId())
+                              && repairCloseLimit.tryCountEvent(node)));
       if (needsMoveOrRepair
           || current.size() < extent.getReplicas(provider).length
           || nodes.hasHealthierReplicas(provider, current)) {

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -35,9 +36,8 @@ import org.slf4j.LoggerFactory;
  * count only after its listing has been checked, and the unused pads of an extent are dropped as
  * soon as fewer than a quorum of its copies are complete.
  *
- * <p>Extents are committed before use, so one that the directory has never heard of proves that the
- * directory is empty or old. The leader then refuses to work, which also keeps it from deleting. A
- * deposed leader sees its successor's extents too, so a recovery is requested only after a commit.
+ * <p>A listing is untrusted. Listeners see only the extents that the directory has committed, and
+ * {@link RollbackDetector} judges the others.
  */
 final class Inventory {
   private static final Logger LOG = LoggerFactory.getLogger(Inventory.class);
@@ -47,18 +47,29 @@ final class Inventory {
   /** The nodes without an extent of this shard take turns, this many in each period. */
   private static final int MAX_UNUSED_NODES_PER_PERIOD = 16;
 
+  /** With the period, limits the listings of a node that keeps restarting or rejecting them. */
+  private static final int VERIFICATION_BURST = 8;
+
+  private static final Duration VERIFICATION_PERIOD = Duration.ofMillis(250);
+
+  /**
+   * A listing is cut off after this many extents more than the directory has, which bounds its time
+   * on the shard thread. The rest count as missing until the garbage before them is deleted.
+   */
+  private static final int MAX_SURPLUS_EXTENTS = 1 << 16;
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
   private final Proposer proposer;
+  private final RollbackDetector rollbackDetector;
+  private final NodeRateLimit verificationLimit;
   private final IntSet nodesBeingListed = new IntOpenHashSet();
   private final Set<Copy> incompleteCopies = new HashSet<>();
   private final Set<ExtentPart> degradedParts = new HashSet<>();
   private final List<BiConsumer<StorageNode, Listing>> listeners = new ArrayList<>();
   private Set<ExtentPart> unreachableParts = Set.of();
   private Runnable degradationListener = () -> {};
-  private boolean foundUnknownExtent;
-  private boolean recoveryRequired;
   private int unusedNodeIndex;
 
   /** What one node holds of one extent. */
@@ -82,6 +93,8 @@ final class Inventory {
     this.nodes = nodes;
     this.keys = keys;
     this.proposer = proposer;
+    rollbackDetector = new RollbackDetector(context, nodes, keys);
+    verificationLimit = new NodeRateLimit(context, VERIFICATION_BURST, VERIFICATION_PERIOD);
   }
 
   void addListener(BiConsumer<StorageNode, Listing> listener) {
@@ -93,24 +106,28 @@ final class Inventory {
   }
 
   boolean hasFoundUnknownExtent() {
-    return foundUnknownExtent;
+    return rollbackDetector.hasFoundUnknownExtent();
   }
 
   boolean isRecoveryRequired() {
-    return recoveryRequired;
+    return rollbackDetector.isRecoveryRequired();
   }
 
   /** Returns whether enough nodes were listed to notice an empty or old directory. */
   boolean hasCheckedProviders() {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       List<StorageNode> members = nodes.getNodes(provider);
-      long verifiedCount = members.stream().filter(node -> node.verified).count();
-      boolean allAnswered = members.stream().allMatch(node -> node.verified || !node.reachable);
+      long verifiedCount = members.stream().filter(this::isChecked).count();
+      boolean allAnswered = members.stream().allMatch(node -> isChecked(node) || !node.reachable);
       if (verifiedCount * 2 <= members.size() && (verifiedCount == 0 || !allAnswered)) {
         return false;
       }
     }
-    return !foundUnknownExtent;
+    return !hasFoundUnknownExtent();
+  }
+
+  private boolean isChecked(StorageNode node) {
+    return node.verified && !rollbackDetector.isAwaitingProof(node);
   }
 
   boolean isIncomplete(long extentNumber, int nodeId) {
@@ -158,12 +175,13 @@ final class Inventory {
 
   /** Distrusts a node's open extents, whose share counts prove nothing while rounds add to them. */
   void onNodeRestarted(StorageNode node, LongSet extentsInUse) {
-    for (Extent extent : findExtentsOf(node)) {
-      if (extentsInUse.contains(extent.getNumber())) {
+    for (long number : extentsInUse) {
+      Extent extent = context.pages.findExtent(number);
+      if (extent != null && isStoredOn(extent, node)) {
         markIncomplete(extent, node);
       }
     }
-    listNode(node);
+    verifyNode(node);
   }
 
   /** Spreads the listings of one period over that period, and forgets released extents. */
@@ -242,7 +260,13 @@ final class Inventory {
   void listUnverifiedNodes() {
     nodes.getNodes().stream()
         .filter(node -> node.reachable && !node.verified)
-        .forEach(this::listNode);
+        .forEach(this::verifyNode);
+  }
+
+  private void verifyNode(StorageNode node) {
+    if (!nodesBeingListed.contains(node.getId()) && verificationLimit.tryCountEvent(node)) {
+      listNode(node);
+    }
   }
 
   private void listNode(StorageNode node) {
@@ -284,23 +308,37 @@ final class Inventory {
   private Listing decodeListing(StorageNode node, Response.Extents extents, LongSet closedExtents) {
     var labelDigests = new LinkedHashMap<ItemId, Long>();
     var shareCounts = new LinkedHashMap<ItemId, Integer>();
-    for (Response.ExtentSummary summary : extents.extents()) {
+    var unknownExtents = new HashSet<ItemId>();
+    List<Response.ExtentSummary> summaries = extents.extents();
+    int maxCount = context.pages.getExtents().size() + MAX_SURPLUS_EXTENTS;
+    for (Response.ExtentSummary summary :
+        summaries.subList(0, Math.min(maxCount, summaries.size()))) {
       ItemId id = keys.decodeExtentLabel(node.getProvider(), summary.extent());
-      if (id.shard() == context.environment.shard()) {
+      if (!id.isExtentOf(context.environment.shard())) {
+        reportInventedExtent(node);
+      } else if (rollbackDetector.isUnknownExtent(id)) {
+        unknownExtents.add(id);
+      } else {
         shareCounts.put(id, summary.shareCount());
         labelDigests.put(id, summary.labelDigest());
       }
     }
+    rollbackDetector.checkUnknownExtents(node, unknownExtents);
     return new Listing(shareCounts, labelDigests, closedExtents);
   }
 
-  private void checkListing(StorageNode node, Listing listing, Long2IntMap expectedCounts) {
-    if (!foundUnknownExtent
-        && listing.shareCounts().keySet().stream().anyMatch(this::isUnknownExtent)) {
-      foundUnknownExtent = true;
-      context.barrier.awaitCommit(() -> requestRecovery(node));
+  private void reportInventedExtent(StorageNode node) {
+    if (!node.suspect) {
+      node.suspect = true;
+      LOG.warn(
+          "Shard {}: node {} lists extents that no gateway wrote; replace the node.",
+          context.environment.shard(),
+          node.member.name());
     }
-    if (foundUnknownExtent) {
+  }
+
+  private void checkListing(StorageNode node, Listing listing, Long2IntMap expectedCounts) {
+    if (hasFoundUnknownExtent()) {
       return;
     }
     for (Extent extent : findExtentsOf(node)) {
@@ -318,15 +356,6 @@ final class Inventory {
     listeners.forEach(listener -> listener.accept(node, listing));
   }
 
-  private void requestRecovery(StorageNode node) {
-    recoveryRequired = true;
-    LOG.error(
-        "Shard {}: node {} holds extents that are newer than the directory. If the gateways'"
-            + " disks were lost or restored, run `vadelma recover`.",
-        context.environment.shard(),
-        node.member.name());
-  }
-
   Content getContent(Listing listing, Extent extent) {
     var id =
         new ItemId(
@@ -335,23 +364,12 @@ final class Inventory {
         listing.shareCounts().getOrDefault(id, 0), listing.labelDigests().getOrDefault(id, 0L));
   }
 
-  private boolean isUnknownExtent(ItemId id) {
-    if (id.kind() == ItemId.KIND_BACKUP) {
-      return BackupName.fromItemId(id).position() > context.backupTail.getPosition();
-    }
-    Extent extent = context.pages.findExtent(id.sequence());
-    return id.kind() == ItemId.KIND_DATA
-        && (id.sequence() >= context.pages.getNextExtentNumber()
-            || (extent != null && extent.getEpoch() != id.epoch()));
-  }
-
   /** Returns the extents of which the directory places a copy on {@code node}. */
   List<Extent> findExtentsOf(StorageNode node) {
-    return context.pages.getExtents().stream()
-        .filter(
-            extent ->
-                Arrays.stream(extent.getReplicas(node.getProvider()))
-                    .anyMatch(id -> id == node.getId()))
-        .toList();
+    return context.pages.getExtents().stream().filter(extent -> isStoredOn(extent, node)).toList();
+  }
+
+  private static boolean isStoredOn(Extent extent, StorageNode node) {
+    return Arrays.stream(extent.getReplicas(node.getProvider())).anyMatch(id -> id == node.getId());
   }
 }

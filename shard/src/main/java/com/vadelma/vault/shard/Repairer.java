@@ -5,10 +5,13 @@ import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +37,9 @@ final class Repairer {
 
   private static final int MAX_REPAIRS_PER_TARGET = 2;
 
+  /** The sweeps that one node's reports of forgery may start at once, and per erasure deadline. */
+  private static final int MAX_FORGERY_SWEEPS = 3;
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
@@ -44,6 +50,11 @@ final class Repairer {
 
   /** Tasks that are not repeated before their node has been listed again. */
   private final Set<Task> attempted = new HashSet<>();
+
+  private final NodeRateLimit forgerySweepLimit;
+
+  /** For each node, the next extent number when its last report of a forgery started a sweep. */
+  private final Map<StorageNode, Long> sweptExtentLimits = new HashMap<>();
 
   private record Task(Extent extent, StorageNode target) {}
 
@@ -60,6 +71,12 @@ final class Repairer {
     this.checker = checker;
     this.proposer = proposer;
     this.onForgeryFound = onForgeryFound;
+    forgerySweepLimit =
+        new NodeRateLimit(
+            context,
+            MAX_FORGERY_SWEEPS,
+            Duration.ofSeconds(context.settings.erasureDeadlineSeconds())
+                .dividedBy(MAX_FORGERY_SWEEPS));
   }
 
   void onNodeListed(StorageNode node) {
@@ -198,10 +215,25 @@ final class Repairer {
       return;
     }
     if (response instanceof Response.Rejected rejected
-        && rejected.reason().equals(Request.Repair.SOURCES_DISAGREE)) {
+        && rejected.reason().equals(Request.Repair.SOURCES_DISAGREE)
+        && tryAcceptForgeryReport(task)) {
       onForgeryFound.accept(task.extent());
     }
     endTask(task);
+  }
+
+  /**
+   * Counts the reports about all existing extents as one sweep. False reports about the extents
+   * that it writes would otherwise keep the sweep running for ever.
+   */
+  private boolean tryAcceptForgeryReport(Task task) {
+    if (task.extent().getNumber() < sweptExtentLimits.getOrDefault(task.target(), 0L)) {
+      return true;
+    } else if (!forgerySweepLimit.tryCountEvent(task.target())) {
+      return false;
+    }
+    sweptExtentLimits.put(task.target(), context.pages.getNextExtentNumber());
+    return true;
   }
 
   /** The barrier keeps a deposed leader from starting further repairs. */

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** What one leader has observed of one storage node. {@link StorageNodes} keeps it up to date. */
 final class StorageNode {
   StorageMember member;
+
+  /** All nodes of the provider, this one included. */
+  List<StorageNode> providerNodes = List.of();
+
   boolean reachable = true;
   boolean probing;
   int outstandingRequests;
@@ -28,7 +32,7 @@ final class StorageNode {
    */
   boolean hasHungWrites;
 
-  /** Whether the node returned a forged share. Reads then prefer its peers. */
+  /** Whether the node returned a forged share or listing. Reads then prefer its peers. */
   boolean suspect;
 
   /** Since when the node has not replied; meaningless while no request is outstanding. */
@@ -67,12 +71,27 @@ final class StorageNode {
     return state != null && state.lowSpace();
   }
 
+  /**
+   * Returns the reported size, at most that of all peers together: they hold a copy of each share.
+   */
   long getUsedBytes() {
-    return state == null ? 0 : state.usedBytes();
+    long reportedBytes = getReportedUsedBytes();
+    long boundedBytes = 0;
+    for (int index = 0; index < providerNodes.size() && boundedBytes < reportedBytes; index++) {
+      StorageNode peer = providerNodes.get(index);
+      if (!peer.equals(this)) {
+        boundedBytes += Math.min(reportedBytes - boundedBytes, peer.getReportedUsedBytes());
+      }
+    }
+    return boundedBytes;
+  }
+
+  private long getReportedUsedBytes() {
+    return state == null ? 0 : Math.max(0, state.usedBytes());
   }
 
   long getSpareBytes() {
-    return state == null ? 0 : state.spareBytes();
+    return state == null ? 0 : Math.max(0, state.spareBytes());
   }
 
   /** Returns whether requests have been outstanding, without any reply, since {@code nanos}. */

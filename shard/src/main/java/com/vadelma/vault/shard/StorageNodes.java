@@ -307,6 +307,7 @@ final class StorageNodes {
                 provider ->
                     nodes.values().stream().filter(node -> node.getProvider() == provider).toList())
             .toList();
+    nodes.values().forEach(node -> node.providerNodes = getNodes(node.getProvider()));
     summarizeHealth();
   }
 

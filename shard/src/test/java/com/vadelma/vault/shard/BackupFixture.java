@@ -42,6 +42,9 @@ final class BackupFixture implements Scheduler {
   static final ShardSettings SETTINGS = new ShardSettings(512, 3, 1000, 3600, 60, 64, 16);
   private static final long LATENCY_NANOS = 500_000;
 
+  /** The limit of a real node. */
+  private static final int MAX_REPLY_BYTES = 16 << 20;
+
   private record Event(long timeNanos, long sequence, Runnable task) {}
 
   final List<StorageMember> members =
@@ -232,6 +235,8 @@ final class BackupFixture implements Scheduler {
     return switch (request) {
       case Request.Put put ->
           handlePut(node, put) ? new Response.Done(state) : new Response.Unreachable("dropped");
+      case Request.Get get when get.labels().size() > MAX_REPLY_BYTES / SETTINGS.pageBytes() ->
+          new Response.Rejected(state, "the reply is too long");
       case Request.Get get ->
           new Response.Shares(
               state, get.labels().stream().map(label -> findShare(extents, label)).toList());
@@ -243,6 +248,9 @@ final class BackupFixture implements Scheduler {
                       extent ->
                           new Response.ExtentSummary(extent.getKey(), extent.getValue().size(), 0))
                   .toList());
+      case Request.ListLabels list ->
+          new Response.Labels(
+              state, List.copyOf(extents.getOrDefault(list.extent(), Map.of()).keySet()));
       case Request.Delete delete -> {
         delete.extents().forEach(extents::remove);
         yield new Response.Done(state);

@@ -71,6 +71,27 @@ class BackupTest {
     }
   }
 
+  /** A recovery prefetches 33 batches of the largest size that it has seen. */
+  @Test
+  void segmentWithAFullBatchIsRecovered() throws Exception {
+    BackupFixture shard = createLoadedShard();
+    shard.startReplica(shard.replica.captureCheckpoint());
+    shard.deleteRecord(RECORD_COUNT);
+    var random = new Random(1);
+    for (int count = 0; count < 500; count++) {
+      var precondition =
+          new Precondition(
+              random.longs(Precondition.MAX_VERSIONS).toArray(),
+              random.longs(Precondition.MAX_VERSIONS).toArray());
+      shard.replica.submit(new Operation.Delete(shard.toTag(0), precondition, null), _ -> {});
+    }
+    for (int count = 0; count < 33; count++) {
+      shard.deleteRecord(RECORD_COUNT);
+    }
+
+    assertAllRecordsRecover(shard);
+  }
+
   @Test
   void emptyDirectoryRefusesAndLeavesTheBackupAlone() throws Exception {
     BackupFixture shard = createLoadedShard();

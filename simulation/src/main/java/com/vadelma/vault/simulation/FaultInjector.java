@@ -6,7 +6,9 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.history.HistoryRecorder;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -33,6 +35,7 @@ final class FaultInjector {
     ROLL_BACK_DISK,
     CORRUPT_DISK,
     FORGE_SHARES,
+    FORGE_REPLIES,
     FILL_DISKS,
     ROTATE_KEY,
     DRAIN_NODE
@@ -103,6 +106,10 @@ final class FaultInjector {
         node.setForgingShares(true);
         scheduleUndo(() -> node.setForgingShares(false));
       }
+      case FORGE_REPLIES -> {
+        SimulatedStorageNode node = startLyingNode();
+        scheduleUndo(() -> node.setLies(Set.of()));
+      }
       case FILL_DISKS -> fillDisks();
       case ROTATE_KEY -> cluster.rotateKey();
       case DRAIN_NODE -> {
@@ -111,6 +118,16 @@ final class FaultInjector {
         }
       }
     }
+  }
+
+  /** Makes one of the nodes that may lose data tell a random subset of the lies, and returns it. */
+  SimulatedStorageNode startLyingNode() {
+    SimulatedStorageNode node = cluster.drawElement(unreliableNodes);
+    Set<ReplyForger.Lie> lies = EnumSet.allOf(ReplyForger.Lie.class);
+    lies.removeIf(_ -> cluster.random.nextBoolean());
+    recorder.recordEvent(node.getName() + " lies: " + lies);
+    node.setLies(lies);
+    return node;
   }
 
   private List<SimulatedStorageNode> drawProviderNodes() {
@@ -208,6 +225,7 @@ final class FaultInjector {
     for (SimulatedStorageNode node : cluster.storageNodes) {
       node.setDiskFull(false);
       node.setForgingShares(false);
+      node.setLies(Set.of());
     }
     for (SimulatedNode node : cluster.listAllNodes()) {
       node.start();

@@ -28,13 +28,25 @@ final class ItemNames {
             generation * Membership.PROVIDER_COUNT + provider,
             _ -> LabelCipher.forShares(keyring.get(), generation, provider));
     var id = new ItemId(ItemId.KIND_DATA, SimulatedGateway.SHARD, extent.getEpoch(), slot);
+    return computeLabel(cipher, id);
+  }
+
+  Label computeExtentLabel(int provider, ItemId id) {
+    return computeLabel(getExtentCipher(provider), id);
+  }
+
+  private static Label computeLabel(LabelCipher cipher, ItemId id) {
     var bytes = ByteBuffer.wrap(cipher.computeLabel(id));
     return new Label(bytes.getLong(), bytes.getLong());
   }
 
+  private LabelCipher getExtentCipher(int provider) {
+    return extentCiphers.computeIfAbsent(
+        provider, _ -> LabelCipher.forExtents(keyring.get(), provider));
+  }
+
   ItemId decodeExtentLabel(int provider, Label label) {
-    return extentCiphers
-        .computeIfAbsent(provider, _ -> LabelCipher.forExtents(keyring.get(), provider))
+    return getExtentCipher(provider)
         .decodeLabel(
             ByteBuffer.allocate(Label.BYTES).putLong(label.high()).putLong(label.low()).array());
   }

@@ -122,14 +122,20 @@ final class SimulatedNetwork {
     }
 
     void deliverRequest() {
-      Objects.requireNonNull(nodesByName.get(member.name()))
-          .handleRequest(request, !nodesByName.containsKey(sender), this::sendResponse);
+      SimulatedStorageNode node = Objects.requireNonNull(nodesByName.get(member.name()));
+      boolean isFromGateway = !nodesByName.containsKey(sender);
+      node.handleRequest(
+          request,
+          isFromGateway,
+          response -> {
+            if (isFromGateway) {
+              checker.onResponseSent(member, request, response);
+            }
+            sendResponse(isFromGateway ? node.applyLies(request, response) : response);
+          });
     }
 
     private void sendResponse(Response response) {
-      if (!nodesByName.containsKey(sender)) {
-        checker.onResponseSent(member, request, response);
-      }
       sendMessage(member.name(), sender, () -> process.runTask(() -> complete(response)));
     }
 

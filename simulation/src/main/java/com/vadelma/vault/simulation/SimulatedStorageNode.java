@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class SimulatedStorageNode implements SimulatedNode {
   private boolean failsNextSync;
   private boolean forgesShares;
   private boolean forgesToPeers;
+  private @Nullable ReplyForger replyForger;
 
   SimulatedStorageNode(StorageMember member, SimulatedCluster cluster) {
     this.member = member;
@@ -162,6 +164,18 @@ final class SimulatedStorageNode implements SimulatedNode {
   /** Makes the node send altered shares to its peers, in repairs and forwarded puts. */
   void startForgingToPeers() {
     forgesToPeers = true;
+  }
+
+  /** Makes the node falsify its replies to gateways; an empty set ends that. */
+  void setLies(Set<ReplyForger.Lie> lies) {
+    replyForger = lies.isEmpty() ? null : new ReplyForger(cluster, member.provider(), lies);
+  }
+
+  /** Returns what the node tells a gateway in place of the true {@code response}. */
+  Response applyLies(Request request, Response response) {
+    return replyForger != null && response instanceof Response.Reply reply
+        ? replyForger.forgeReply(request, reply)
+        : response;
   }
 
   boolean holdsShare(Label label) {

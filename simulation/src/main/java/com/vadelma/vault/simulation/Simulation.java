@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One deterministic run: load the records, then twice inject faults under load, end them, read
@@ -105,7 +106,9 @@ final class Simulation {
       clients.stopClients();
       clients.stopRecording();
       recoveryNanos = recorder.getElapsedNanos();
+      SimulatedStorageNode lyingNode = injector.startLyingNode();
       cluster.recoverGateways();
+      lyingNode.setLies(Set.of());
       checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "reading recovered records");
       clients = new SimulatedClients(cluster, recorder, "recovered-r");
     }

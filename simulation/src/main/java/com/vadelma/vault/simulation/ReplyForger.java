@@ -1,0 +1,153 @@
+package com.vadelma.vault.simulation;
+
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.Response.ExtentSummary;
+import com.vadelma.vault.protocol.Response.NodeState;
+import com.vadelma.vault.protocol.Response.Reply;
+import com.vadelma.vault.protocol.ShareCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Falsifies one node's replies to gateways. It never acknowledges a put that failed, which equals
+ * the loss of a disk.
+ */
+final class ReplyForger {
+  private static final int INVENTED_LABEL_COUNT = 8;
+  private static final long[] EXTREME_SIZES = {Long.MIN_VALUE, -1, 0, Long.MAX_VALUE};
+
+  /** What the node falsifies. */
+  enum Lie {
+    /** Lists extents that no gateway wrote, and shares in them. */
+    INVENTED_EXTENTS,
+    /** Omits and repeats extents and labels, and alters share counts and digests. */
+    WRONG_CONTENTS,
+    /** Returns random bytes for shares, missing ones included, and some of the wrong length. */
+    INVENTED_SHARES,
+    /** Reports extreme used and spare bytes, and low space at random. */
+    WRONG_SPACE,
+    /** Reports a new incarnation in each reply. */
+    FALSE_RESTARTS,
+    /** Blames the sources of each repair. */
+    FALSE_FORGERY_REPORTS,
+    /** Answers half of the requests with a reply of another type. */
+    WRONG_REPLY_TYPES,
+    /** Rejects every get. */
+    REJECTED_GETS
+  }
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final int provider;
+  private final Set<Lie> lies;
+
+  ReplyForger(SimulatedCluster cluster, int provider, Set<Lie> lies) {
+    this.cluster = cluster;
+    random = cluster.random.split();
+    this.provider = provider;
+    this.lies = lies;
+  }
+
+  Reply forgeReply(Request request, Reply reply) {
+    NodeState state = forgeState(reply.state());
+    if (lies.contains(Lie.WRONG_REPLY_TYPES) && random.nextBoolean()) {
+      return reply instanceof Response.Labels
+          ? new Response.Done(state)
+          : new Response.Labels(state, List.of());
+    } else if (lies.contains(Lie.FALSE_FORGERY_REPORTS) && request instanceof Request.Repair) {
+      return new Response.Rejected(state, Request.Repair.SOURCES_DISAGREE);
+    } else if (lies.contains(Lie.REJECTED_GETS) && request instanceof Request.Get) {
+      return new Response.Rejected(state, "overloaded");
+    }
+    return switch (reply) {
+      case Response.Done _ -> new Response.Done(state);
+      case Response.Rejected rejected -> new Response.Rejected(state, rejected.reason());
+      case Response.Shares shares -> new Response.Shares(state, forgeShares(shares.shares()));
+      case Response.Extents listing -> new Response.Extents(state, forgeExtents(listing.extents()));
+      case Response.Labels listing -> new Response.Labels(state, forgeLabels(listing.labels()));
+    };
+  }
+
+  private NodeState forgeState(NodeState state) {
+    long incarnation = lies.contains(Lie.FALSE_RESTARTS) ? random.nextLong() : state.incarnation();
+    return lies.contains(Lie.WRONG_SPACE)
+        ? new NodeState(incarnation, random.nextBoolean(), drawExtremeSize(), drawExtremeSize())
+        : new NodeState(incarnation, state.lowSpace(), state.usedBytes(), state.spareBytes());
+  }
+
+  private long drawExtremeSize() {
+    return EXTREME_SIZES[random.nextInt(EXTREME_SIZES.length)];
+  }
+
+  private List<byte @Nullable []> forgeShares(List<byte @Nullable []> shares) {
+    List<byte @Nullable []> forged = new ArrayList<>(shares);
+    if (lies.contains(Lie.INVENTED_SHARES)) {
+      var settings = cluster.scenario.settings();
+      int pieceBytes = ShareCode.of(settings.dataPieces()).getPieceBytes(settings.pageBytes());
+      forged.replaceAll(
+          _ -> {
+            byte[] share =
+                new byte[random.nextInt(4) > 0 ? pieceBytes : random.nextInt(1, 2 * pieceBytes)];
+            random.nextBytes(share);
+            return share;
+          });
+    }
+    return forged;
+  }
+
+  private List<ExtentSummary> forgeExtents(List<ExtentSummary> extents) {
+    List<ExtentSummary> forged = omitAndRepeatElements(extents);
+    if (lies.contains(Lie.WRONG_CONTENTS)) {
+      forged.replaceAll(
+          summary -> new ExtentSummary(summary.extent(), random.nextInt(), random.nextLong()));
+    }
+    for (int count = countInventedLabels(); count > 0; count--) {
+      forged.add(new ExtentSummary(inventExtentLabel(), 1, random.nextLong()));
+    }
+    return forged;
+  }
+
+  /**
+   * Returns a random label that decodes to this shard and to a valid kind. A node has no keys, but
+   * one in 2^23 of its random labels is like this one.
+   */
+  private Label inventExtentLabel() {
+    return cluster.names.computeExtentLabel(
+        provider,
+        new ItemId(
+            random.nextBoolean() ? ItemId.KIND_DATA : ItemId.KIND_BACKUP,
+            SimulatedGateway.SHARD,
+            random.nextLong(1L << ItemId.EPOCH_BITS),
+            random.nextLong(1L << 48)));
+  }
+
+  private List<Label> forgeLabels(List<Label> labels) {
+    List<Label> forged = omitAndRepeatElements(labels);
+    for (int count = countInventedLabels(); count > 0; count--) {
+      forged.add(new Label(random.nextLong(), random.nextLong()));
+    }
+    return forged;
+  }
+
+  private int countInventedLabels() {
+    return lies.contains(Lie.INVENTED_EXTENTS) ? INVENTED_LABEL_COUNT : 0;
+  }
+
+  private <T> List<T> omitAndRepeatElements(List<T> elements) {
+    var forged = new ArrayList<T>();
+    for (T element : elements) {
+      for (int count = lies.contains(Lie.WRONG_CONTENTS) ? random.nextInt(3) : 1;
+          count > 0;
+          count--) {
+        forged.add(element);
+      }
+    }
+    return forged;
+  }
+}
