@@ -5,16 +5,21 @@ import com.vadelma.vault.shard.Outcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves another gateway's operations and calls. It never forwards them again.
+ * Serves another gateway's operations and calls, and relays them to the gateways that it cannot
+ * reach. A relayed request is sent on as a direct one, so no request takes more than two hops.
  *
  * <pre>
- * heartbeat:   count (4) | count x [shard (4) | term (8) | problem length (2) | problem]
- * call header: request: the method name; response: succeeded (1)
+ * heartbeat:      claims | any number of [gateway | claims], for those that it can relay to
+ * claims:         count (4) | count x [shard (4) | term (8) | problem]
+ * call header:    request: the method name; response: succeeded (1)
+ * relayed header: gateway | the header of the operation or call; the response is a direct one
+ * gateway, problem: length (2) | UTF-8
  * </pre>
  */
 final class InboundLink extends Link {
@@ -22,6 +27,7 @@ final class InboundLink extends Link {
   private final RoutingEnvironment environment;
   private final Consumer<InboundLink> onClose;
   private int pendingCount;
+  private List<String> relayTargets = List.of();
 
   InboundLink(
       Channel channel,
@@ -40,36 +46,65 @@ final class InboundLink extends Link {
 
   @Override
   void writeHeartbeat(ByteBuf output) {
-    List<LeaderClaim> claims = environment.shards().getClaims();
+    writeClaims(output, environment.shards().getClaims());
+    for (String gateway : relayTargets) {
+      OutboundLink link = router.getDirectLink(gateway);
+      // A write that is relayed to a gateway that has just frozen would end as unknown.
+      if (link != null && link.isResponsive()) {
+        OperationCodec.writeText(output, gateway);
+        writeClaims(output, link.getClaims(gateway));
+      }
+    }
+  }
+
+  private static void writeClaims(ByteBuf output, List<LeaderClaim> claims) {
     output.writeInt(claims.size());
     for (LeaderClaim claim : claims) {
       output.writeInt(claim.shard()).writeLong(claim.term());
-      OperationCodec.writeBytes(output, claim.problem().getBytes(StandardCharsets.UTF_8));
+      OperationCodec.writeText(output, claim.problem());
     }
   }
 
   @Override
-  void handleHeartbeat(ByteBuf payload) {}
+  void handleHeartbeat(ByteBuf payload) {
+    var received = new ArrayList<String>();
+    while (payload.isReadable()) {
+      received.add(OperationCodec.readText(payload));
+    }
+    if (!received.equals(relayTargets)) {
+      relayTargets = received;
+      sendHeartbeat();
+    }
+  }
+
+  boolean hasRelayTargets() {
+    return !relayTargets.isEmpty();
+  }
 
   @Override
   void handleMessage(FrameType type, int number, ByteBuf header, byte @Nullable [] body) {
     pendingCount++;
-    if (type == FrameType.CALL) {
-      handleCall(number, header.toString(StandardCharsets.UTF_8), body);
+    String gateway =
+        type == FrameType.RELAYED_CALL || type == FrameType.RELAYED_OPERATION
+            ? OperationCodec.readText(header)
+            : environment.shards().getGatewayName();
+    if (type == FrameType.CALL || type == FrameType.RELAYED_CALL) {
+      handleCall(number, gateway, header.toString(StandardCharsets.UTF_8), body);
     } else if (body == null) {
       sendOutcome(number, Router.OVERLOADED);
     } else {
-      handleOperation(number, OperationCodec.readOperation(header, body), body.length);
+      handleOperation(number, gateway, OperationCodec.readOperation(header, body), body.length);
     }
   }
 
-  private void handleOperation(int number, Operation operation, int bodyBytes) {
+  private void handleOperation(int number, String gateway, Operation operation, int bodyBytes) {
     MemoryBudget budget = environment.budget();
     if (!budget.tryReserve(bodyBytes)) {
       sendOutcome(number, Router.OVERLOADED);
       return;
     }
-    router.submitLocally(
+    router.submitDirectly(
+        gateway,
         operation,
         outcome -> {
           budget.release(bodyBytes);
@@ -88,14 +123,13 @@ final class InboundLink extends Link {
     }
   }
 
-  private void handleCall(int number, String method, byte @Nullable [] request) {
+  private void handleCall(int number, String gateway, String method, byte @Nullable [] request) {
     if (request == null) {
       sendCallResult(number, null);
       return;
     }
-    environment
-        .callHandlers()
-        .dispatchCall(method, request)
+    router
+        .sendCall(gateway, method, request, router::getDirectLink)
         .whenCompleteAsync((response, _) -> sendCallResult(number, response), router.getLoop());
   }
 

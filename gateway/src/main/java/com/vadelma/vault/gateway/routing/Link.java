@@ -44,7 +44,9 @@ abstract class Link extends ByteToMessageDecoder {
     HEARTBEAT,
     CONTINUATION,
     OPERATION,
-    CALL
+    CALL,
+    RELAYED_OPERATION,
+    RELAYED_CALL
   }
 
   static final int MAX_MESSAGE_BYTES = Operation.MAX_BODY_BYTES;
@@ -70,6 +72,8 @@ abstract class Link extends ByteToMessageDecoder {
 
   /** Counting intervals, not time, keeps a pause of this process from timing out its peers. */
   private static final int MAX_SILENT_INTERVALS = 11;
+
+  private static final int MAX_LATE_INTERVALS = 3;
 
   /** The heartbeat period of an idle link grows by one interval for this many gateways. */
   private static final int GATEWAYS_PER_IDLE_INTERVAL = 3;
@@ -123,6 +127,11 @@ abstract class Link extends ByteToMessageDecoder {
 
   final boolean isOpen() {
     return channel.isActive();
+  }
+
+  /** Returns false once the peer has missed a few heartbeats, well before the link closes. */
+  final boolean isResponsive() {
+    return silentIntervals <= idleHeartbeatIntervals + MAX_LATE_INTERVALS;
   }
 
   /** Queues a message, or returns false if memory is short and nothing will be sent. */
@@ -241,7 +250,7 @@ abstract class Link extends ByteToMessageDecoder {
     switch (type) {
       case HEARTBEAT -> handleHeartbeat(frame);
       case CONTINUATION -> receiveChunk(frame);
-      case OPERATION, CALL -> receiveMessage(type, frame);
+      case OPERATION, CALL, RELAYED_OPERATION, RELAYED_CALL -> receiveMessage(type, frame);
     }
   }
 

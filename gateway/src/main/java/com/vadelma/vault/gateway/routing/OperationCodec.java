@@ -7,6 +7,7 @@ import com.vadelma.vault.shard.Operation;
 import com.vadelma.vault.shard.Outcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,6 +130,14 @@ final class OperationCodec {
     byte[] bytes = new byte[input.readUnsignedShort()];
     input.readBytes(bytes);
     return bytes;
+  }
+
+  static void writeText(ByteBuf output, String text) {
+    writeBytes(output, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static String readText(ByteBuf input) {
+    return new String(readBytes(input), StandardCharsets.UTF_8);
   }
 
   static ByteBuf writeEnum(ByteBuf output, Enum<?> value) {

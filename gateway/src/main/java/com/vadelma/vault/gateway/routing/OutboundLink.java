@@ -13,18 +13,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends operations and calls to another gateway, and learns from its heartbeats which shards it
- * leads. When the connection closes, every unanswered operation ends as {@link Outcome.Unknown}.
+ * Sends operations and calls to another gateway, or through it to a third, and learns from its
+ * heartbeats which shards they lead. When the connection closes, every unanswered operation ends as
+ * {@link Outcome.Unknown}. Its own heartbeats list the gateways that it needs a relay to.
  */
-final class OutboundLink extends Link implements OperationSink {
+final class OutboundLink extends Link {
   private final String gateway;
+  private final Supplier<List<String>> relayTargets;
   private final Runnable onClaimsChanged;
   private final Map<Integer, Consumer<Outcome>> operations = new HashMap<>();
   private final Map<Integer, CompletableFuture<byte[]>> calls = new HashMap<>();
-  private @Nullable List<LeaderClaim> claims;
+  private Map<String, List<LeaderClaim>> claimsByGateway = Map.of();
   private int nextNumber;
 
   OutboundLink(
@@ -33,30 +36,31 @@ final class OutboundLink extends Link implements OperationSink {
       MemoryBudget budget,
       int gatewayCount,
       String gateway,
+      Supplier<List<String>> relayTargets,
       Runnable onClaimsChanged) {
     super(channel, loop, budget, gatewayCount);
     this.gateway = gateway;
+    this.relayTargets = relayTargets;
     this.onClaimsChanged = onClaimsChanged;
   }
 
-  /** Returns whether the peer has sent a heartbeat and the connection is still open. */
-  boolean isReady() {
-    return claims != null;
+  /** Returns whether the link is open, and its peer is {@code target} or relays to it. */
+  boolean reaches(String target) {
+    return claimsByGateway.containsKey(target);
   }
 
-  List<LeaderClaim> getClaims() {
-    return claims == null ? List.of() : claims;
+  List<LeaderClaim> getClaims(String target) {
+    return claimsByGateway.getOrDefault(target, List.of());
   }
 
-  @Override
-  public void submit(Operation operation, Consumer<Outcome> callback) {
+  void submit(String target, Operation operation, Consumer<Outcome> callback) {
     int number = nextNumber++;
     if (!isOpen()) {
       callback.accept(Router.NOT_LEADER);
     } else if (trySend(
-        FrameType.OPERATION,
+        target.equals(gateway) ? FrameType.OPERATION : FrameType.RELAYED_OPERATION,
         number,
-        output -> OperationCodec.writeOperation(output, operation),
+        output -> OperationCodec.writeOperation(writeRelayTarget(output, target), operation),
         OperationCodec.getBody(operation))) {
       operations.put(number, callback);
     } else {
@@ -64,12 +68,13 @@ final class OutboundLink extends Link implements OperationSink {
     }
   }
 
-  void sendCall(String method, byte[] request, CompletableFuture<byte[]> response) {
+  void sendCall(String target, String method, byte[] request, CompletableFuture<byte[]> response) {
     int number = nextNumber++;
     if (trySend(
-        FrameType.CALL,
+        target.equals(gateway) ? FrameType.CALL : FrameType.RELAYED_CALL,
         number,
-        output -> output.writeCharSequence(method, StandardCharsets.UTF_8),
+        output ->
+            writeRelayTarget(output, target).writeCharSequence(method, StandardCharsets.UTF_8),
         request)) {
       calls.put(number, response);
     } else {
@@ -77,24 +82,40 @@ final class OutboundLink extends Link implements OperationSink {
     }
   }
 
+  private ByteBuf writeRelayTarget(ByteBuf output, String target) {
+    if (!target.equals(gateway)) {
+      OperationCodec.writeText(output, target);
+    }
+    return output;
+  }
+
   @Override
-  void writeHeartbeat(ByteBuf output) {}
+  void writeHeartbeat(ByteBuf output) {
+    relayTargets.get().forEach(target -> OperationCodec.writeText(output, target));
+  }
 
   @Override
   void handleHeartbeat(ByteBuf payload) {
-    var received = new ArrayList<LeaderClaim>();
-    for (int count = payload.readInt(); count > 0; count--) {
-      received.add(
-          new LeaderClaim(
-              payload.readInt(),
-              payload.readLong(),
-              gateway,
-              new String(OperationCodec.readBytes(payload), StandardCharsets.UTF_8)));
+    var received = new HashMap<String, List<LeaderClaim>>();
+    received.put(gateway, readClaims(payload, gateway));
+    while (payload.isReadable()) {
+      String target = OperationCodec.readText(payload);
+      received.put(target, readClaims(payload, target));
     }
-    if (!received.equals(claims)) {
-      claims = received;
+    if (!received.equals(claimsByGateway)) {
+      claimsByGateway = received;
       onClaimsChanged.run();
     }
+  }
+
+  private static List<LeaderClaim> readClaims(ByteBuf payload, String leader) {
+    var claims = new ArrayList<LeaderClaim>();
+    for (int count = payload.readInt(); count > 0; count--) {
+      claims.add(
+          new LeaderClaim(
+              payload.readInt(), payload.readLong(), leader, OperationCodec.readText(payload)));
+    }
+    return claims;
   }
 
   @Override
@@ -131,7 +152,7 @@ final class OutboundLink extends Link implements OperationSink {
 
   @Override
   void handleClose() {
-    claims = null;
+    claimsByGateway = Map.of();
     onClaimsChanged.run();
     operations.values().forEach(callback -> callback.accept(Router.UNKNOWN));
     operations.clear();

@@ -7,13 +7,17 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one event loop connected to every other gateway. Confined to that loop. */
+/**
+ * Keeps one event loop connected to every other gateway, and asks those that it reaches to relay to
+ * the rest. Confined to that loop.
+ */
 final class PeerConnector {
   private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -29,6 +33,9 @@ final class PeerConnector {
   private final Map<String, Channel> channels = new HashMap<>();
   private final Map<String, OutboundLink> links = new HashMap<>();
 
+  /** The other gateways to which there is no direct link. */
+  private List<String> relayTargets = List.of();
+
   PeerConnector(
       EventLoop eventLoop,
       Scheduler loop,
@@ -40,13 +47,51 @@ final class PeerConnector {
     bootstrap = EventLoops.createBootstrap(eventLoop, CONNECT_TIMEOUT_MILLIS);
   }
 
-  @Nullable OutboundLink getReadyLink(String gateway) {
+  @Nullable OutboundLink getDirectLink(String gateway) {
     OutboundLink link = links.get(gateway);
-    return link != null && link.isReady() ? link : null;
+    return link != null && link.reaches(gateway) ? link : null;
+  }
+
+  /** Returns the direct link to {@code gateway}, or else one that relays to it. */
+  @Nullable OutboundLink findLink(String gateway) {
+    OutboundLink direct = getDirectLink(gateway);
+    return direct != null
+        ? direct
+        : links.values().stream().filter(link -> link.reaches(gateway)).findFirst().orElse(null);
+  }
+
+  List<String> listRelayedGateways() {
+    return relayTargets.stream().filter(gateway -> findLink(gateway) != null).toList();
   }
 
   List<LeaderClaim> getClaims() {
-    return links.values().stream().flatMap(link -> link.getClaims().stream()).toList();
+    var claims = new ArrayList<LeaderClaim>();
+    for (GatewayMember member : environment.membership().get().gateways()) {
+      String gateway = member.name();
+      OutboundLink link = findLink(gateway);
+      if (link != null) {
+        claims.addAll(link.getClaims(gateway));
+      }
+    }
+    return claims;
+  }
+
+  private void handleLinkChange() {
+    updateRelayTargets();
+    onClaimsChanged.run();
+  }
+
+  private void updateRelayTargets() {
+    List<String> targets =
+        environment.membership().get().gateways().stream()
+            .map(GatewayMember::name)
+            .filter(name -> !name.equals(environment.shards().getGatewayName()))
+            .filter(name -> getDirectLink(name) == null)
+            .toList();
+    if (!targets.equals(relayTargets)) {
+      relayTargets = targets;
+      links.values().forEach(Link::sendHeartbeat);
+    }
   }
 
   /** Follows the membership and replaces closed connections, from now until shutdown. */
@@ -64,6 +109,7 @@ final class PeerConnector {
         channels.computeIfAbsent(member.name(), _ -> openChannel(member));
       }
     }
+    updateRelayTargets();
     String self = environment.shards().getGatewayName();
     boolean isMember = members.stream().anyMatch(member -> member.name().equals(self));
     loop.schedule(
@@ -83,7 +129,8 @@ final class PeerConnector {
                     environment.budget(),
                     environment.membership().get().gateways().size(),
                     name,
-                    onClaimsChanged);
+                    () -> relayTargets,
+                    PeerConnector.this::handleLinkChange);
             links.put(name, link);
             channel.pipeline().addLast(environment.tls().createClientHandler(channel, name), link);
           }

@@ -21,11 +21,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each operation to its shard's leader. Each event loop has a router with its own connection
- * to every other gateway, so forwarding crosses no thread. Confined to its loop unless noted.
+ * to every other gateway, so forwarding crosses no thread. While one is broken, a third gateway
+ * relays. Confined to its loop unless noted.
  *
  * <p>An operation that certainly had no effect is routed again until the routing deadline. So is
  * one whose outcome is unknown, if it is a fetch or has an idempotency key. Once an attempt of a
@@ -51,13 +54,13 @@ public final class Router implements PeerCaller {
   private final long[] servingTerms;
 
   private final BitSet transferringShards = new BitSet();
-  private volatile Map<Integer, LeaderClaim> leaders = Map.of();
+  private volatile RouterStatus status = new RouterStatus(Map.of(), Set.of(), List.of());
   private List<RoutedOperation> waitingOperations = new ArrayList<>();
 
   public Router(EventLoop eventLoop, RoutingEnvironment environment) {
     this.environment = environment;
     loop = new EventLoopScheduler(eventLoop);
-    peers = new PeerConnector(eventLoop, loop, environment, this::updateLeaders);
+    peers = new PeerConnector(eventLoop, loop, environment, this::publishRelayedClaims);
     localSinks = new LocalShardSink[environment.shards().getShardCount()];
     leaderSinks = new OperationSink[localSinks.length];
     servingTerms = new long[localSinks.length];
@@ -78,7 +81,12 @@ public final class Router implements PeerCaller {
 
   /** Returns the known leaders by shard. Thread-safe. */
   public Map<Integer, LeaderClaim> getLeaders() {
-    return leaders;
+    return status.leaders();
+  }
+
+  /** Thread-safe. */
+  public RouterStatus getStatus() {
+    return status;
   }
 
   /** Thread-safe. */
@@ -96,38 +104,62 @@ public final class Router implements PeerCaller {
   @Override
   public <Q, R> CompletableFuture<R> callGateway(
       String gateway, PeerMethod<Q, R> method, Q request) {
-    return sendCall(gateway, method.name(), Json.toBytes(request))
+    return sendCall(gateway, method.name(), Json.toBytes(request), peers::findLink)
         .orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .thenApplyAsync(
             response -> Json.fromBytes(response, method.responseType()),
             Thread::startVirtualThread);
   }
 
-  private CompletableFuture<byte[]> sendCall(String gateway, String method, byte[] request) {
+  /** Thread-safe. {@code linkFinder} runs on this router's loop. */
+  CompletableFuture<byte[]> sendCall(
+      String gateway,
+      String method,
+      byte[] request,
+      Function<String, @Nullable OutboundLink> linkFinder) {
     if (gateway.equals(environment.shards().getGatewayName())) {
       return environment.callHandlers().dispatchCall(method, request);
     }
     var response = new CompletableFuture<byte[]>();
     loop.execute(
         () -> {
-          OutboundLink link = peers.getReadyLink(gateway);
+          OutboundLink link = linkFinder.apply(gateway);
           if (link == null) {
             response.completeExceptionally(
                 new IOException("gateway " + gateway + " is unreachable"));
           } else {
-            link.sendCall(method, request, response);
+            link.sendCall(gateway, method, request, response);
           }
         });
     return response;
   }
 
-  void submitLocally(Operation operation, Consumer<Outcome> callback) {
-    OperationSink sink = localSinks[selectShard(operation.tag())];
+  @Nullable OutboundLink getDirectLink(String gateway) {
+    return peers.getDirectLink(gateway);
+  }
+
+  /** Makes one attempt at {@code gateway}, which may be this one, without a relay. */
+  void submitDirectly(String gateway, Operation operation, Consumer<Outcome> callback) {
+    OperationSink sink = findSink(gateway, selectShard(operation.tag()), peers::getDirectLink);
     if (sink == null) {
       callback.accept(NOT_LEADER);
     } else {
       sink.submit(operation, callback);
     }
+  }
+
+  private @Nullable OperationSink findSink(
+      String gateway, int shard, Function<String, @Nullable OutboundLink> linkFinder) {
+    if (gateway.equals(environment.shards().getGatewayName())) {
+      return localSinks[shard];
+    }
+    OutboundLink link = linkFinder.apply(gateway);
+    return link == null ? null : (operation, callback) -> link.submit(gateway, operation, callback);
+  }
+
+  private void publishRelayedClaims() {
+    updateLeaders();
+    inboundLinks.stream().filter(InboundLink::hasRelayTargets).forEach(Link::sendHeartbeat);
   }
 
   private void publishLocalClaims() {
@@ -155,15 +187,14 @@ public final class Router implements PeerCaller {
     for (int shard = 0; shard < leaderSinks.length; shard++) {
       updateLocalSink(shard);
       LeaderClaim leader = newest.get(shard);
-      if (leader == null) {
-        leaderSinks[shard] = null;
-      } else if (leader.gateway().equals(environment.shards().getGatewayName())) {
-        leaderSinks[shard] = localSinks[shard];
-      } else {
-        leaderSinks[shard] = peers.getReadyLink(leader.gateway());
-      }
+      leaderSinks[shard] =
+          leader == null ? null : findSink(leader.gateway(), shard, peers::findLink);
     }
-    leaders = Map.copyOf(newest);
+    status =
+        new RouterStatus(
+            Map.copyOf(newest),
+            transferringShards.stream().boxed().collect(Collectors.toUnmodifiableSet()),
+            peers.listRelayedGateways());
   }
 
   private void updateLocalSink(int shard) {

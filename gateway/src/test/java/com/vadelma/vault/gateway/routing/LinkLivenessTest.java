@@ -19,7 +19,9 @@ class LinkLivenessTest implements Scheduler {
   private long nowNanos;
 
   LinkLivenessTest() {
-    link = new OutboundLink(channel, this, MemoryBudget.forHeap(1 << 30), 30, "g1", () -> {});
+    link =
+        new OutboundLink(
+            channel, this, MemoryBudget.forHeap(1 << 30), 30, "g1", List::of, () -> {});
     channel.pipeline().addLast(link).fireUserEventTriggered(SslHandshakeCompletionEvent.SUCCESS);
   }
 
@@ -60,7 +62,7 @@ class LinkLivenessTest implements Scheduler {
   @Test
   void pendingCallFailsAsSoonAsInASmallCluster() {
     var response = new CompletableFuture<byte[]>();
-    link.sendCall("method", new byte[0], response);
+    link.sendCall("g1", "method", new byte[0], response);
 
     runIntervals(11);
     assertThat(response).isNotDone();

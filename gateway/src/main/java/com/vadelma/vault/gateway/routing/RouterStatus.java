@@ -1,0 +1,32 @@
+package com.vadelma.vault.gateway.routing;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What one router knows of the cluster.
+ *
+ * @param leaders the known leaders, by shard
+ * @param transferringShards the shards whose operations wait for a planned transfer
+ * @param relayedGateways the gateways that it reaches only through another one
+ */
+public record RouterStatus(
+    Map<Integer, LeaderClaim> leaders,
+    Set<Integer> transferringShards,
+    List<String> relayedGateways) {
+
+  /** Returns why no leader serves {@code shard} now; empty if one does. */
+  public String describeProblem(int shard) {
+    if (transferringShards.contains(shard)) {
+      return LeaderClaim.TRANSFER;
+    }
+    LeaderClaim leader = leaders.get(shard);
+    return leader == null ? "no leader" : leader.problem();
+  }
+
+  /** Returns whether an operation on {@code shard} is served, at once or after a transfer. */
+  public boolean acceptsOperations(int shard) {
+    return transferringShards.contains(shard) || describeProblem(shard).isEmpty();
+  }
+}

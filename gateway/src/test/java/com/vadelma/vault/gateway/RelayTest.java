@@ -1,0 +1,79 @@
+package com.vadelma.vault.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.MembershipFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Gateway 1 cannot connect to gateway 0, which leads. Gateway 2 reaches both. */
+class RelayTest extends FakeClusterTestBase {
+  private final Socket closedPort = new Socket();
+
+  @BeforeAll
+  void breakLink() throws IOException {
+    closedPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    cluster.stopGateway(1);
+    Path file = cluster.getConfig(1).membershipFile();
+    Membership membership = MembershipFile.read(file);
+    var gateways = new ArrayList<>(membership.gateways());
+    GatewayMember leader = gateways.getFirst();
+    gateways.set(
+        0,
+        new GatewayMember(
+            leader.name(),
+            leader.host(),
+            leader.httpPort(),
+            closedPort.getLocalPort(),
+            leader.raftPort(),
+            false));
+    MembershipFile.writeDurably(
+        file, new Membership(membership.version(), gateways, membership.nodes()));
+    cluster.startGateway(1);
+    cluster.waitUntilReady();
+  }
+
+  @AfterAll
+  void closePort() throws IOException {
+    closedPort.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 16 << 20})
+  void recordIsStoredAndFetchedThroughTheRelay(int size) throws IOException {
+    byte[] body = createBody(size);
+
+    assertThat(cluster.send(cluster.createPut(1, "r" + size, body)).statusCode()).isEqualTo(201);
+    assertThat(cluster.send(cluster.createRequest(1, "/v1/records/r" + size)).body())
+        .isEqualTo(body);
+  }
+
+  @Test
+  void exportCallsTheLeaderThroughTheRelay() throws IOException {
+    assertThat(cluster.send(cluster.createRequest(1, "/v1/export/0")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void writeIsUnknownIfTheRelayStopsAndLaterOnesAreRefused() throws IOException {
+    long writeCount = cluster.store.countWrites();
+    cluster.store.delayNanos = TimeUnit.SECONDS.toNanos(2);
+    var response = cluster.sendAsync(cluster.createPut(1, "lost", BODY));
+    FakeCluster.waitUntil(() -> cluster.store.countWrites() > writeCount);
+    cluster.stopGateway(2);
+
+    assertProblem(response.join(), 504, "outcome_unknown");
+    assertThat(cluster.send(cluster.createPut(1, "refused", BODY)).statusCode()).isEqualTo(503);
+  }
+}
