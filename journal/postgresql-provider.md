@@ -22,6 +22,19 @@ options below were weighed on paper; only the chosen ones were built.
   overlapping rounds.
 - **Durability is checked in every request**, in the same round trip, because a reload changes `fsync`
   under open connections.
+- **A standby is required**, unless the operator states replicated storage. The first release accepted
+  a lone server, whose lost disk loses acknowledged stores. A check before the put is not enough: with
+  the standby paused, a waiting commit returned success both when `synchronous_standby_names` was cleared
+  and when its wait was cancelled. So a put checks again after `COMMIT`, in the same round trip, and fails
+  on a warning. Comparing `flush_lsn` in `pg_stat_replication` would be direct evidence, but needs
+  `pg_read_all_stats`, which a rented database may not grant. One window remains, from PostgreSQL's design
+  and not reproduced: after the setting is set again, commits wait only once the checkpointer has read it.
+- **One host per connection attempt.** Drivers 42.7.11 to 42.7.15 share `connectTimeout` among a URL's
+  hosts, so a primary that drops SYNs left 1 ms for the standby, and the provider never came back. The
+  test missed it because a killed server refuses connections at once, and because loopback connects within
+  1 ms. It now fills the dead port's accept queue and adds a 4 ms round trip. A socket factory that
+  resets the timeout would be shorter, but takes the place of the operator's own factory. The same test
+  showed that `status` probed only the topology's `host`, and so called the provider unavailable for good.
 - **No pool library.** A pool blocks its callers and backs off while the server is down. A shard needs
   an immediate failure, and service within 3 s of the server's return.
 

@@ -34,11 +34,16 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Providers 0 and 1 are native, 2 is one server, and 3 a primary with a synchronous standby. */
+/**
+ * Providers 0 and 1 are native, 2 is one server with a statement of replicated storage, and 3 a
+ * primary with a synchronous standby.
+ */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PostgresqlProviderTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final String SINGLE = "p2-pg";
+  private static final String REPLICATED = "p3-pg";
+  private static final String STANDBY_NAMES = "synchronous_standby_names";
   private static final List<AutoCloseable> RESOURCES = new ArrayList<>();
 
   private static PostgresqlServer single;
@@ -61,8 +66,14 @@ class PostgresqlProviderTest {
                     .setPostgresqlProvider(2, PostgresqlServer.describeConnection(single.getPort()))
                     .setPostgresqlProvider(
                         3,
-                        PostgresqlServer.describeConnection(
-                            primary.getPort(), standby.getPort()))));
+                        new PostgresqlConnection(
+                            PostgresqlServer.formatUrl(primary.getPort(), standby.getPort())
+                                + "&socketFactory="
+                                + RemoteSocketFactory.class.getName(),
+                            PostgresqlServer.USER,
+                            "unused",
+                            null,
+                            null))));
     storage = addResource(new StorageClient(cluster.nodes, "g0"));
   }
 
@@ -75,7 +86,7 @@ class PostgresqlProviderTest {
 
   @Test
   void serverMeetsTheStorageContract() throws IOException {
-    waitForProbe(Response.Done.class);
+    waitForProbe(SINGLE, Response.Done.class);
     StorageContract.checkMember(storage, SINGLE);
   }
 
@@ -92,13 +103,80 @@ class PostgresqlProviderTest {
   }
 
   @Test
-  void promotedStandbyHasEveryAcknowledgedRecord() throws IOException {
+  @Order(Order.DEFAULT + 1)
+  void promotedStandbyHasEveryAcknowledgedRecord() throws IOException, SQLException {
     Map<String, byte[]> records = storeRecords("failover");
     primary.killProcesses();
+    addResource(new UnresponsivePort(primary.getPort()));
     standby.promoteStandby();
+    addResource(standby.startSynchronousStandby());
     records.putAll(storeRecords("promoted"));
     restartGateways();
     cluster.assertRecords(records);
+    cluster.runCli("status", "--wait", "60").assertSuccess();
+  }
+
+  @Test
+  void serverWithoutStandbyIsRefusedUnlessItsStorageIsReplicated() throws IOException {
+    Map<String, byte[]> records = storeRecords("unreplicated");
+    setConnection(null, null);
+    try (var client = new StorageClient(cluster.nodes, "g0")) {
+      assertThat(client.call(SINGLE, new Request.Probe()))
+          .isInstanceOfSatisfying(
+              Response.Unreachable.class,
+              refusal ->
+                  assertThat(refusal.reason()).contains(STANDBY_NAMES, "replicated_storage"));
+    } finally {
+      setConnection(null, true);
+    }
+    cluster.assertRecords(records);
+  }
+
+  @Test
+  void serverIsRefusedWhileItsStandbySettingIsEmpty() throws IOException, SQLException {
+    Map<String, byte[]> records = storeRecords("standby");
+    primary.setSetting(STANDBY_NAMES, "");
+    try {
+      assertThat(waitForProbe(REPLICATED, Response.Unreachable.class).reason())
+          .contains(STANDBY_NAMES);
+      assertThat(sendStore().getStatus()).isEqualTo(503);
+    } finally {
+      primary.setSetting(STANDBY_NAMES, "*");
+    }
+    cluster.assertRecords(records);
+  }
+
+  /** PostgreSQL reports success for a commit whose wait for the standby ends in either way. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER SYSTEM RESET synchronous_standby_names; SELECT pg_reload_conf()",
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+      })
+  void putIsNotAcknowledgedIfItStopsWaitingForTheStandby(String statements)
+      throws IOException, SQLException {
+    cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+    waitForProbe(REPLICATED, Response.Done.class);
+    standby.pauseProcesses();
+    try {
+      var response =
+          storage.send(
+              storage.getMember(REPLICATED),
+              StorageClient.createPut(new Random(statements.hashCode()), 8),
+              TIMEOUT);
+      String waitingQuery = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+      assertThat(Polling.waitUntil(TIMEOUT, () -> !queryColumn(primary, waitingQuery).isEmpty()))
+          .isTrue();
+      primary.executeSql(statements.split(";"));
+      assertThat(response.join())
+          .isInstanceOfSatisfying(
+              Response.Unreachable.class,
+              refusal -> assertThat(refusal.reason()).contains("not durable"));
+    } finally {
+      standby.resumeProcesses();
+      primary.setSetting(STANDBY_NAMES, "*");
+      cluster.restoreNodes();
+    }
   }
 
   @ParameterizedTest
@@ -106,7 +184,8 @@ class PostgresqlProviderTest {
   void serverIsRefusedWhileSettingIsOff(String setting) throws IOException, SQLException {
     single.setSetting(setting, "off");
     try {
-      assertThat(waitForProbe(Response.Unreachable.class).reason()).contains(setting + " = on");
+      assertThat(waitForProbe(SINGLE, Response.Unreachable.class).reason())
+          .contains(setting + " = on");
       assertThat(getStatus("absent")).isEqualTo(503);
       assertThat(Polling.waitUntil(TIMEOUT, () -> readGatewayLogs().contains(setting + " is off")))
           .isTrue();
@@ -123,21 +202,23 @@ class PostgresqlProviderTest {
     records.replaceAll((_, _) -> Arrays.copyOf(marker, 4000));
     cluster.storeRecords(records);
     String query = "SELECT label FROM vadelma_v1_shares";
-    List<String> oldLabels = queryColumn(query);
+    List<String> oldLabels = queryColumn(single, query);
     boolean isSwept =
         Polling.waitUntil(
             TIMEOUT.multipliedBy(2),
             () -> {
               cluster.storeRecords(records);
-              return !queryColumn(query).containsAll(oldLabels);
+              return !queryColumn(single, query).containsAll(oldLabels);
             });
     assertThat(isSwept).isTrue();
     cluster.assertRecords(records);
-    assertThat(queryColumn("SELECT DISTINCT length(share) FROM vadelma_v1_shares"))
+    assertThat(queryColumn(single, "SELECT DISTINCT length(share) FROM vadelma_v1_shares"))
         .containsExactly("4608");
-    assertThat(queryColumn(query + " WHERE position('Patient-Virtanen' IN share) > 0")).isEmpty();
-    var labels = queryColumn(query).stream().map(PostgresqlProviderTest::parseLabel).toList();
-    for (String other : List.of("p0-n0", "p3-pg")) {
+    assertThat(queryColumn(single, query + " WHERE position('Patient-Virtanen' IN share) > 0"))
+        .isEmpty();
+    var labels =
+        queryColumn(single, query).stream().map(PostgresqlProviderTest::parseLabel).toList();
+    for (String other : List.of("p0-n0", REPLICATED)) {
       assertThat(((Response.Shares) storage.call(other, new Request.Get(labels))).shares())
           .containsOnlyNulls();
     }
@@ -165,7 +246,7 @@ class PostgresqlProviderTest {
   @Test
   void serverNearItsCapacityRefusesStoresAndServesFetchesAndDeletes() throws IOException {
     Map<String, byte[]> records = storeRecords("capacity");
-    setCapacity(1L);
+    setConnection(1L, true);
     try {
       assertThat(Polling.waitUntil(TIMEOUT, () -> sendStore().getText().contains("disk_full")))
           .isTrue();
@@ -173,7 +254,7 @@ class PostgresqlProviderTest {
       cluster.client.delete("capacity/0");
       assertThat(cluster.client.get("capacity/0")).isEmpty();
     } finally {
-      setCapacity(null);
+      setConnection(null, true);
     }
     cluster.assertRecords(storeRecords("capacity"));
   }
@@ -218,13 +299,15 @@ class PostgresqlProviderTest {
     return cluster.client.send(0, ApiRequest.forRecord("PUT", "probe").withBody(new byte[1]));
   }
 
-  private static void setCapacity(@Nullable Long capacityMib) throws IOException {
+  private static void setConnection(@Nullable Long capacityMib, @Nullable Boolean replicatedStorage)
+      throws IOException {
     for (String name : cluster.nodes.getGatewayNames()) {
       var config = GatewayConfig.load(cluster.nodes.getNode(name).bundleDirectory());
       PostgresqlConnection current = config.readPostgresqlConnection(SINGLE);
       Json.writeFileDurably(
           config.postgresqlDirectory().resolve(SINGLE + ".json"),
-          new PostgresqlConnection(current.url(), current.user(), current.password(), capacityMib));
+          new PostgresqlConnection(
+              current.url(), current.user(), current.password(), capacityMib, replicatedStorage));
     }
   }
 
@@ -232,9 +315,10 @@ class PostgresqlProviderTest {
     return cluster.client.send(0, ApiRequest.of("GET", "/v1/records/" + id)).getStatus();
   }
 
-  private static <T extends Response> T waitForProbe(Class<T> type) throws IOException {
-    Polling.waitUntil(TIMEOUT, () -> type.isInstance(storage.call(SINGLE, new Request.Probe())));
-    return type.cast(storage.call(SINGLE, new Request.Probe()));
+  private static <T extends Response> T waitForProbe(String name, Class<T> type)
+      throws IOException {
+    Polling.waitUntil(TIMEOUT, () -> type.isInstance(storage.call(name, new Request.Probe())));
+    return type.cast(storage.call(name, new Request.Probe()));
   }
 
   private static String readGatewayLogs() throws IOException {
@@ -245,8 +329,8 @@ class PostgresqlProviderTest {
     return text.toString();
   }
 
-  private static List<String> queryColumn(String sql) throws IOException {
-    try (var connection = single.openConnection();
+  private static List<String> queryColumn(PostgresqlServer server, String sql) throws IOException {
+    try (var connection = server.openConnection();
         var rows = connection.createStatement().executeQuery(sql)) {
       var values = new ArrayList<String>();
       while (rows.next()) {

@@ -31,7 +31,7 @@ final class TopologyEditor {
         machine = '%1$s'
         host = '127.0.0.1'
         port = %d
-        postgresql = { url = '%s', user = '%s', password = '%s', capacity_mib = 10000 }
+        postgresql = { url = '%s', user = '%s', password = '%s', capacity_mib = 10000, replicated_storage = true }
         """
             .formatted(
                 name,

@@ -80,8 +80,8 @@ final class ClusterStartCommand implements Callable<Integer> {
       names = "--postgresql",
       paramLabel = "PROVIDER=FILE",
       description =
-          "Make provider 0 to 3 a running PostgreSQL server; FILE is JSON with url, user and"
-              + " password.")
+          "Make provider 0 to 3 a running PostgreSQL server; FILE is JSON with url, user,"
+              + " password and, if the server has no synchronous standby, replicated_storage.")
   private Map<Integer, Path> postgresqlFiles = new TreeMap<>();
 
   @Override

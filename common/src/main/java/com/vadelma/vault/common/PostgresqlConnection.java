@@ -7,9 +7,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param url a JDBC URL, with its TLS parameters
  * @param capacityMib the server's disk space for tables, which SQL cannot query; null for no limit
+ * @param replicatedStorage the operator's statement that the server's storage has every synced
+ *     write on a second machine; unless it is true, the server needs a synchronous standby
  */
 public record PostgresqlConnection(
-    String url, String user, String password, @Nullable Long capacityMib) {
+    String url,
+    String user,
+    String password,
+    @Nullable Long capacityMib,
+    @Nullable Boolean replicatedStorage) {
+  public boolean requiresStandby() {
+    return !Boolean.TRUE.equals(replicatedStorage);
+  }
+
   @Override
   public String toString() {
     return "PostgresqlConnection[user=" + user + "]";

@@ -38,6 +38,7 @@ final class ServerClient {
 
   private final String name;
   private final GatewayConfig config;
+  private final Connector connector = new Connector();
   private final AtomicLong nextMaintenanceNanos = new AtomicLong(System.nanoTime());
   private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_REQUESTS);
   private final Semaphore sessionPermits = new Semaphore(MAX_SESSIONS, true);
@@ -84,6 +85,7 @@ final class ServerClient {
       if (session == null) {
         session =
             Session.open(
+                connector,
                 config.readPostgresqlConnection(name),
                 config.shardSettings().erasureDeadlineSeconds(),
                 this::isLowOnSpace);

@@ -9,17 +9,16 @@ import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.protocol.Response.Reply;
 import java.sql.Array;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,23 +32,13 @@ import org.slf4j.LoggerFactory;
 final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
-  /** Parameters in the URL override these. */
-  private static final Map<String, String> DEFAULT_PROPERTIES =
-      Map.of(
-          "ApplicationName", "vadelma",
-          "sslmode", "verify-full",
-          "connectTimeout", "2",
-          "socketTimeout", "3",
-          "maxResultBuffer", "64M",
-          "prepareThreshold", "1",
-          "logServerErrorDetail", "false");
-
   private static final String DISK_FULL = "53100";
-  private static final String PRELUDE =
-      "SELECT (%s), (%s);"
-          .formatted(Statements.FIND_DURABILITY_PROBLEM, Statements.GET_INCARNATION);
+  private static final String NOT_DURABLE = "refused, because its commits are not durable: ";
 
   private final Connection connection;
+  private final String durabilityCheck;
+  private final String prelude;
+  private final String putAndCheck;
   private final double partitionSeconds;
   private final BooleanSupplier isLowOnSpace;
   private NodeState state = new NodeState(0, false);
@@ -59,27 +48,33 @@ final class Session {
   }
 
   private Session(
-      Connection connection, long erasureDeadlineSeconds, BooleanSupplier isLowOnSpace) {
+      Connection connection,
+      boolean requiresStandby,
+      long erasureDeadlineSeconds,
+      BooleanSupplier isLowOnSpace) {
     this.isLowOnSpace = isLowOnSpace;
     partitionSeconds = (double) erasureDeadlineSeconds / Statements.PARTITION_COUNT;
     this.connection = connection;
+    durabilityCheck = Statements.formatDurabilityCheck(requiresStandby);
+    prelude = "SELECT (%s), (%s);".formatted(durabilityCheck, Statements.GET_INCARNATION);
+    putAndCheck = prelude + "BEGIN;" + Statements.PUT + ";COMMIT;" + durabilityCheck;
   }
 
   /** Connects, refuses a server whose commits are not durable, and creates missing tables. */
   static Session open(
-      PostgresqlConnection settings, long erasureDeadlineSeconds, BooleanSupplier isLowOnSpace)
+      Connector connector,
+      PostgresqlConnection settings,
+      long erasureDeadlineSeconds,
+      BooleanSupplier isLowOnSpace)
       throws SQLException {
-    var properties = new Properties();
-    properties.putAll(DEFAULT_PROPERTIES);
-    properties.setProperty("user", settings.user());
-    properties.setProperty("password", settings.password());
     var session =
         new Session(
-            DriverManager.getConnection(settings.url(), properties),
+            connector.openConnection(settings),
+            settings.requiresStandby(),
             erasureDeadlineSeconds,
             isLowOnSpace);
     try (Statement statement = session.connection.createStatement()) {
-      checkDurability(statement.executeQuery(Statements.FIND_DURABILITY_PROBLEM));
+      checkDurability(statement.executeQuery(session.durabilityCheck));
       statement.execute(Statements.CONFIGURE_SESSION);
       statement.execute(Statements.CREATE_SCHEMA);
       session.executeUpdate("");
@@ -118,6 +113,9 @@ final class Session {
       };
     } catch (SQLException e) {
       if (DISK_FULL.equals(e.getSQLState())) {
+        try (Statement statement = connection.createStatement()) {
+          statement.execute("ROLLBACK");
+        }
         return new Response.Rejected(state, "the server's disk is full; add space");
       }
       throw e;
@@ -142,20 +140,37 @@ final class Session {
     }
   }
 
+  /**
+   * Stores the shares, and checks the settings again after the commit. A commit that waits for the
+   * standby also succeeds when the standby setting is cleared, and with a warning when the wait is
+   * cancelled.
+   */
   private Reply putShares(Request.Put put) throws SQLException {
     int shareBytes = put.shares().length / put.labels().size();
     byte[][] shares = new byte[put.labels().size()][];
     Arrays.setAll(
         shares,
         index -> Arrays.copyOfRange(put.shares(), index * shareBytes, (index + 1) * shareBytes));
-    return executeUpdate(
-        Statements.PUT,
-        partitionSeconds,
-        toUuid(put.extent()),
-        createArray(put.labels()),
-        shares,
-        put.owner(),
-        shareBytes);
+    try (PreparedStatement statement = connection.prepareStatement(putAndCheck)) {
+      executeStatement(
+          statement,
+          partitionSeconds,
+          toUuid(put.extent()),
+          createArray(put.labels()),
+          shares,
+          put.owner(),
+          shareBytes);
+      // The results of BEGIN, the insert and COMMIT precede that of the check.
+      for (int index = 0; index < 4; index++) {
+        statement.getMoreResults();
+      }
+      checkDurability(statement.getResultSet());
+      SQLWarning warning = statement.getWarnings();
+      if (warning != null) {
+        throw new SQLException(NOT_DURABLE + warning.getMessage());
+      }
+      return new Response.Done(state);
+    }
   }
 
   private Reply getShares(List<Label> labels) throws SQLException {
@@ -169,7 +184,7 @@ final class Session {
   }
 
   private Reply executeUpdate(String sql, Object... parameters) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(PRELUDE + sql)) {
+    try (PreparedStatement statement = connection.prepareStatement(prelude + sql)) {
       executeStatement(statement, parameters);
       return new Response.Done(state);
     }
@@ -177,7 +192,7 @@ final class Session {
 
   private <T> List<T> executeQuery(RowReader<T> reader, String sql, Object... parameters)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(PRELUDE + sql)) {
+    try (PreparedStatement statement = connection.prepareStatement(prelude + sql)) {
       executeStatement(statement, parameters);
       statement.getMoreResults();
       ResultSet rows = statement.getResultSet();
@@ -196,16 +211,16 @@ final class Session {
       statement.setObject(index + 1, parameters[index]);
     }
     statement.execute();
-    ResultSet prelude = statement.getResultSet();
-    checkDurability(prelude);
-    state = new NodeState(prelude.getLong(2), isLowOnSpace.getAsBoolean());
+    ResultSet result = statement.getResultSet();
+    checkDurability(result);
+    state = new NodeState(result.getLong(2), isLowOnSpace.getAsBoolean());
   }
 
   private static void checkDurability(ResultSet result) throws SQLException {
     result.next();
     String problem = result.getString(1);
     if (problem != null) {
-      throw new SQLException("refused, because its commits are not durable: " + problem);
+      throw new SQLException(NOT_DURABLE + problem);
     }
   }
 

@@ -11,11 +11,14 @@ final class Statements {
    */
   static final int PARTITION_COUNT = 8;
 
-  /** A plan made while a table was small would go on scanning all of it. */
+  /**
+   * A plan made while a table was small would go on scanning all of it. Warnings, and nothing below
+   * them, must reach the client, because a warning fails a put.
+   */
   static final String CONFIGURE_SESSION =
       """
       SET enable_seqscan = off; SET plan_cache_mode = force_generic_plan; SET jit = off;
-      SET default_transaction_isolation = 'read committed'
+      SET default_transaction_isolation = 'read committed'; SET client_min_messages = warning
       """;
 
   /**
@@ -52,26 +55,6 @@ final class Statements {
       END $$
       """
           .formatted(PARTITION_COUNT);
-
-  /** Returns why a commit would not be durable, or null. Settings can change at any reload. */
-  static final String FIND_DURABILITY_PROBLEM =
-      """
-      SELECT CASE
-        WHEN pg_is_in_recovery() THEN 'it is a standby; give the URL of the primary'
-        WHEN current_setting('fsync') <> 'on' THEN 'fsync is off; set fsync = on'
-        WHEN current_setting('full_page_writes') <> 'on'
-          THEN 'full_page_writes is off; set full_page_writes = on'
-        WHEN current_setting('synchronous_commit') = 'off'
-          THEN 'synchronous_commit is off; set synchronous_commit = on'
-        WHEN current_setting('synchronous_standby_names') <> ''
-            AND current_setting('synchronous_commit') NOT IN ('on', 'remote_apply')
-          THEN 'commits do not wait for the standby to flush; set synchronous_commit = on'
-        WHEN EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN (
-            SELECT to_regclass('vadelma_v1_extents')::oid UNION ALL
-            SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass('vadelma_v1_shares')))
-          THEN 'a table is unlogged; run ALTER TABLE ... SET LOGGED'
-      END
-      """;
 
   /** Changes with a restart, a failover, and when the tables are emptied or created again. */
   static final String GET_INCARNATION =
@@ -144,4 +127,32 @@ final class Statements {
           .formatted(PARTITION_COUNT);
 
   private Statements() {}
+
+  /**
+   * Returns a query for the reason why a commit would not be durable, which is null if there is
+   * none. Settings can change at any reload.
+   */
+  static String formatDurabilityCheck(boolean requiresStandby) {
+    return """
+    SELECT CASE
+      WHEN pg_is_in_recovery() THEN 'it is a standby; give the URL of the primary'
+      WHEN current_setting('fsync') <> 'on' THEN 'fsync is off; set fsync = on'
+      WHEN current_setting('full_page_writes') <> 'on'
+        THEN 'full_page_writes is off; set full_page_writes = on'
+      WHEN current_setting('synchronous_commit') = 'off'
+        THEN 'synchronous_commit is off; set synchronous_commit = on'
+      WHEN %b AND current_setting('synchronous_standby_names') = ''
+        THEN 'it has no synchronous standby; set synchronous_standby_names, or'
+          || ' replicated_storage = true in its postgresql settings if its storage is replicated'
+      WHEN current_setting('synchronous_standby_names') <> ''
+          AND current_setting('synchronous_commit') NOT IN ('on', 'remote_apply')
+        THEN 'commits do not wait for the standby to flush; set synchronous_commit = on'
+      WHEN EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN (
+          SELECT to_regclass('vadelma_v1_extents')::oid UNION ALL
+          SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass('vadelma_v1_shares')))
+        THEN 'a table is unlogged; run ALTER TABLE ... SET LOGGED'
+    END
+    """
+        .formatted(requiresStandby);
+  }
 }

@@ -10,6 +10,7 @@ import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.http.Reply;
 import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.PeerCaller;
+import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,7 +30,7 @@ public final class MembershipRoutes {
     this.membership = membership;
     replicaCount = config.replicaCount();
     dataPieces = config.shardSettings().dataPieces();
-    probe = new NodeProbe(tls);
+    probe = new NodeProbe(tls, new PostgresqlStorageTransport(config));
     inspector = new ClusterInspector(config, membership, caller, probe);
   }
 
@@ -83,6 +84,9 @@ public final class MembershipRoutes {
   }
 
   private static String describeUnreachable(String name) {
-    return "the new member " + name + " does not answer; start it from its bundle first";
+    return "the new member "
+        + name
+        + " does not answer; start it from its bundle first, or for a PostgreSQL server, read the"
+        + " cause in this gateway's log";
   }
 }

@@ -5,12 +5,17 @@ import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -21,27 +26,41 @@ import org.jspecify.annotations.Nullable;
  * Opens a new connection to a node, which shows that it runs and which certificate it presents now.
  * An established connection would still show the certificate from before a renewal. Blocks.
  */
-record NodeProbe(NodeTls tls) {
+record NodeProbe(NodeTls tls, StorageTransport postgresql) {
   private static final int TIMEOUT_MILLIS = 2000;
 
   /** {@code certificateExpiry} is null for PostgreSQL, whose certificate is not the cluster's. */
   record Result(@Nullable String certificateExpiry) {}
 
   Optional<Result> probeNode(StorageMember node) {
-    NodeIdentity identity = NodeIdentity.ofProviderNode(node.provider(), node.name());
-    return probeAddress(
-        node.host(), node.port(), node.kind() == StorageKind.NATIVE ? identity : null);
+    return node.kind() == StorageKind.POSTGRESQL
+        ? probePostgresql(node)
+        : probeAddress(
+            node.host(), node.port(), NodeIdentity.ofProviderNode(node.provider(), node.name()));
+  }
+
+  /** Sends a request, which follows a failover to another host and checks the server's settings. */
+  private Optional<Result> probePostgresql(StorageMember node) {
+    var response = new CompletableFuture<Response>();
+    postgresql.send(
+        node,
+        new Request.Probe(),
+        TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS),
+        response::complete);
+    return response.join() instanceof Response.Done
+        ? Optional.of(new Result(null))
+        : Optional.empty();
   }
 
   Optional<Result> probeGateway(GatewayMember gateway) {
     return probeAddress(gateway.host(), gateway.httpPort(), NodeIdentity.ofGateway(gateway.name()));
   }
 
-  private Optional<Result> probeAddress(String host, int port, @Nullable NodeIdentity expected) {
+  private Optional<Result> probeAddress(String host, int port, NodeIdentity expected) {
     try (var socket = new Socket()) {
       socket.connect(new InetSocketAddress(host, port), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      return Optional.of(new Result(expected == null ? null : fetchExpiry(socket, expected)));
+      return Optional.of(new Result(fetchExpiry(socket, expected)));
     } catch (IOException e) {
       return Optional.empty();
     }

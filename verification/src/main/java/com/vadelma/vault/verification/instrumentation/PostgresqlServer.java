@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class PostgresqlServer implements AutoCloseable {
   private static final Path INSTALLATIONS = Path.of("/usr/lib/postgresql");
   private static final String HOST = "127.0.0.1";
-  private static final String USER = "vadelma";
+  public static final String USER = "vadelma";
 
   // PostgreSQL refuses to run as root.
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
@@ -84,15 +84,19 @@ public final class PostgresqlServer implements AutoCloseable {
     return standby;
   }
 
-  /** Returns settings that reach whichever of the servers at {@code ports} is the primary. */
-  public static PostgresqlConnection describeConnection(int... ports) {
+  /**
+   * Returns settings for the server at {@code port}. They state replicated storage, so that it
+   * needs no standby.
+   */
+  public static PostgresqlConnection describeConnection(int port) {
+    return new PostgresqlConnection(formatUrl(port), USER, "unused", null, true);
+  }
+
+  /** Returns a URL that reaches whichever of the servers at {@code ports} is the primary. */
+  public static String formatUrl(int... ports) {
     String hosts =
         Arrays.stream(ports).mapToObj(port -> HOST + ":" + port).collect(Collectors.joining(","));
-    return new PostgresqlConnection(
-        "jdbc:postgresql://" + hosts + "/postgres?sslmode=disable&targetServerType=primary",
-        USER,
-        "unused",
-        null);
+    return "jdbc:postgresql://" + hosts + "/postgres?sslmode=disable&targetServerType=primary";
   }
 
   public int getPort() {
