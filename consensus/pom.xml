@@ -23,6 +23,12 @@
       <artifactId>ratis-server</artifactId>
       <version>${ratis.version}</version>
     </dependency>
+    <!-- Newer than the version that Ratis names, for the fixes in its shaded libraries. -->
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-thirdparty-misc</artifactId>
+      <version>1.1.2</version>
+    </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-metrics-default</artifactId>
