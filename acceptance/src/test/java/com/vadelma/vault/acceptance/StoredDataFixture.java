@@ -60,7 +60,7 @@ final class StoredDataFixture {
     runTar(
         directory,
         "--create --xz --sort=name --numeric-owner --owner=0 --group=0 cluster-id data audit"
-            + " authority/keyring* bundles/g*/keyring*",
+            + " vadelma-secrets authority/keyring bundles/g*/keyring*",
         archive);
   }
 

@@ -40,9 +40,13 @@ final class InitCommand implements Callable<Integer> {
         deployment.getBundleDirectory(""),
         deployment.getClusterFile());
     if (topology.keyring() == null) {
-      System.err.println(
-          "vadelma: the keyring's passphrase is in each gateway's bundle, beside the keyring;"
-              + " for production, set [keyring] in the topology");
+      System.out.printf(
+          """
+          No bundle holds the keyring's passphrase, %s.
+          Before step 3, copy its directory to BUNDLE/../.. on each gateway (/etc for /etc/vadelma/NAME).
+          Transfer and back it up apart from the bundles and the authority directory.
+          """,
+          deployment.getPassphraseFile());
     }
     return ExitCode.OK;
   }

@@ -167,8 +167,7 @@ final class BundleWriter {
     Path bundle = deployment.getBundleDirectory(gateway.name());
     KeyWrapping wrapping = topology.keyring();
     if (wrapping == null) {
-      copyIfAbsent(Deployment.PASSPHRASE_FILE, bundle);
-      wrapping = KeyWrapping.withPassphraseFile(Path.of(Deployment.PASSPHRASE_FILE));
+      wrapping = KeyWrapping.withPassphraseFile(bundle.relativize(deployment.getPassphraseFile()));
     }
     copyIfAbsent(Deployment.KEYRING_FILE, bundle);
     copyIfAbsent(Deployment.CREDENTIALS_FILE, bundle);
@@ -184,6 +183,10 @@ final class BundleWriter {
     }
     Json.writeFileDurably(
         bundle.resolve(GatewayConfig.FILE_NAME), createGatewayConfig(gateway, wrapping));
+    if (topology.keyring() == null) {
+      // Release 0.1.0 put a copy of the passphrase here.
+      DurableFiles.deleteRecursively(bundle.resolve(Deployment.PASSPHRASE_FILE));
+    }
     return new ClusterFile.Node(
         gateway.name(),
         "gateway",

@@ -28,12 +28,14 @@ import java.util.UUID;
  * topology.toml   the topology in use
  * cluster.json    for clients, with ca.pem and admin.token
  * authority/      the authorities' keys, the first keyring and credentials, deployment.json
- * bundles/NAME/   all that one node needs
+ * bundles/NAME/   all that one node needs, except the keyring's passphrase
+ * vadelma-secrets/  that passphrase, unless the topology sets [keyring]
  * </pre>
  */
 public final class Deployment {
   static final String KEYRING_FILE = "keyring";
   static final String PASSPHRASE_FILE = "keyring.passphrase";
+  private static final String PASSPHRASE_DIRECTORY = "vadelma-secrets";
   static final String CREDENTIALS_FILE = "credentials.json";
 
   private final Path directory;
@@ -93,6 +95,11 @@ public final class Deployment {
     return directory.resolve("bundles").resolve(nodeName);
   }
 
+  /** Returns the generated passphrase, which exists unless the topology sets {@code [keyring]}. */
+  public Path getPassphraseFile() {
+    return directory.resolve(PASSPHRASE_DIRECTORY).resolve(PASSPHRASE_FILE);
+  }
+
   public Topology readTopology() {
     return Topology.read(getTopologyFile());
   }
@@ -120,6 +127,7 @@ public final class Deployment {
     topology.nodes().forEach(node -> nodeNames.add(node.name()));
     Membership target = topology.toMembership(List.copyOf(nodeNames));
     state = state.withMembers(List.copyOf(nodeNames), state.membership());
+    migratePassphrase();
     Json.writeFileDurably(getStateFile(), state);
     Json.writeFileDurably(getClusterFile(), new BundleWriter(this, topology, state).writeBundles());
     return target;
@@ -165,6 +173,16 @@ public final class Deployment {
     Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
   }
 
+  /** Moves the passphrase that release 0.1.0 kept beside the first keyring. */
+  private void migratePassphrase() throws IOException {
+    Path oldFile = getAuthorityFile(PASSPHRASE_FILE);
+    if (Files.exists(oldFile) && readTopology().keyring() == null) {
+      createPrivateDirectory(directory.resolve(PASSPHRASE_DIRECTORY));
+      DurableFiles.writeAtomically(getPassphraseFile(), Files.readAllBytes(oldFile));
+      DurableFiles.deleteRecursively(oldFile);
+    }
+  }
+
   private Path getStateFile() {
     return getAuthorityFile("deployment.json");
   }
@@ -188,7 +206,8 @@ public final class Deployment {
 
     KeyWrapping wrapping = topology.keyring();
     if (wrapping == null) {
-      Path passphraseFile = getAuthorityFile(PASSPHRASE_FILE);
+      Path passphraseFile = getPassphraseFile();
+      createPrivateDirectory(directory.resolve(PASSPHRASE_DIRECTORY));
       DurableFiles.writeAtomically(passphraseFile, Credentials.generateToken(random) + "\n");
       wrapping = KeyWrapping.withPassphraseFile(passphraseFile);
     }

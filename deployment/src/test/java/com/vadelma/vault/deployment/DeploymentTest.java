@@ -1,5 +1,6 @@
 package com.vadelma.vault.deployment;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,9 +46,43 @@ class DeploymentTest {
   }
 
   @Test
-  void gatewayBundleWorksAfterItIsMoved() throws IOException {
-    Path bundle = Files.move(deployment.getBundleDirectory("g1"), directory.resolve("moved"));
+  void passphraseIsInNoDirectoryThatHoldsAKeyring() throws IOException {
+    GatewayConfig config = GatewayConfig.load(deployment.getBundleDirectory("g0"));
+    String passphrase = Files.readString(config.keyWrapping().passphraseFile()).strip();
+
+    for (Path root : List.of(deployment.getBundleDirectory(""), deployment.getAuthorityFile(""))) {
+      try (var files = Files.walk(root)) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          assertThat(Files.readString(file, ISO_8859_1).contains(passphrase))
+              .as("%s holds the passphrase", file)
+              .isFalse();
+        }
+      }
+    }
+  }
+
+  @Test
+  void passphraseOfTheFirstReleaseIsMovedOutOfTheBundles() throws IOException {
+    Path oldFile = deployment.getAuthorityFile(Deployment.PASSPHRASE_FILE);
+    Files.move(deployment.getPassphraseFile(), oldFile);
+    Files.copy(oldFile, deployment.getBundleDirectory("g0").resolve(Deployment.PASSPHRASE_FILE));
+
+    deployment.writeBundles();
+
+    passphraseIsInNoDirectoryThatHoldsAKeyring();
+    gatewayBundleWorksAfterItIsMovedAndGetsThePassphrase();
+  }
+
+  @Test
+  void gatewayBundleWorksAfterItIsMovedAndGetsThePassphrase() throws IOException {
+    Path parent = Files.createDirectories(directory.resolve("etc/vadelma"));
+    Path bundle = Files.move(deployment.getBundleDirectory("g1"), parent.resolve("g1"));
     GatewayConfig config = GatewayConfig.load(bundle);
+    assertThatThrownBy(() -> config.keyWrapping().readSecret(config.keyringFile()))
+        .hasMessageContaining("etc/vadelma-secrets/keyring.passphrase")
+        .hasMessageContaining("docs/keys.md");
+    Files.move(
+        deployment.getPassphraseFile().getParent(), directory.resolve("etc/vadelma-secrets"));
 
     byte[] keyring = config.keyWrapping().readSecret(config.keyringFile());
     assertThat(Keyring.fromBytes(keyring).getCurrentGeneration()).isEqualTo(1);
