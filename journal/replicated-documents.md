@@ -26,6 +26,18 @@ must never be lost, and no page may be sealed with a key that exists on one disk
 - Unknown JSON keys were ignored, so a misspelt `id_prefix` would have issued a credential for all
   records. Admin requests now refuse them.
 
-A bundle restored from an old backup is an acceptor that has forgotten its promises. That is safe
-while the other gateways are up, because it catches up from them; it is not tested together with a
-second failure.
+## A restored bundle
+
+A bundle restored from an old backup is an acceptor that has forgotten its votes. We first assumed
+that it would catch up in time. `KeyringReplicationTest` showed the case in which it does not: g0 and
+g1 choose generation 2, g1 is rolled back, g0 goes down, and g1 and g2 choose another secret for
+generation 2. Both keyrings have one version, so the pulls never reconcile them.
+
+| Option | Verdict |
+| --- | --- |
+| Every gateway must vote on a keyring change | No rotation while a gateway is down, and the credentials keep the fault. |
+| Catch up from the pulls | They carry only committed values. A value can be committed, and used, at the rolled-back gateway alone. |
+| Adopt the peers' promises and proposals before voting | Chosen. It is the Raft vote floor's rule, and shares its override. |
+
+Reads are not covered: in the case above, g1 and g2 treat their old credentials as current until g0
+returns. With three gateways the vote floor keeps their shards from serving meanwhile.

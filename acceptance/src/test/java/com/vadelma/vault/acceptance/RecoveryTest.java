@@ -4,16 +4,21 @@ import static com.vadelma.vault.acceptance.TestCluster.runRecover;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.VaultException;
+import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Grant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Destroys every gateway's disk under load, and restores the store from keys and providers. */
 class RecoveryTest {
@@ -107,6 +113,91 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  void savedBundlesRecoverDeletesAndRevocationsOrReportAMissingKey(@TempDir Path saved)
+      throws Exception {
+    try (var cluster = TestCluster.start(TestCluster.createOptions().setShardCount(2))) {
+      Map<String, byte[]> records = TestCluster.generateRecords("old", 100, 2000, 1);
+      cluster.storeRecords(records);
+      String revokedToken = issueToken(cluster, "revoked");
+      copyDocuments(getBundle(cluster, "g0"), saved.resolve("before-rotation"));
+      cluster.runCli("keys", "rotate").assertSuccess();
+      copyDocuments(getBundle(cluster, "g0"), saved.resolve("before-activation"));
+      KeyRotationTest.activateKeys(cluster, "g0").assertSuccess();
+      cluster.runCli("keys", "retire", "--wait").assertSuccess();
+      String laterToken = issueToken(cluster, "later");
+      List<String> removedIds = records.keySet().stream().limit(40).toList();
+      TestCluster.runForEachId(removedIds, cluster.client::deleteAsync);
+      removedIds.forEach(records::remove);
+      cluster.nodes.killNodes(cluster.nodes.getProviderNodeNames(0));
+      cluster.client.call(ApiRequest.of("DELETE", "/v1/admin/credentials/revoked"));
+      cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+      for (String name : cluster.nodes.getProviderNodeNames(0)) {
+        cluster.nodes.startNode(name);
+      }
+      for (String name : cluster.nodes.getProviderNodeNames(0)) {
+        cluster.nodes.waitUntilListening(name);
+      }
+
+      restoreGateways(cluster, saved.resolve("before-rotation"));
+      CommandResult outdated = runRecover(cluster.nodes).assertExitCode(1);
+      assertThat(outdated.errorText()).contains("keyring's generations [1]");
+      assertThat(outdated.getText()).doesNotContain("no delete");
+
+      restoreGateways(cluster, saved.resolve("before-activation"));
+      runRecover(cluster.nodes).assertSuccess();
+      cluster.nodes.startAll();
+      cluster.assertRecords(records);
+      removedIds.forEach(id -> assertThat(cluster.client.get(id)).isEmpty());
+      assertThat(cluster.runCli("keys", "status").getText()).contains("in use: 2");
+      for (int gateway = 0; gateway < cluster.nodes.getGatewayNames().size(); gateway++) {
+        assertThat(fetchStatusCode(cluster, gateway, revokedToken)).isEqualTo(401);
+        assertThat(fetchStatusCode(cluster, gateway, laterToken)).isEqualTo(200);
+      }
+    }
+  }
+
+  private static String issueToken(TestCluster cluster, String name) {
+    byte[] grant = Json.toBytes(new Grant(name, EnumSet.of(Right.READ, Right.WRITE), null, 0));
+    return cluster
+        .client
+        .call(ApiRequest.of("POST", "/v1/admin/credentials").withBody(grant))
+        .parseJson()
+        .get("token")
+        .asText();
+  }
+
+  private static int fetchStatusCode(TestCluster cluster, int gateway, String token) {
+    ApiRequest request = ApiRequest.of("GET", "/v1/records/old/99");
+    return cluster
+        .client
+        .send(gateway, request.withHeader("Authorization", "Bearer " + token))
+        .getStatus();
+  }
+
+  private static Path getBundle(TestCluster cluster, String gatewayName) {
+    return cluster.nodes.getNode(gatewayName).bundleDirectory();
+  }
+
+  /** Leaves each gateway with an empty disk and the documents in {@code savedDirectory}. */
+  private static void restoreGateways(TestCluster cluster, Path savedDirectory) throws IOException {
+    for (String name : cluster.nodes.getGatewayNames()) {
+      DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name));
+      copyDocuments(savedDirectory, getBundle(cluster, name));
+    }
+  }
+
+  private static void copyDocuments(Path source, Path target) throws IOException {
+    Files.createDirectories(target);
+    for (String name :
+        List.of("keyring", "keyring.ballot", "credentials.json", "credentials.json.ballot")) {
+      Files.deleteIfExists(target.resolve(name));
+      if (Files.exists(source.resolve(name))) {
+        Files.copy(source.resolve(name), target.resolve(name));
+      }
+    }
+  }
+
   private static void restartSecondGatewayWithOverride(TestCluster cluster) throws IOException {
     cluster.nodes.killNodes(List.of("g1", "g2"));
     List<String> override =
@@ -128,6 +219,7 @@ class RecoveryTest {
         .isTrue();
     TestCluster.runVadelma(new byte[0], override).assertSuccess();
     cluster.nodes.waitUntilReady(Duration.ofMinutes(2));
+    issueToken(cluster, "after-override");
   }
 
   private void destroyGatewaysUnderLoad(TestCluster cluster) throws IOException {

@@ -19,7 +19,7 @@ class StoredDataFixtureWriter {
       cluster.storeRecords(TestCluster.generateRecords("Patient", 8, 100, 3));
       cluster.storeRecords(TestCluster.generateRecords("Binary", 2, 1000, 4));
       // The archive then holds records under two key generations.
-      cluster.runCli("keys", "rotate").assertSuccess();
+      KeyRotationTest.rotateKeys(cluster);
       cluster.storeRecords(StoredDataFixture.generateRecords());
       cluster.client.delete(StoredDataFixture.DELETED_ID);
       deleteThroughHedge(cluster);

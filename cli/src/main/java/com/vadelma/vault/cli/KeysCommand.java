@@ -2,20 +2,26 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.VaultException;
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.gateway.endpoints.KeyRoutes.Activation;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes.KeyStatus;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "keys", description = "Rotate and retire the keys of a running cluster.")
 final class KeysCommand {
   private static final String PATH = "/v1/admin/keys";
   private static final String RETIRE_PATH = PATH + "/retire";
+  private static final int MAX_KEYRING_BYTES = 1 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   @Command(name = "status", description = "Show the key generations and what still needs old ones.")
@@ -23,10 +29,33 @@ final class KeysCommand {
     printStatus(requestStatus(cluster, "GET", PATH));
   }
 
-  @Command(name = "rotate", description = "Add a key generation. The sweep moves all data to it.")
+  @Command(
+      name = "rotate",
+      description = "Add a key generation, which is unused until it is activated.")
   void rotateKeys(@Mixin ClusterOption cluster) throws IOException {
     printStatus(requestStatus(cluster, "POST", PATH + "/rotate"));
-    System.out.println("Back up a gateway's keyring file now: recovery needs the new generation.");
+    System.out.println(
+        "The new generation is not in use yet. Copy the file 'keyring' from a running gateway's"
+            + " bundle to your backup, then run 'vadelma keys activate COPY'.");
+  }
+
+  @Command(
+      name = "activate",
+      description = "Start using the new generation. The sweep moves all data to it.")
+  void activateKeys(
+      @Parameters(
+              paramLabel = "SAVED_KEYRING",
+              description = "Your copy of a gateway's keyring file, made after 'keys rotate'.")
+          Path savedKeyring,
+      @Mixin ClusterOption cluster)
+      throws IOException {
+    if (Files.size(savedKeyring) > MAX_KEYRING_BYTES || !Files.isRegularFile(savedKeyring)) {
+      throw new ConfigException(
+          savedKeyring
+              + " is not a keyring; give a copy of the file 'keyring' of a gateway's bundle");
+    }
+    byte[] body = Json.toBytes(new Activation(Files.readAllBytes(savedKeyring)));
+    printStatus(requestStatus(cluster, ApiRequest.of("POST", PATH + "/activate").withBody(body)));
   }
 
   @Command(name = "retire", description = "Destroy the old key generations that nothing needs.")
@@ -58,6 +87,11 @@ final class KeysCommand {
       if (status.generations().size() == 1) {
         return status;
       }
+      if (hasPendingGeneration(status)) {
+        throw new ConfigException(
+            "key generation %d is pending; save a gateway's keyring file, and run 'vadelma keys activate COPY' first"
+                .formatted(status.generations().getLast()));
+      }
       if (!status.obstacles().isEmpty() && !status.obstacles().equals(reported)) {
         reported = status.obstacles();
         System.err.println("Waiting: " + String.join("; ", reported));
@@ -68,11 +102,21 @@ final class KeysCommand {
 
   private static KeyStatus requestStatus(ClusterOption cluster, String method, String path)
       throws IOException {
-    return Json.fromBytes(cluster.callApi(ApiRequest.of(method, path)).getBody(), KeyStatus.class);
+    return requestStatus(cluster, ApiRequest.of(method, path));
+  }
+
+  private static KeyStatus requestStatus(ClusterOption cluster, ApiRequest request)
+      throws IOException {
+    return Json.fromBytes(cluster.callApi(request).getBody(), KeyStatus.class);
+  }
+
+  private static boolean hasPendingGeneration(KeyStatus status) {
+    return status.currentGeneration() < status.generations().getLast();
   }
 
   private static void printStatus(KeyStatus status) {
     System.out.println("Key generations: " + status.generations());
+    System.out.println("Generation in use: " + status.currentGeneration());
     System.out.println("Oldest generation still needed: " + status.oldestNeededGeneration());
     status.obstacles().forEach(obstacle -> System.out.println("  " + obstacle));
   }

@@ -57,8 +57,6 @@ final class RecoverCommand implements Callable<Integer> {
     String lossWindow;
     if (!restored.damage().isEmpty()) {
       lossWindow = "unknown, because " + String.join("; ", restored.damage());
-    } else if (restored.backupTime() == null) {
-      lossWindow = "none; the shard was never used";
     } else {
       lossWindow =
           "under 1 s of stores acknowledged after " + restored.backupTime() + ", and no delete";

@@ -36,7 +36,7 @@ public record KeyWrapping(
 
   /** Returns the secret in {@code file}; throws ConfigException if it cannot be unwrapped. */
   public byte[] readSecret(Path file) throws IOException {
-    return unwrapSecret(Files.readAllBytes(file), file);
+    return unwrapSecret(Files.readAllBytes(file), file.toString());
   }
 
   /** Wraps {@code secret}, checks that it unwraps, and replaces {@code file} atomically. */
@@ -45,13 +45,15 @@ public record KeyWrapping(
         passphraseFile != null
             ? PassphraseCipher.encrypt(readPassphrase(passphraseFile), secret)
             : runCommand(Objects.requireNonNull(wrapCommand), secret);
-    if (passphraseFile == null && !MessageDigest.isEqual(secret, unwrapSecret(wrapped, file))) {
+    if (passphraseFile == null
+        && !MessageDigest.isEqual(secret, unwrapSecret(wrapped, file.toString()))) {
       throw new ConfigException("unwrap_command does not reverse wrap_command; fix the commands");
     }
     DurableFiles.writeAtomically(file, wrapped);
   }
 
-  private byte[] unwrapSecret(byte[] wrapped, Path file) throws IOException {
+  /** Like {@link #readSecret}, for bytes that error messages call {@code sourceName}. */
+  public byte[] unwrapSecret(byte[] wrapped, String sourceName) throws IOException {
     if (passphraseFile == null) {
       return runCommand(Objects.requireNonNull(unwrapCommand), wrapped);
     }
@@ -60,10 +62,14 @@ public record KeyWrapping(
             () ->
                 new ConfigException(
                     "the passphrase in %s does not open %s; check the passphrase, or restore the file"
-                        .formatted(passphraseFile, file)));
+                        .formatted(passphraseFile, sourceName)));
   }
 
   private static char[] readPassphrase(Path file) {
+    if (Files.notExists(file)) {
+      throw new ConfigException(
+          file + " does not exist; install the keyring's passphrase there (see docs/keys.md)");
+    }
     String passphrase = ConfigFiles.readText(file).strip();
     if (passphrase.isEmpty()) {
       throw new ConfigException(file + " is empty; write the keyring's passphrase into it");

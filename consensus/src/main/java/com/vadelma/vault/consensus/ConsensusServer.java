@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -37,6 +38,7 @@ public final class ConsensusServer implements AutoCloseable {
   private final PeerNetwork network;
   private final PeerMonitor monitor;
   private final Map<Integer, GroupMember> groups = new ConcurrentHashMap<>();
+  private final List<Runnable> overrideListeners = new CopyOnWriteArrayList<>();
   private final Thread thread;
   private volatile boolean isDraining;
   private volatile boolean isClosed;
@@ -61,6 +63,11 @@ public final class ConsensusServer implements AutoCloseable {
   /** Binds the Raft port and returns; the groups load and elect leaders in the background. */
   public static ConsensusServer start(ConsensusConfig config, ReplicaHost host) throws IOException {
     return new ConsensusServer(config, host);
+  }
+
+  /** Runs {@code listener} at each {@link #overrideVoteFloor}. It must not block. */
+  public void addOverrideListener(Runnable listener) {
+    overrideListeners.add(listener);
   }
 
   /**
@@ -141,6 +148,7 @@ public final class ConsensusServer implements AutoCloseable {
         updateGroups();
         if (Files.deleteIfExists(config.directory().resolve(OVERRIDE_FILE))) {
           groups.values().forEach(GroupMember::overrideVoteFloor);
+          overrideListeners.forEach(Runnable::run);
         }
         Thread.sleep(TICK_INTERVAL);
       }

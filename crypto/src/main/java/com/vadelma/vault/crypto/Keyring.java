@@ -136,6 +136,14 @@ public final class Keyring {
     return new Keyring(indexSecret, new TreeMap<>(generations.tailMap(firstKept, true)), isPending);
   }
 
+  /**
+   * Returns a keyring without generations, for keyed hashes only. Whatever outlives a retirement
+   * must hold this instead of the whole keyring.
+   */
+  public Keyring retainIndexSecretOnly() {
+    return new Keyring(indexSecret, new TreeMap<>(), false);
+  }
+
   SecretKey deriveIndexKey(String purpose, String algorithm) {
     return deriveKey(indexSecret, purpose, algorithm);
   }

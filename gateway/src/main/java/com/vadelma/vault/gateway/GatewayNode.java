@@ -4,6 +4,8 @@ import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.ConsensusServer;
+import com.vadelma.vault.gateway.documents.CredentialBackup;
+import com.vadelma.vault.gateway.documents.CredentialBackupUpdater;
 import com.vadelma.vault.gateway.http.HttpServer;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
 import java.io.IOException;
@@ -31,6 +33,12 @@ public final class GatewayNode implements AutoCloseable {
         new FrontEnd(config, MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()), resources);
     var storageLoops = resources.addStorageLoops();
     var host = resources.add(new ShardHost(config, instrumentation, frontEnd, storageLoops));
+    var credentialBackup =
+        new CredentialBackup(
+            frontEnd.getDocuments().getKeyring().get(),
+            config.shardSettings(),
+            resources.addStorageTransport(config, storageLoops, frontEnd.getTls()));
+    resources.add(new CredentialBackupUpdater(frontEnd.getDocuments(), credentialBackup));
     var consensusConfig =
         instrumentation
             .consensusDecorator()
@@ -38,6 +46,7 @@ public final class GatewayNode implements AutoCloseable {
                 new ConsensusConfig(
                     config, frontEnd.getDocuments().getMembership(), frontEnd.getTls()));
     consensus = resources.add(ConsensusServer.start(consensusConfig, host));
+    consensus.addOverrideListener(frontEnd.getDocuments()::overrideVoteFloor);
     frontEnd.startListening(consensus::getStatus);
     LOG.info("Gateway {} listens on {}:{}", config.name(), config.host(), config.httpPort());
   }

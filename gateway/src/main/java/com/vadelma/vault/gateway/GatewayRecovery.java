@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
@@ -11,8 +12,8 @@ import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupSeeder;
 import com.vadelma.vault.consensus.Placement;
 import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
-import com.vadelma.vault.protocol.NettyStorageTransport;
+import com.vadelma.vault.gateway.documents.CredentialBackup;
+import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.BackupRestorer;
 import com.vadelma.vault.shard.BackupRestorer.RestoredShard;
 import java.io.IOException;
@@ -49,7 +50,8 @@ public final class GatewayRecovery {
 
   /**
    * Restores at each gateway the shards of which it is the preferred leader, and prepares its other
-   * replicas to be refilled. No Raft state changes unless every backup could be read.
+   * replicas to be refilled. Brings each bundle's credentials up to date. No Raft state changes
+   * unless every backup could be read.
    *
    * @param listener told of each restored shard
    */
@@ -90,14 +92,11 @@ public final class GatewayRecovery {
                 + " which renames it");
       }
       Keyring keyring = Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
-      var transport =
-          resources
-              .add(new PostgresqlStorageTransport(config))
-              .combineWith(
-                  resources.add(
-                      new NettyStorageTransport(
-                          resources.addStorageLoops(),
-                          NodeTls.load(config.tlsDirectory(), config.dataDirectory()))));
+      StorageTransport transport =
+          resources.addStorageTransport(
+              config,
+              resources.addStorageLoops(),
+              NodeTls.load(config.tlsDirectory(), config.dataDirectory()));
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
         if (Placement.selectMembers(membership, shard, config.shardCount(), config.replicaCount())
@@ -115,6 +114,14 @@ public final class GatewayRecovery {
           listener.accept(shard, result);
         }
       }
+      updateCredentials(config, keyring, membership, transport);
+      if (restored.values().stream()
+          .anyMatch(result -> result.keyGeneration() > keyring.getCurrentGeneration())) {
+        // The keyring was saved before its pending generation was activated.
+        config
+            .keyWrapping()
+            .writeSecretDurably(config.keyringFile(), keyring.activateNewestGeneration().toBytes());
+      }
       List<MemberSeed> seeds = new ArrayList<>();
       for (int shard : shards) {
         List<String> members =
@@ -125,6 +132,15 @@ public final class GatewayRecovery {
       }
       return seeds;
     }
+  }
+
+  /** Replaces the bundle's credentials by newer ones, which may lack revoked tokens. */
+  private static void updateCredentials(
+      GatewayConfig config, Keyring keyring, Membership membership, StorageTransport transport)
+      throws IOException {
+    new CredentialBackup(keyring, config.shardSettings(), transport)
+        .readNewestCredentials(Credentials.read(config.credentialsFile()), membership)
+        .writeDurably(config.credentialsFile());
   }
 
   private static List<Integer> selectShards(GatewayConfig config, Options options) {

@@ -1,8 +1,13 @@
 package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.EventLoopScheduler;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.EventLoops;
+import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
+import com.vadelma.vault.protocol.NettyStorageTransport;
+import com.vadelma.vault.protocol.StorageTransport;
 import io.netty.channel.EventLoopGroup;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -42,6 +47,12 @@ final class Resources implements AutoCloseable {
   EventLoopGroup addStorageLoops() {
     int threadCount = getThreadCount("storage", MAX_DEFAULT_STORAGE_THREADS);
     return addGroup(EventLoops.createGroup("storage", threadCount), QUIET_PERIOD_MILLIS);
+  }
+
+  /** Returns a transport, with connections of its own, to the members of every kind. */
+  StorageTransport addStorageTransport(GatewayConfig config, EventLoopGroup loops, NodeTls tls) {
+    return add(new PostgresqlStorageTransport(config))
+        .combineWith(add(new NettyStorageTransport(loops, tls)));
   }
 
   Scheduler addThread(String name) {

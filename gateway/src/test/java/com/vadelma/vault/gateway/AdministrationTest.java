@@ -3,8 +3,6 @@ package com.vadelma.vault.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Credentials;
-import com.vadelma.vault.common.GatewayConfig;
-import com.vadelma.vault.crypto.Keyring;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -128,23 +126,19 @@ class AdministrationTest extends FakeClusterTestBase {
   void keyIsRetiredOnlyWhenNoShardAndNoAbsentGatewayMayNeedIt() throws IOException {
     cluster.stopGateway(2);
     assertThat(cluster.send(createPost(0, "keys/rotate", "")).statusCode()).isEqualTo(200);
+    assertThat(cluster.activateKeys(0, cluster.readKeyringFile(0)).statusCode()).isEqualTo(200);
     cluster.store.oldestKeyGeneration = 2;
     assertProblem(cluster.send(createPost(0, "keys/retire", "")), 409, "conflict");
 
     cluster.store.oldestKeyGeneration = 1;
     cluster.startGateway(2);
     cluster.waitUntilReady();
-    assertThat(readKeyring(2).getGenerations()).containsExactlyInAnyOrder(1, 2);
+    assertThat(cluster.readKeyring(2).getGenerations()).containsExactlyInAnyOrder(1, 2);
     assertProblem(cluster.send(createPost(0, "keys/retire", "")), 409, "conflict");
 
     cluster.store.oldestKeyGeneration = 2;
     FakeCluster.waitUntil(() -> cluster.send(createPost(0, "keys/retire", "")).statusCode() == 200);
-    assertThat(readKeyring(1).getGenerations()).containsExactly(2);
-  }
-
-  private Keyring readKeyring(int gateway) throws IOException {
-    GatewayConfig config = cluster.getConfig(gateway);
-    return Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
+    assertThat(cluster.readKeyring(1).getGenerations()).containsExactly(2);
   }
 
   @Test

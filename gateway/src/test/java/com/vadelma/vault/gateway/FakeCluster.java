@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.PemFiles;
+import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.gateway.endpoints.KeyRoutes;
 import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
 import java.io.IOException;
@@ -16,6 +19,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -59,6 +63,22 @@ final class FakeCluster implements AutoCloseable {
 
   GatewayConfig getConfig(int gateway) {
     return GatewayConfig.load(getBundle("g" + gateway));
+  }
+
+  byte[] readKeyringFile(int gateway) throws IOException {
+    return Files.readAllBytes(getConfig(gateway).keyringFile());
+  }
+
+  Keyring readKeyring(int gateway) throws IOException {
+    GatewayConfig config = getConfig(gateway);
+    return Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
+  }
+
+  HttpResponse<byte[]> activateKeys(int gateway, byte[] savedKeyring) throws IOException {
+    byte[] body = Json.toBytes(new KeyRoutes.Activation(savedKeyring));
+    return send(
+        createRequest(gateway, "/v1/admin/keys/activate")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body)));
   }
 
   Path getBundle(String nodeName) {

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.documents;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.KeyWrapping;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.MembershipFile;
@@ -42,6 +43,7 @@ public final class ClusterDocuments implements AutoCloseable {
       new PeerMethod<>("documents.pull", KnownVersions.class, NewerValues.class);
 
   private final String gatewayName;
+  private final KeyWrapping keyWrapping;
   private final ReplicatedDocument<Membership> membership;
   private final ReplicatedDocument<Credentials> credentials;
   private final ReplicatedDocument<Keyring> keyring;
@@ -51,11 +53,13 @@ public final class ClusterDocuments implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("documents").daemon().factory());
+  private final AcceptorCatchUp catchUp;
   private volatile @Nullable PeerCaller caller;
 
   /** Reads the documents from the bundle and serves them to other gateways. */
   public ClusterDocuments(GatewayConfig config, CallHandlers handlers) throws IOException {
     gatewayName = config.name();
+    keyWrapping = config.keyWrapping();
     var membershipFormat =
         new JsonFormat<>(
             "membership",
@@ -77,13 +81,24 @@ public final class ClusterDocuments implements AutoCloseable {
     credentials = new ReplicatedDocument<>(credentialsFormat, handlers, this::getQuorum);
     keyring = new ReplicatedDocument<>(keyringFormat, handlers, this::getQuorum);
     documents = List.of(membership, credentials, keyring);
+    catchUp =
+        new AcceptorCatchUp(
+            documents,
+            this::getQuorum,
+            peer -> pulls.hasPullSince(peer, System.nanoTime() - 4 * PULL_INTERVAL_NANOS));
     handlers.addHandler(PULL, this::collectNewerValues);
   }
 
   public void startReplication(PeerCaller peerCaller) {
     caller = peerCaller;
+    catchUp.start();
     PeriodicTasks.scheduleRepeating(
         timer, TICK_MILLIS, this::pullFromPeers, EventLoopScheduler::haltProcess);
+  }
+
+  /** Lets this gateway vote on changes although it has heard from only a majority. */
+  public void overrideVoteFloor() {
+    catchUp.overrideQuorum();
   }
 
   /** Change at most one gateway at a time, so that consecutive majorities overlap. */
@@ -97,6 +112,11 @@ public final class ClusterDocuments implements AutoCloseable {
 
   public ReplicatedDocument<Keyring> getKeyring() {
     return keyring;
+  }
+
+  /** Opens a copy of a gateway's keyring file; see {@link KeyWrapping#unwrapSecret}. */
+  public Keyring unwrapKeyring(byte[] wrapped) throws IOException {
+    return Keyring.fromBytes(keyWrapping.unwrapSecret(wrapped, "the saved keyring"));
   }
 
   /** Returns whether this gateway holds every change that was acknowledged over 5 s ago. */
@@ -158,5 +178,6 @@ public final class ClusterDocuments implements AutoCloseable {
   @Override
   public synchronized void close() {
     timer.shutdownNow();
+    catchUp.close();
   }
 }

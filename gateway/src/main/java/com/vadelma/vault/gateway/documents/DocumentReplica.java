@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One gateway's copy of a document: the committed value, and a Paxos acceptor for the next one. The
  * acceptor's state is JSON in {@code FILE.ballot}. Each method returns once its effect is durable.
+ * The acceptor neither promises nor accepts before {@link #startVoting}.
  */
 final class DocumentReplica<T> {
   private static final int FORMAT_VERSION = 1;
@@ -35,6 +36,7 @@ final class DocumentReplica<T> {
   private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
   private volatile T committed;
   private AcceptorState state = new AcceptorState(FORMAT_VERSION, 0, null);
+  private boolean isVoting;
 
   DocumentReplica(DocumentFormat<T> format) throws IOException {
     this.format = format;
@@ -60,13 +62,17 @@ final class DocumentReplica<T> {
   }
 
   synchronized Vote promiseBallot(long ballot) throws IOException {
-    if (ballot > state.promisedBallot()) {
+    if (isVoting && ballot > state.promisedBallot()) {
       saveState(ballot, state.accepted());
     }
     return createVote();
   }
 
   synchronized Vote acceptProposal(Proposal proposal) throws IOException {
+    if (!isVoting) {
+      // A vote would count as agreement if the ballot was promised before the start.
+      throw new IOException("the " + format.getName() + " acceptor has not caught up");
+    }
     if (proposal.ballot() >= state.promisedBallot()) {
       saveState(proposal.ballot(), proposal);
     }
@@ -82,13 +88,34 @@ final class DocumentReplica<T> {
     format.writeValueDurably(value);
     committed = value;
     listeners.forEach(listener -> listener.accept(value));
-    Proposal accepted = state.accepted();
-    if (accepted != null
-        && format.getVersion(format.decode(accepted.value())) < format.getVersion(value)) {
-      // An outdated proposal must not keep a retired key on disk.
-      saveState(state.promisedBallot(), new Proposal(accepted.ballot(), encoded));
+    if (isOutdated(state.accepted())) {
+      saveState(state.promisedBallot(), state.accepted());
     }
     return true;
+  }
+
+  /** Takes over whatever is newer in another acceptor's state. */
+  synchronized void adoptVote(Vote vote) throws IOException {
+    commitValue(vote.committed());
+    boolean hasNewerProposal = getBallot(vote.accepted()) > getBallot(state.accepted());
+    if (hasNewerProposal || vote.promisedBallot() > state.promisedBallot()) {
+      saveState(
+          Math.max(vote.promisedBallot(), state.promisedBallot()),
+          hasNewerProposal ? vote.accepted() : state.accepted());
+    }
+  }
+
+  synchronized void startVoting() {
+    isVoting = true;
+  }
+
+  private static long getBallot(@Nullable Proposal proposal) {
+    return proposal == null ? 0 : proposal.ballot();
+  }
+
+  private boolean isOutdated(@Nullable Proposal proposal) {
+    return proposal != null
+        && format.getVersion(format.decode(proposal.value())) < format.getVersion(committed);
   }
 
   private Vote createVote() {
@@ -96,7 +123,12 @@ final class DocumentReplica<T> {
   }
 
   private void saveState(long promisedBallot, @Nullable Proposal accepted) throws IOException {
-    var next = new AcceptorState(FORMAT_VERSION, promisedBallot, accepted);
+    // An outdated proposal must not keep a retired key on disk.
+    Proposal kept =
+        isOutdated(accepted)
+            ? new Proposal(getBallot(accepted), format.encode(committed))
+            : accepted;
+    var next = new AcceptorState(FORMAT_VERSION, promisedBallot, kept);
     format.writeProtectedFileDurably(stateFile, Json.toBytes(next));
     state = next;
   }

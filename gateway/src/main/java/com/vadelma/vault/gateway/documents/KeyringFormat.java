@@ -13,10 +13,14 @@ record KeyringFormat(Path file, KeyWrapping wrapping) implements DocumentFormat<
     return "keyring";
   }
 
-  /** A rotation raises the newest generation, and a retirement raises the oldest. */
+  /**
+   * A rotation raises the newest generation, an activation the current, a retirement the oldest.
+   */
   @Override
   public long getVersion(Keyring value) {
-    return (long) value.getCurrentGeneration() + Collections.min(value.getGenerations());
+    return (long) value.getNewestGeneration()
+        + value.getCurrentGeneration()
+        + Collections.min(value.getGenerations());
   }
 
   @Override

@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -27,6 +29,9 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   private static final int MAX_ATTEMPTS = 8;
   private static final int BACKOFF_MILLIS = 100;
 
+  /** No acceptor promises this ballot, so asking for it only reads the acceptor's state. */
+  private static final long READ_BALLOT = 0;
+
   /** The random low bits of a ballot tell proposers apart. The high bits count rounds. */
   private static final int BALLOT_RANDOM_BITS = 36;
 
@@ -36,6 +41,7 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   private final PeerMethod<Long, Vote> promiseMethod;
   private final PeerMethod<Proposal, Vote> acceptMethod;
   private final PeerMethod<byte[], Boolean> commitMethod;
+  private final List<BiConsumer<T, T>> proposerListeners = new CopyOnWriteArrayList<>();
 
   ReplicatedDocument(
       DocumentFormat<T> format, CallHandlers handlers, Supplier<GatewayQuorum> quorumSource)
@@ -60,6 +66,32 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   /** Calls {@code listener} with the current value and with each later one. */
   public void addListener(Consumer<T> listener) {
     replica.addListener(listener);
+  }
+
+  /**
+   * Calls {@code listener} with the previous and the next value of each change that this gateway
+   * commits, before {@link #updateValue} returns. It may block, and throw {@link ProblemException}.
+   */
+  void addProposerListener(BiConsumer<T, T> listener) {
+    proposerListeners.add(listener);
+  }
+
+  /**
+   * Returns the committed values of the reachable gateways, oldest first. Unlike {@link #get}, the
+   * last one includes every change that was acknowledged before the call.
+   *
+   * @throws ProblemException with status 503 if no majority answers
+   */
+  public List<T> readCommittedValues() {
+    GatewayQuorum quorum = quorumSource.get();
+    List<Vote> votes = quorum.callAll(promiseMethod, READ_BALLOT);
+    if (!quorum.isMajority(votes.size())) {
+      throw new ProblemException(Problem.NO_QUORUM);
+    }
+    return votes.stream()
+        .map(vote -> format.decode(vote.committed()))
+        .sorted(Comparator.comparingLong(format::getVersion))
+        .toList();
   }
 
   /**
@@ -123,6 +155,7 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
       throw refusal;
     }
     replicateValue(quorum, ballot, next);
+    proposerListeners.forEach(listener -> listener.accept(current, next));
     return next;
   }
 
@@ -136,6 +169,19 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
           "A gateway failed or another change interfered, so this change may or may not take"
               + " effect. Repeat the command.");
     }
+  }
+
+  /** Merges the reachable acceptors' states into this one, and returns how many answered. */
+  int adoptAcceptorStates(GatewayQuorum quorum) throws IOException {
+    List<Vote> votes = quorum.callAll(promiseMethod, READ_BALLOT);
+    for (Vote vote : votes) {
+      replica.adoptVote(vote);
+    }
+    return votes.size();
+  }
+
+  void startVoting() {
+    replica.startVoting();
   }
 
   String getName() {

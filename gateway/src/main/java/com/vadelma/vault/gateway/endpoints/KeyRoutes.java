@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.endpoints;
 
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditEntry.Action;
@@ -10,28 +11,42 @@ import com.vadelma.vault.gateway.http.Reply;
 import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.shard.ShardStatus;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 
-/** Shows, rotates and retires key generations. */
+/** Shows, adds, activates and retires key generations. */
 public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shardCount) {
   /**
    * The state of the keys.
    *
-   * @param generations oldest first; the last one seals new pages
+   * @param generations oldest first
+   * @param currentGeneration seals new pages; a later generation is pending
    * @param oldestNeededGeneration no generation from this one on may be retired
    * @param obstacles why the older generations are still needed
    */
   public record KeyStatus(
-      List<Integer> generations, int oldestNeededGeneration, List<String> obstacles) {}
+      List<Integer> generations,
+      int currentGeneration,
+      int oldestNeededGeneration,
+      List<String> obstacles) {}
+
+  /**
+   * The request that activates the pending generation.
+   *
+   * @param savedKeyring the operator's copy of a gateway's keyring file, still wrapped
+   */
+  public record Activation(byte[] savedKeyring) {}
 
   public List<Route> getRoutes() {
     return List.of(
         Route.ofAdmin("GET", "keys", Action.INSPECT, _ -> describeKeys()),
         Route.ofAdmin("POST", "keys/rotate", Action.ROTATE_KEYS, _ -> rotateKeys()),
+        Route.ofAdmin("POST", "keys/activate", Action.ROTATE_KEYS, this::activateKeys),
         Route.ofAdmin("POST", "keys/retire", Action.RETIRE_KEYS, _ -> retireKeys()));
   }
 
@@ -40,8 +55,37 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
   }
 
   private Reply rotateKeys() throws InterruptedException {
-    documents.getKeyring().updateValue(keyring -> keyring.addGeneration(new SecureRandom()));
+    documents.getKeyring().updateValue(keyring -> keyring.addPendingGeneration(new SecureRandom()));
     return describeKeys();
+  }
+
+  /** The saved keyring proves that the new key exists outside the gateways before it is used. */
+  private Reply activateKeys(Route.Request request) throws IOException, InterruptedException {
+    Keyring saved = openSavedKeyring(request.parseBody(Activation.class).savedKeyring());
+    documents
+        .getKeyring()
+        .updateValue(
+            keyring -> {
+              if (!saved.containsSecretsOf(keyring)) {
+                throw new ProblemException(
+                    Problem.CONFLICT,
+                    "The saved keyring lacks a key of the generations %s. Save the keyring file of a running gateway again."
+                        .formatted(new TreeSet<>(keyring.getGenerations())));
+              }
+              return keyring.activateNewestGeneration();
+            });
+    return describeKeys();
+  }
+
+  private Keyring openSavedKeyring(byte[] wrapped) throws IOException {
+    try {
+      return documents.unwrapKeyring(wrapped);
+    } catch (ConfigException | IllegalArgumentException e) {
+      throw new ProblemException(
+          Problem.INVALID_ARGUMENT,
+          "The gateway cannot unwrap saved_keyring. Give an unchanged copy of a gateway's keyring"
+              + " file, and check the gateway's passphrase file or unwrap_command.");
+    }
   }
 
   private Reply retireKeys() throws InterruptedException {
@@ -63,14 +107,19 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
    * write pages under an old one.
    */
   private KeyStatus collectKeyStatus() throws InterruptedException {
-    Keyring keyring = documents.getKeyring().get();
+    List<Keyring> keyrings = documents.getKeyring().readCommittedValues();
+    Keyring keyring = keyrings.getLast();
     List<Integer> generations = keyring.getGenerations().stream().sorted().toList();
     var needs = new GenerationNeeds(keyring.getCurrentGeneration());
+    List<GatewayMember> members = documents.getMembership().get().gateways();
+    needs.addNeed(keyrings.getFirst().getCurrentGeneration(), "a gateway lacks the current key");
+    if (keyrings.size() < members.size()) {
+      needs.addNeed(generations.getFirst(), "a gateway did not report its keys");
+    }
     var ledShards = new HashSet<Integer>();
-    for (GatewayMember member : documents.getMembership().get().gateways()) {
+    for (GatewayMember member : members) {
       try {
         GatewayStatus status = caller.callGateway(member.name(), GatewayStatus.FETCH, true).get();
-        needs.addNeed(status.keyGenerations().getLast(), member.name() + " lacks the newest key");
         for (ShardStatus shard : status.shards()) {
           needs.addNeed(
               shard.oldestKeyGeneration(), "shard " + shard.shard() + " has pages left to sweep");
@@ -85,7 +134,16 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
     if (ledShards.size() < shardCount) {
       needs.addNeed(generations.getFirst(), "a shard has no serving leader");
     }
-    return new KeyStatus(generations, needs.oldest, needs.reasons.stream().distinct().toList());
+    if (keyring.hasPendingGeneration()) {
+      needs.reasons.add(
+          "generation %d is pending until 'vadelma keys activate'"
+              .formatted(keyring.getNewestGeneration()));
+    }
+    return new KeyStatus(
+        generations,
+        keyring.getCurrentGeneration(),
+        needs.oldest,
+        needs.reasons.stream().distinct().toList());
   }
 
   private static final class GenerationNeeds {

@@ -19,4 +19,8 @@ public record ApiEnvironment(
     BooleanSupplier credentialsCurrent,
     AuditLog auditLog,
     MemoryBudget budget,
-    RequestMetrics metrics) {}
+    RequestMetrics metrics) {
+  public ApiEnvironment {
+    keyring = keyring.retainIndexSecretOnly();
+  }
+}

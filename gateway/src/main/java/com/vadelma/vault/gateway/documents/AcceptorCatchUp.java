@@ -1,0 +1,104 @@
+package com.vadelma.vault.gateway.documents;
+
+import com.vadelma.vault.common.EventLoopScheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a started gateway vote on changes of the documents once it has caught up. Thread-safe.
+ *
+ * <p>Paxos assumes that an acceptor remembers its votes, but a gateway cannot tell a restored
+ * bundle from a current one. So after each start it first adopts the state of enough peers to
+ * include another member of every majority in which it has voted.
+ */
+final class AcceptorCatchUp implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AcceptorCatchUp.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
+  private final List<ReplicatedDocument<?>> documents;
+  private final Supplier<GatewayQuorum> quorumSource;
+  private final Predicate<String> isReachable;
+  private final Thread thread =
+      Thread.ofVirtual()
+          .name("acceptor-catch-up")
+          .uncaughtExceptionHandler((_, cause) -> EventLoopScheduler.haltProcess(cause))
+          .unstarted(this::catchUpUntilDone);
+  private volatile boolean isOverridden;
+
+  /** {@code isReachable} spares the transfer of the documents while too few gateways are up. */
+  AcceptorCatchUp(
+      List<ReplicatedDocument<?>> documents,
+      Supplier<GatewayQuorum> quorumSource,
+      Predicate<String> isReachable) {
+    this.documents = documents;
+    this.quorumSource = quorumSource;
+    this.isReachable = isReachable;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Makes a majority that includes this gateway enough to catch up. */
+  void overrideQuorum() {
+    isOverridden = true;
+  }
+
+  private void catchUpUntilDone() {
+    try {
+      while (true) {
+        GatewayQuorum quorum = quorumSource.get();
+        long reachableCount =
+            quorum.membership().gateways().stream()
+                .filter(member -> isReachable.test(member.name()))
+                .count();
+        if (!isEnough(quorum, reachableCount)) {
+          Thread.sleep(POLL_INTERVAL);
+        } else if (adoptStates(quorum)) {
+          documents.forEach(ReplicatedDocument::startVoting);
+          return;
+        } else {
+          Thread.sleep(RETRY_INTERVAL);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns false if too few gateways answered, or if they had a newer membership. */
+  private boolean adoptStates(GatewayQuorum quorum) {
+    for (ReplicatedDocument<?> document : documents) {
+      try {
+        if (!isEnough(quorum, document.adoptAcceptorStates(quorum))) {
+          return false;
+        }
+      } catch (IOException | RuntimeException e) {
+        LOG.error("Cannot store the peers' votes on the {}: {}", document.getName(), e.toString());
+        return false;
+      }
+    }
+    return quorum.membership().equals(quorumSource.get().membership());
+  }
+
+  /** {@code answerCount} includes this gateway, whose own state proves nothing. */
+  private boolean isEnough(GatewayQuorum quorum, long answerCount) {
+    int gatewayCount = quorum.membership().gateways().size();
+    int silentCount = gatewayCount - (int) answerCount;
+    // A vote is forgotten only if the silent gateways and this one form a majority.
+    return silentCount == 0
+        || !quorum.isMajority(silentCount + 1L)
+        || (isOverridden && quorum.isMajority(answerCount));
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}

@@ -1,0 +1,121 @@
+package com.vadelma.vault.gateway.documents;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.vadelma.vault.common.Credentials;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.documents.CredentialCopies.Copy;
+import com.vadelma.vault.protocol.ShareCode;
+import com.vadelma.vault.protocol.StorageTransport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The backup of the credentials at the providers, from which a recovery updates an old bundle.
+ * Thread-safe.
+ *
+ * <p>Each provider gets whole sealed copies, not shares, so that a revocation can be backed up
+ * during an outage of a provider, and no provider alone can hide it.
+ *
+ * <p>Copies are replaced within the erasure deadline even if nothing changes, because a PostgreSQL
+ * provider erases the deleted shares of a partition only when it holds no extent.
+ */
+public final class CredentialBackup {
+  private static final Logger LOG = LoggerFactory.getLogger(CredentialBackup.class);
+  private static final int NODES_PER_PROVIDER = 3;
+  private static final int PERIODS_PER_DEADLINE = 8;
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Keyring keyring;
+  private final int blockBytes;
+  private final Duration period;
+  private final StorageTransport transport;
+
+  public CredentialBackup(Keyring keyring, ShardSettings settings, StorageTransport transport) {
+    this.keyring = keyring.retainIndexSecretOnly();
+    blockBytes = ShareCode.of(settings.dataPieces()).getPieceBytes(settings.pageBytes());
+    period =
+        Duration.ofMillis(
+            TimeUnit.SECONDS.toMillis(settings.erasureDeadlineSeconds()) / PERIODS_PER_DEADLINE);
+    this.transport = transport;
+  }
+
+  /** Returns the longest time that may pass between calls of {@link #writeCredentials}. */
+  Duration getPeriod() {
+    return period;
+  }
+
+  /** Returns the newest of {@code known} and the copies at the nodes that answer. */
+  public Credentials readNewestCredentials(Credentials known, Membership membership) {
+    var reads = membership.nodes().stream().map(this::startRead).toList();
+    return Stream.concat(Stream.of(known), reads.stream().flatMap(read -> read.join().stream()))
+        .max(Comparator.comparingLong(Credentials::version))
+        .orElseThrow();
+  }
+
+  /** Returns the number of providers at which most of the chosen nodes now hold a copy. */
+  long writeCredentials(Credentials credentials, Membership membership, long nowMillis) {
+    var copy = new Copy(nowMillis - nowMillis % period.toMillis(), credentials);
+    List<List<CompletableFuture<Boolean>>> writesByProvider =
+        membership.nodes().stream()
+            .sorted(
+                Comparator.comparing(StorageMember::draining).thenComparingInt(StorageMember::id))
+            .collect(groupingBy(StorageMember::provider))
+            .values()
+            .stream()
+            .map(
+                nodes ->
+                    nodes.stream()
+                        .limit(NODES_PER_PROVIDER)
+                        .map(node -> startWrite(node, copy))
+                        .toList())
+            .toList();
+    return writesByProvider.stream()
+        .filter(
+            writes -> 2 * writes.stream().filter(CompletableFuture::join).count() > writes.size())
+        .count();
+  }
+
+  private CompletableFuture<List<Credentials>> startRead(StorageMember node) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return openCopies(node, READ_TIMEOUT).readCredentials();
+          } catch (IOException e) {
+            LOG.debug("Cannot read the backup of the credentials: {}", e.getMessage());
+            return List.of();
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<Boolean> startWrite(StorageMember node, Copy copy) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            // Two periods, so that gateways whose clocks differ do not delete each other's copy.
+            openCopies(node, WRITE_TIMEOUT).writeCopy(copy, period.multipliedBy(2));
+            return true;
+          } catch (IOException e) {
+            LOG.debug("Cannot back up the credentials: {}", e.getMessage());
+            return false;
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private CredentialCopies openCopies(StorageMember node, Duration requestTimeout) {
+    return new CredentialCopies(node, keyring, blockBytes, transport, requestTimeout);
+  }
+}

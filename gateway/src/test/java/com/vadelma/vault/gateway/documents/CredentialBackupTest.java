@@ -1,0 +1,141 @@
+package com.vadelma.vault.gateway.documents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Credentials;
+import com.vadelma.vault.common.Credentials.Credential;
+import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.shard.MemoryProviders;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CredentialBackupTest {
+  private static final int ERASURE_DEADLINE_SECONDS = 3600;
+  private static final Membership MEMBERSHIP =
+      new Membership(
+          1,
+          List.of(),
+          IntStream.range(0, Membership.PROVIDER_COUNT)
+              .mapToObj(
+                  id ->
+                      new StorageMember(
+                          id + 1, "n" + id, id, "o" + id, StorageKind.NATIVE, "m", "", 0, false))
+              .toList());
+  private static final Credentials INITIAL = createCredentials(1, 1);
+
+  private final MemoryProviders providers = new MemoryProviders(new DirectScheduler());
+  private final List<Request> requests = new ArrayList<>();
+  private final CredentialBackup backup =
+      new CredentialBackup(
+          Keyring.generate(new SecureRandom()),
+          new ShardSettings(512, 3, 1000, ERASURE_DEADLINE_SECONDS, 60, 64, 16),
+          this::sendRequest);
+  private BiFunction<StorageMember, Response, Response> responseEditor = (_, response) -> response;
+
+  @Test
+  void newestVersionSurvivesAnOutdatedWriterAndReplacesOlderOnes() {
+    Credentials newest = createCredentials(3, 1000);
+    backup.writeCredentials(createCredentials(2, 5), MEMBERSHIP, 0);
+    assertThat(backup.writeCredentials(newest, MEMBERSHIP, 0)).isEqualTo(4);
+    assertThat(requests).filteredOn(Request.Delete.class::isInstance).hasSize(4);
+    requests.clear();
+    backup.writeCredentials(newest, MEMBERSHIP, 0);
+    assertThat(requests).noneMatch(Request.Put.class::isInstance);
+
+    backup.writeCredentials(createCredentials(2, 5), MEMBERSHIP, 0);
+
+    assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(newest);
+    assertThat(backup.readNewestCredentials(createCredentials(4, 1), MEMBERSHIP).version())
+        .isEqualTo(4);
+  }
+
+  @Test
+  void unchangedCopyIsReplacedWithinHalfOfTheErasureDeadline() {
+    Credentials credentials = createCredentials(2, 5);
+    backup.writeCredentials(credentials, MEMBERSHIP, 0);
+    backup.writeCredentials(credentials, MEMBERSHIP, backup.getPeriod().toMillis());
+    assertThat(requests).filteredOn(Request.Put.class::isInstance).hasSize(4);
+
+    backup.writeCredentials(credentials, MEMBERSHIP, ERASURE_DEADLINE_SECONDS * 1000L / 2);
+
+    assertThat(requests).filteredOn(Request.Delete.class::isInstance).hasSize(4);
+    assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(credentials);
+  }
+
+  @Test
+  void oneHonestProviderIsEnoughAndForgedCopiesAreIgnored() {
+    Credentials newest = createCredentials(2, 5);
+    backup.writeCredentials(newest, MEMBERSHIP, 0);
+
+    responseEditor = (node, response) -> node.provider() == 3 ? response : forgeShares(response);
+    assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(newest);
+    responseEditor = (_, response) -> forgeShares(response);
+    assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(INITIAL);
+  }
+
+  @Test
+  void unreachableProvidersAreNotCounted() {
+    responseEditor =
+        (node, response) -> node.provider() == 0 ? response : new Response.Unreachable("stopped");
+
+    assertThat(backup.writeCredentials(createCredentials(2, 1), MEMBERSHIP, 0)).isOne();
+  }
+
+  private static Response forgeShares(Response response) {
+    return response instanceof Response.Shares(var state, var shares)
+        ? new Response.Shares(state, shares.stream().map(share -> new byte[share.length]).toList())
+        : response;
+  }
+
+  private static Credentials createCredentials(long version, int credentialCount) {
+    return new Credentials(
+        version,
+        IntStream.range(0, credentialCount)
+            .mapToObj(
+                index ->
+                    new Credential(
+                        "c" + index, "hash" + index, EnumSet.allOf(Right.class), List.of("a/"), 0))
+            .toList());
+  }
+
+  private synchronized void sendRequest(
+      StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
+    requests.add(request);
+    providers.send(
+        node,
+        request,
+        timeoutNanos,
+        response -> callback.accept(responseEditor.apply(node, response)));
+  }
+
+  private static final class DirectScheduler implements Scheduler {
+    @Override
+    public long nanoTime() {
+      return 0;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+  }
+}
