@@ -91,6 +91,35 @@ class PostgresqlProviderTest {
   }
 
   @Test
+  void floodOfNoticesAndLongErrorTextAreCutOff() throws IOException, SQLException {
+    assertThat(sendPutThatRuns("FOR i IN 1 .. 100000 LOOP RAISE INFO 'notice'; END LOOP"))
+        .isInstanceOfSatisfying(
+            Response.Unreachable.class,
+            failure -> assertThat(failure.reason()).contains("more bytes than the request"));
+    assertThat(sendPutThatRuns("RAISE EXCEPTION '%', repeat('line' || chr(10), 10000)"))
+        .isInstanceOfSatisfying(
+            Response.Unreachable.class,
+            failure -> assertThat(failure.reason()).contains("line?line").hasSize(1000));
+  }
+
+  /** Sends a put of a new owner, for which a trigger runs {@code statement}. */
+  private static Response sendPutThatRuns(String statement) throws IOException, SQLException {
+    waitForProbe(SINGLE, Response.Done.class);
+    Request.Put put = StorageClient.createPut(new Random(statement.hashCode()), 1);
+    single.executeSql(
+        "CREATE FUNCTION run_statement() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN "
+            + statement
+            + "; RETURN NULL; END $$",
+        "CREATE TRIGGER run_statement BEFORE INSERT ON vadelma_v1_extents FOR EACH ROW WHEN"
+            + " (NEW.owner = %d) EXECUTE FUNCTION run_statement()".formatted(put.owner()));
+    try {
+      return storage.call(SINGLE, put);
+    } finally {
+      single.executeSql("DROP FUNCTION run_statement CASCADE");
+    }
+  }
+
+  @Test
   void crashedServerGivesRefusalsAndThenEveryRecord() throws IOException {
     Map<String, byte[]> records = storeRecords("crash");
     single.killProcesses();

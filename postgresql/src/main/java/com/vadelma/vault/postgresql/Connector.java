@@ -28,6 +28,7 @@ final class Connector {
           "connectTimeout", "2",
           "socketTimeout", "3",
           "maxResultBuffer", "64M",
+          "socketFactory", BoundedSocketFactory.class.getName(),
           "prepareThreshold", "1",
           "logServerErrorDetail", "false");
 

@@ -3,6 +3,7 @@ package com.vadelma.vault.postgresql;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.WireFormat;
 import java.sql.SQLException;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,6 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +36,18 @@ final class ServerClient {
   /** Allows for indexes, the sweep's reserve, and a partition that empties while the next fills. */
   private static final int CAPACITY_BYTES_PER_SHARE_BYTE = 3;
 
+  /** Covers the handshakes of a new session, and a reply without rows. */
+  private static final int MAX_OVERHEAD_BYTES = 256 << 10;
+
+  /** Holds over 130,000 extents or labels. */
+  private static final int MAX_LISTING_BYTES = 8 << 20;
+
+  /** Covers the framing and the label of a share's row. */
+  private static final int MAX_ROW_OVERHEAD_BYTES = 256;
+
+  private static final int MAX_REASON_CHARS = 1000;
+  private static final long MIN_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final String name;
   private final GatewayConfig config;
   private final Connector connector = new Connector();
@@ -43,7 +55,8 @@ final class ServerClient {
   private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_REQUESTS);
   private final Semaphore sessionPermits = new Semaphore(MAX_SESSIONS, true);
   private final Deque<Session> idleSessions = new ConcurrentLinkedDeque<>();
-  private final AtomicReference<String> lastFailure = new AtomicReference<>(NO_FAILURE);
+  private final AtomicLong nextLogNanos = new AtomicLong(System.nanoTime());
+  private volatile String loggedFailure = NO_FAILURE;
   private volatile boolean isNearCapacity;
   private volatile long fullUntilNanos = System.nanoTime();
   private volatile boolean isClosed;
@@ -65,7 +78,9 @@ final class ServerClient {
           sessionPermits.acquireUninterruptibly();
           try {
             if (!response.isDone()) {
-              response.complete(executeRequest(request));
+              response.complete(
+                  BoundedSocketFactory.callWithLimit(
+                      computeMaxReplyBytes(request), () -> executeRequest(request)));
             }
           } finally {
             sessionPermits.release();
@@ -90,7 +105,8 @@ final class ServerClient {
                 config.shardSettings().erasureDeadlineSeconds(),
                 this::isLowOnSpace);
       }
-      if (request instanceof Request.ListExtents && claimMaintenance()) {
+      if (request instanceof Request.ListExtents
+          && claimPeriod(nextMaintenanceNanos, MAINTENANCE_PERIOD_NANOS)) {
         maintainTables(session);
       }
       Response.Reply reply = session.executeRequest(request);
@@ -101,9 +117,7 @@ final class ServerClient {
       if (isClosed) {
         closeIdleSessions();
       }
-      if (!lastFailure.getAndSet(NO_FAILURE).equals(NO_FAILURE)) {
-        LOG.info("PostgreSQL server {} is usable again", name);
-      }
+      logChangeOfState(NO_FAILURE);
       return reply;
     } catch (SQLException | RuntimeException e) {
       // The server is untrusted, so a malformed result is a fault and not a bug.
@@ -111,11 +125,35 @@ final class ServerClient {
         session.close();
       }
       closeIdleSessions();
-      String reason = String.valueOf(e.getMessage()).replaceAll("\\p{Cc}", " ");
-      if (!reason.equals(lastFailure.getAndSet(reason))) {
-        LOG.warn("PostgreSQL server {} is unusable: {}", name, reason);
-      }
+      String cause = e.getCause() == null ? "" : " (" + e.getCause().getMessage() + ")";
+      String reason = WireFormat.sanitizeText(e.getMessage() + cause, MAX_REASON_CHARS);
+      logChangeOfState(reason);
       return new Response.Unreachable(reason);
+    }
+  }
+
+  /** A share may arrive as hexadecimal text, at twice its size. */
+  private long computeMaxReplyBytes(Request request) {
+    return MAX_OVERHEAD_BYTES
+        + switch (request) {
+          case Request.Get get ->
+              get.labels().size()
+                  * (2L * config.shardSettings().pageBytes() + MAX_ROW_OVERHEAD_BYTES);
+          case Request.ListExtents _, Request.ListLabels _ -> MAX_LISTING_BYTES;
+          default -> 0;
+        };
+  }
+
+  /** The server chooses its error texts, so the rate limit keeps it from filling the log. */
+  private void logChangeOfState(String failure) {
+    if (failure.equals(loggedFailure) || !claimPeriod(nextLogNanos, MIN_LOG_INTERVAL_NANOS)) {
+      return;
+    }
+    loggedFailure = failure;
+    if (failure.equals(NO_FAILURE)) {
+      LOG.info("PostgreSQL server {} is usable again", name);
+    } else {
+      LOG.warn("PostgreSQL server {} is unusable: {}", name, failure);
     }
   }
 
@@ -123,11 +161,11 @@ final class ServerClient {
     return isNearCapacity || System.nanoTime() - fullUntilNanos < 0;
   }
 
-  private boolean claimMaintenance() {
+  /** Returns true to one caller per {@code periodNanos}. */
+  private static boolean claimPeriod(AtomicLong dueNanos, long periodNanos) {
     long now = System.nanoTime();
-    long due = nextMaintenanceNanos.get();
-    return now - due >= 0
-        && nextMaintenanceNanos.compareAndSet(due, now + MAINTENANCE_PERIOD_NANOS);
+    long due = dueNanos.get();
+    return now - due >= 0 && dueNanos.compareAndSet(due, now + periodNanos);
   }
 
   /** Runs with a listing, which leaders send periodically and no client waits for. */

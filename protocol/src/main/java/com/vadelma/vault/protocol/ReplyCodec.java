@@ -133,6 +133,11 @@ public final class ReplyCodec {
     }
     List<byte @Nullable []> shares = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
+      int shareBytes = frame.getInt(frame.readerIndex());
+      if (shareBytes > WireFormat.MAX_SHARE_BYTES) {
+        throw new CorruptedFrameException(
+            "a share has " + shareBytes + " bytes; the limit is " + WireFormat.MAX_SHARE_BYTES);
+      }
       byte[] share = WireFormat.readBytes(frame);
       shares.add(share.length == 0 ? null : share);
     }

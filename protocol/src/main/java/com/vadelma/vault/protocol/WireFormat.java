@@ -130,11 +130,18 @@ public final class WireFormat {
     frame.writeByte(length).writeBytes(bytes, 0, length);
   }
 
-  /** Reads a string with control characters replaced, because it may reach a log. */
   static String readString(ByteBuf frame) {
-    return frame
-        .readString(frame.readUnsignedByte(), StandardCharsets.UTF_8)
-        .replaceAll("\\p{Cc}", "?");
+    return sanitizeText(
+        frame.readString(frame.readUnsignedByte(), StandardCharsets.UTF_8), MAX_STRING_BYTES);
+  }
+
+  /**
+   * Makes a provider's {@code text} safe for a log: cuts it to {@code maxChars}, and replaces
+   * control and format characters and line separators.
+   */
+  public static String sanitizeText(String text, int maxChars) {
+    return text.substring(0, Math.min(text.length(), maxChars))
+        .replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "?");
   }
 
   static void checkFullyRead(ByteBuf frame) {

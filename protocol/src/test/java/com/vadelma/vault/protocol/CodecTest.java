@@ -73,6 +73,31 @@ class CodecTest {
   }
 
   @Test
+  void shareAboveTheLimitIsRefused() {
+    var reply = new Response.Shares(STATE, List.of(new byte[WireFormat.MAX_SHARE_BYTES + 1]));
+    assertThatThrownBy(
+            () -> ReplyCodec.decode(encodeBody(reply), new Request.Get(List.of(createLabel()))))
+        .hasMessageContaining("the limit is");
+  }
+
+  @Test
+  void mutatedRepliesAreRefusedOrStillAnswerTheRequest() {
+    for (int count = 0; count < 500; count++) {
+      for (Map.Entry<Request, Reply> exchange : createExchanges()) {
+        ByteBuf body = encodeBody(exchange.getValue());
+        body.setByte(random.nextInt(body.readerIndex(), body.writerIndex()), random.nextInt());
+        try {
+          Reply reply = ReplyCodec.decode(body, exchange.getKey());
+          assertThat(reply)
+              .isInstanceOfAny(exchange.getValue().getClass(), Response.Rejected.class);
+        } catch (CorruptedFrameException | IndexOutOfBoundsException e) {
+          assertThat(e.getMessage()).isNotEmpty();
+        }
+      }
+    }
+  }
+
+  @Test
   void unknownGetModeIsRefused() {
     ByteBuf frame = RequestCodec.encode(ALLOCATOR, 1, new Request.Get(List.of()));
     frame.setByte(frame.writerIndex() - 1, 3);
@@ -89,9 +114,9 @@ class CodecTest {
 
   @Test
   void reasonCannotInjectLogLines() {
-    ByteBuf body = encodeBody(new Response.Rejected(STATE, "a\nb"));
+    ByteBuf body = encodeBody(new Response.Rejected(STATE, "a\nb\u2028c\u202ed"));
     assertThat(ReplyCodec.decode(body, new Request.Probe()))
-        .isEqualTo(new Response.Rejected(STATE, "a?b"));
+        .isEqualTo(new Response.Rejected(STATE, "a?b?c?d"));
   }
 
   private List<Map.Entry<Request, Reply>> createExchanges() {

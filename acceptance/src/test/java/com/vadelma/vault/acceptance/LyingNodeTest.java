@@ -1,0 +1,88 @@
+package com.vadelma.vault.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.LabelCipher;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** One provider node holds, and so lists, extents that no gateway wrote. */
+class LyingNodeTest {
+  private static final String LYING_NODE = "p0-n0";
+  private static final int INVENTED_EXTENT_COUNT = 48;
+
+  @Test
+  void inventedExtentsNeitherStopTheShardNorPoisonARecovery() throws IOException {
+    try (var cluster = TestCluster.start(TestCluster.createOptions().setShardCount(1))) {
+      Map<String, byte[]> records = TestCluster.generateRecords("before", 100, 2000, 1);
+      cluster.storeRecords(records);
+      storeInventedExtents(cluster);
+
+      // A new leader lists the nodes before it serves.
+      cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+      cluster.nodes.startAll();
+      records.putAll(TestCluster.generateRecords("after", 100, 2000, 2));
+      cluster.storeRecords(records);
+      // A delete is acknowledged once everything before it is backed up.
+      cluster.client.delete("before/0");
+      records.remove("before/0");
+      cluster.assertRecords(records);
+      assertThat(cluster.nodes.getGatewayNames())
+          .map(name -> Files.readString(cluster.nodes.getLogFile(name)))
+          .anyMatch(log -> log.contains(LYING_NODE + " lists extents that no gateway wrote"));
+
+      cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+      for (String name : cluster.nodes.getGatewayNames()) {
+        DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name));
+      }
+      assertThat(TestCluster.runRecover(cluster.nodes).assertSuccess().getText())
+          .contains("loss window: under 1 s");
+      cluster.nodes.startAll();
+      cluster.assertRecords(records);
+      assertThat(cluster.client.get("before/0")).isEmpty();
+    }
+  }
+
+  /**
+   * Two thirds of the labels decode to shard 0 and a valid kind. The keys only save the 2^23 random
+   * labels that a node needs for each of those.
+   */
+  private static void storeInventedExtents(TestCluster cluster) throws IOException {
+    GatewayConfig config = GatewayConfig.load(cluster.nodes.getNode("g0").bundleDirectory());
+    Keyring keyring = Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
+    LabelCipher cipher = LabelCipher.forExtents(keyring, 0);
+    long owner = computeLabel(cipher, new ItemId(ItemId.KIND_OWNER, 0, 0, 0)).high();
+    int[] kinds = {ItemId.KIND_DATA, ItemId.KIND_BACKUP, 0xff};
+    var random = new Random(1);
+    try (var storage = new StorageClient(cluster.nodes, "g0")) {
+      for (int index = 0; index < INVENTED_EXTENT_COUNT; index++) {
+        var id =
+            new ItemId(
+                kinds[index % kinds.length],
+                0,
+                random.nextLong(1L << ItemId.EPOCH_BITS),
+                random.nextLong(1L << 48));
+        Request.Put shares = StorageClient.createPut(random, 2);
+        var put =
+            new Request.Put(owner, computeLabel(cipher, id), shares.labels(), shares.shares());
+        assertThat(storage.call(LYING_NODE, put)).isInstanceOf(Response.Done.class);
+      }
+    }
+  }
+
+  private static Label computeLabel(LabelCipher cipher, ItemId id) {
+    var bytes = ByteBuffer.wrap(cipher.computeLabel(id));
+    return new Label(bytes.getLong(), bytes.getLong());
+  }
+}
