@@ -3,7 +3,7 @@ package com.vadelma.vault.common;
 import java.nio.file.Path;
 
 /** An operator's mistake. The message names the cause and the fix, and holds no secret. */
-public final class ConfigException extends RuntimeException {
+public sealed class ConfigException extends RuntimeException permits KeyUnwrapException {
   public ConfigException(String message) {
     super(message);
   }

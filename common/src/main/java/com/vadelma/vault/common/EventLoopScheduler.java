@@ -12,7 +12,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class EventLoopScheduler implements Scheduler {
   private static final Logger LOG = LoggerFactory.getLogger(EventLoopScheduler.class);
-  private static final int EXIT_INTERNAL_ERROR = 70;
 
   private final EventLoop loop;
 
@@ -60,7 +59,7 @@ public final class EventLoopScheduler implements Scheduler {
     try {
       LOG.error("Halting after a fatal error on {}", Thread.currentThread().getName(), cause);
     } finally {
-      Runtime.getRuntime().halt(EXIT_INTERNAL_ERROR);
+      Runtime.getRuntime().halt(NodeExit.getExitCode(cause));
     }
   }
 }

@@ -36,7 +36,12 @@ public record KeyWrapping(
 
   /** Returns the secret in {@code file}; throws ConfigException if it cannot be unwrapped. */
   public byte[] readSecret(Path file) throws IOException {
-    return unwrapSecret(Files.readAllBytes(file), file.toString());
+    byte[] wrapped = Files.readAllBytes(file);
+    try {
+      return unwrapSecret(wrapped, file.toString());
+    } catch (ConfigException | IOException e) {
+      throw new KeyUnwrapException(e);
+    }
   }
 
   /** Wraps {@code secret}, checks that it unwraps, and replaces {@code file} atomically. */

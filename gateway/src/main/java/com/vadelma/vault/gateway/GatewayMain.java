@@ -2,26 +2,25 @@ package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.NodeExit;
 import com.vadelma.vault.crypto.CipherWarmUp;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
 /** The gateway process. Its one argument is the bundle directory. */
 public final class GatewayMain {
-  private static final int EXIT_USAGE = 2;
-
   private GatewayMain() {}
 
-  public static void main(String[] arguments) throws IOException, InterruptedException {
+  public static void main(String[] arguments) throws InterruptedException {
     try {
       if (arguments.length != 1) {
         throw new ConfigException("pass one argument, the gateway's bundle directory");
       }
       runGateway(GatewayConfig.load(Path.of(arguments[0])), Instrumentation.NONE);
-    } catch (ConfigException e) {
-      System.err.println("error: " + e.getMessage());
-      System.exit(EXIT_USAGE);
+    } catch (ConfigException | IOException | UncheckedIOException e) {
+      NodeExit.exitAfterFailedStart(e);
     }
   }
 

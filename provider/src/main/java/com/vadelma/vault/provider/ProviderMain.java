@@ -1,8 +1,10 @@
 package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.NodeExit;
 import com.vadelma.vault.common.ProviderConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
 /**
@@ -10,19 +12,16 @@ import java.nio.file.Path;
  * everything that it has acknowledged is durable.
  */
 public final class ProviderMain {
-  private static final int EXIT_CONFIGURATION = 2;
-
   private ProviderMain() {}
 
-  public static void main(String[] arguments) throws IOException, InterruptedException {
+  public static void main(String[] arguments) throws InterruptedException {
     try {
       if (arguments.length != 1) {
         throw new ConfigException("expected one argument: the node's bundle directory");
       }
       runNode(Path.of(arguments[0]));
-    } catch (ConfigException e) {
-      System.err.println("error: " + e.getMessage());
-      System.exit(EXIT_CONFIGURATION);
+    } catch (ConfigException | IOException | UncheckedIOException e) {
+      NodeExit.exitAfterFailedStart(e);
     }
   }
 

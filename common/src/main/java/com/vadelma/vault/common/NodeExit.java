@@ -1,0 +1,52 @@
+package com.vadelma.vault.common;
+
+import java.io.IOException;
+import java.net.SocketException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exit codes of a node that fails. The systemd units decide by them whether to restart it, and
+ * docs/cli.md lists them. Those from 70 on are the codes of sysexits.h.
+ */
+public final class NodeExit {
+  private static final int CONFIGURATION_MISTAKE = 2;
+  private static final int INTERNAL_ERROR = 70;
+
+  /**
+   * Forbids a restart. After a failed fsync, the page cache can hold bytes that the disk lacks, and
+   * a new process would read them and sync them without an error.
+   */
+  private static final int DISK_ERROR = 74;
+
+  /** Permits a restart, since a key service or a mounted passphrase can come back by itself. */
+  private static final int KEY_UNWRAP_FAILURE = 75;
+
+  private NodeExit() {}
+
+  /** Prints why the node cannot start, and ends the process. */
+  public static void exitAfterFailedStart(Exception failure) {
+    System.err.println(
+        "error: "
+            + (failure instanceof ConfigException
+                ? failure.getMessage()
+                : describeCauses(failure)));
+    System.exit(getExitCode(failure));
+  }
+
+  /** Returns the code of the outermost cause that has one. Libraries wrap the errors of a disk. */
+  static int getExitCode(@Nullable Throwable failure) {
+    return switch (failure) {
+      case null -> INTERNAL_ERROR;
+      case KeyUnwrapException _ -> KEY_UNWRAP_FAILURE;
+      case ConfigException _ -> CONFIGURATION_MISTAKE;
+      case SocketException _ -> INTERNAL_ERROR;
+      case IOException _ -> DISK_ERROR;
+      default -> getExitCode(failure.getCause());
+    };
+  }
+
+  private static String describeCauses(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause == null ? failure.toString() : failure + ": " + describeCauses(cause);
+  }
+}
