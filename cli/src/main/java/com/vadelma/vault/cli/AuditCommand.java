@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
@@ -33,7 +34,8 @@ final class AuditCommand {
       String action,
       @Nullable String idHash,
       @Nullable String etag,
-      int status) {}
+      int status,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long count) {}
 
   @Command(name = "verify", description = "Check the hash chain. Exit code 1 means it is broken.")
   int verifyLogs(
@@ -114,7 +116,9 @@ final class AuditCommand {
             ? null
             : HexFormat.of().toHexDigits(tag.high()) + HexFormat.of().toHexDigits(tag.low()),
         tag == null || entry.version() == 0 ? null : EntityTags.formatTag(entry.version()),
-        entry.status());
+        entry.status(),
+        // An entry without a record keeps its count in the version field.
+        tag == null && entry.version() != 0 ? Long.valueOf(entry.version()) : null);
   }
 
   private static void printLine(Line line) {

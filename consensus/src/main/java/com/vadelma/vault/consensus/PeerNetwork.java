@@ -1,5 +1,7 @@
 package com.vadelma.vault.consensus;
 
+import com.vadelma.vault.common.DescriptorBudget;
+import com.vadelma.vault.common.EvictionQueue;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.RevocationList;
@@ -60,6 +62,9 @@ final class PeerNetwork implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket();
   private final Set<PeerConnection> connections = ConcurrentHashMap.newKeySet();
   private final Map<String, ClientFactory> clientFactories = new ConcurrentHashMap<>();
+
+  /** The accepted sockets that have not yet carried a request. Guarded by itself. */
+  private final EvictionQueue<Socket> handshakes = new EvictionQueue<>();
 
   PeerNetwork(ConsensusConfig config) throws IOException {
     this.config = config;
@@ -173,6 +178,7 @@ final class PeerNetwork implements AutoCloseable {
         if (connections.size() >= MAX_CONNECTION_COUNT) {
           socket.close();
         } else {
+          addHandshake(socket);
           Threads.startDaemon("raft-connection", () -> serveConnection(socket, factory, handler));
         }
       } catch (IOException e) {
@@ -182,13 +188,31 @@ final class PeerNetwork implements AutoCloseable {
     }
   }
 
+  /** Displaces an earlier handshake at the limit, so that idle sockets cannot keep a peer out. */
+  private void addHandshake(Socket socket) throws IOException {
+    synchronized (handshakes) {
+      handshakes.add(socket, socket.getInetAddress());
+      while (handshakes.size() > DescriptorBudget.getMaxPeerHandshakes()) {
+        handshakes.removeFirst().close();
+      }
+    }
+  }
+
+  private void removeHandshake(Socket socket) {
+    synchronized (handshakes) {
+      handshakes.remove(socket);
+    }
+  }
+
   private void serveConnection(Socket socket, SSLSocketFactory factory, Handler handler) {
+    PeerConnection connection = null;
     try (socket) {
       var tlsSocket = (SSLSocket) factory.createSocket(socket, null, true);
       tlsSocket.setNeedClientAuth(true);
-      PeerConnection connection = registerConnection(socket, tlsSocket);
+      connection = registerConnection(socket, tlsSocket);
+      Frame request = connection.readFrame();
+      removeHandshake(socket);
       while (true) {
-        Frame request = connection.readFrame();
         connection.setTimeout(IDLE_TIMEOUT);
         try {
           connection.writeFrame(
@@ -197,9 +221,15 @@ final class PeerNetwork implements AutoCloseable {
           connection.writeFrame(
               FrameType.ERROR, request.shard(), e.toString().getBytes(StandardCharsets.UTF_8));
         }
+        request = connection.readFrame();
       }
     } catch (IOException e) {
       LOG.debug("the connection from {} ended", socket.getRemoteSocketAddress(), e);
+    } finally {
+      removeHandshake(socket);
+      if (connection != null) {
+        connections.remove(connection);
+      }
     }
   }
 

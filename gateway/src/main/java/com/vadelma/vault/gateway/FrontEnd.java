@@ -11,7 +11,9 @@ import com.vadelma.vault.gateway.endpoints.CredentialRoutes;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes;
 import com.vadelma.vault.gateway.endpoints.StatusRoutes;
+import com.vadelma.vault.gateway.http.AcceptedConnection;
 import com.vadelma.vault.gateway.http.ApiEnvironment;
+import com.vadelma.vault.gateway.http.ConnectionLimiter;
 import com.vadelma.vault.gateway.http.ExportRoutes;
 import com.vadelma.vault.gateway.http.HttpServer;
 import com.vadelma.vault.gateway.http.RequestMetrics;
@@ -30,6 +32,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -94,7 +97,8 @@ final class FrontEnd {
             auditLog,
             budget,
             new RequestMetrics(metrics.getRegistry()));
-    httpServer = new HttpServer(tls, routers, environment, createRoutes(environment));
+    httpServer =
+        resources.add(new HttpServer(tls, routers, environment, createRoutes(environment)));
   }
 
   private List<Route> createRoutes(ApiEnvironment environment) {
@@ -121,11 +125,19 @@ final class FrontEnd {
     raftStatus = raftStatusSource;
     addGauges();
     documents.startReplication(routers.values().iterator().next());
-    bindPort(
-        "forward_port",
-        config.forwardPort(),
-        channel -> Objects.requireNonNull(routers.get(channel.eventLoop())).acceptPeer(channel));
-    clientListeners.add(bindPort("http_port", config.httpPort(), httpServer::acceptClient));
+    bindPort("forward_port", config.forwardPort(), ConnectionLimiter.forPeers(), this::acceptPeer);
+    clientListeners.add(
+        bindPort(
+            "http_port", config.httpPort(), httpServer.getLimiter(), httpServer::acceptClient));
+  }
+
+  private void acceptPeer(Channel channel) {
+    Objects.requireNonNull(routers.get(channel.eventLoop())).acceptPeer(channel);
+    channel
+        .pipeline()
+        .get(SslHandler.class)
+        .handshakeFuture()
+        .addListener(result -> AcceptedConnection.of(channel).setAnonymous(!result.isSuccess()));
   }
 
   private void addGauges() {
@@ -144,9 +156,11 @@ final class FrontEnd {
         () -> (double) tls.getCertificateExpiry().getEpochSecond());
   }
 
-  private Channel bindPort(String key, int port, Consumer<Channel> acceptor) {
+  private Channel bindPort(
+      String key, int port, ConnectionLimiter limiter, Consumer<Channel> acceptor) {
     ChannelFuture bound =
         EventLoops.createServerBootstrap(eventLoops, acceptor)
+            .handler(limiter)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .bind(config.host(), port)
             .awaitUninterruptibly();

@@ -13,11 +13,25 @@ import org.jspecify.annotations.Nullable;
 abstract class ApiCall {
   final LoopContext context;
   final RequestHead head;
-  private @Nullable Caller caller;
+  private final boolean credentialsCurrent;
+  private final @Nullable Caller caller;
 
   ApiCall(LoopContext context, RequestHead head) {
     this.context = context;
     this.head = head;
+    // In this order, so that a lookup in outdated credentials never counts as current.
+    credentialsCurrent = context.getEnvironment().credentialsCurrent().getAsBoolean();
+    caller = context.getEnvironment().authenticator().findCaller(head.authorization);
+  }
+
+  /** Returns whether the request has no valid token. */
+  final boolean isAnonymous() {
+    return caller == null;
+  }
+
+  /** Returns whether an admitted request needs no token. */
+  boolean isPublic() {
+    return false;
   }
 
   /** Checks everything that the head decides; throws {@link ProblemException} to refuse. */
@@ -33,15 +47,13 @@ abstract class ApiCall {
 
   /** Authenticates the request and counts it against its caller's rate limit. */
   final Caller authenticateCaller() {
-    Caller found = context.getEnvironment().authenticator().findCaller(head.authorization);
-    caller = found;
-    if (found == null) {
+    if (caller == null) {
       throw new ProblemException(Problem.UNAUTHENTICATED);
     }
-    if (!found.tryCountRequest()) {
+    if (!caller.tryCountRequest()) {
       throw new ProblemException(Problem.RATE_LIMITED);
     }
-    return found;
+    return caller;
   }
 
   /** Refuses while a revocation could be unknown here, or the access could go unrecorded. */
@@ -49,7 +61,7 @@ abstract class ApiCall {
     if (!context.getEnvironment().auditLog().isAvailable()) {
       throw new ProblemException(Problem.AUDIT_UNAVAILABLE);
     }
-    if (!context.getEnvironment().credentialsCurrent().getAsBoolean()) {
+    if (!credentialsCurrent) {
       throw new ProblemException(Problem.NO_QUORUM);
     }
   }
@@ -64,14 +76,17 @@ abstract class ApiCall {
   }
 
   final void appendAuditEntry(AuditEntry.Action action, @Nullable RecordTag tag, Reply reply) {
-    if (reply.problem() != Problem.AUDIT_UNAVAILABLE) {
-      String name = caller == null ? "" : caller.getName();
-      context
-          .getEnvironment()
-          .auditLog()
-          .append(
-              new AuditEntry(
-                  System.currentTimeMillis(), action, name, tag, reply.version(), reply.status()));
+    if (reply.problem() == Problem.AUDIT_UNAVAILABLE) {
+      return;
+    }
+    String name = caller == null ? "" : caller.getName();
+    var entry =
+        new AuditEntry(
+            System.currentTimeMillis(), action, name, tag, reply.version(), reply.status());
+    if (caller == null) {
+      context.getAnonymousAudit().appendOrCount(entry);
+    } else {
+      context.getEnvironment().auditLog().append(entry);
     }
   }
 }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.util.concurrent.Future;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request and its response: their memory, their timeouts and their flow control. Confined to
@@ -30,6 +31,12 @@ final class Exchange {
   /** How long a refused body is discarded, so that a client that is still sending sees why. */
   private static final int DISCARD_SECONDS = 5;
 
+  private static final Reply UNEXPECTED_BODY =
+      Reply.ofProblem(Problem.MALFORMED_REQUEST, "Only PUT and POST take a body. Remove it.");
+  private static final Reply UNEXPECTED_TRAILERS =
+      Reply.ofProblem(
+          Problem.INVALID_HEADER, "Trailer fields are not supported. Send them as headers.");
+
   private enum State {
     RECEIVING,
     EXECUTING,
@@ -38,6 +45,7 @@ final class Exchange {
   }
 
   private final LoopContext context;
+  private final AcceptedConnection connection;
   private final ConnectionQuota quota;
   private final Responder responder;
   private final RequestHead head;
@@ -46,12 +54,19 @@ final class Exchange {
   private boolean requestComplete;
   private byte[] body = Reply.NO_BODY;
   private int bodyLength;
+  private @Nullable BodyDigests digests;
   private int reservedBytes = NOT_RESERVED;
   private int ageSeconds;
   private int idleSeconds;
   private boolean writePending;
 
-  Exchange(LoopContext context, ConnectionQuota quota, Responder responder, RequestHead head) {
+  Exchange(
+      LoopContext context,
+      AcceptedConnection connection,
+      ConnectionQuota quota,
+      Responder responder,
+      RequestHead head) {
+    this.connection = connection;
     this.quota = quota;
     this.context = context;
     this.responder = responder;
@@ -59,10 +74,18 @@ final class Exchange {
     call = context.createCall(head);
   }
 
+  /** Returns whether the request has no valid token. */
+  boolean isAnonymous() {
+    return call.isAnonymous();
+  }
+
   void startRequest() {
     context.getActiveCount().increment();
+    connection.startRequest(isAnonymous());
     try {
       call.admitRequest();
+      head.checkedHeaders.forEach((header, value) -> header.checkValue(value, head));
+      digests = BodyDigests.parseHeaders(head.checkedHeaders);
       reserveBody(Math.max(head.contentLength, 0));
     } catch (ProblemException e) {
       sendReply(e.getReply());
@@ -89,14 +112,20 @@ final class Exchange {
       }
     }
     content.getBytes(content.readerIndex(), body, bodyLength, length);
+    if (digests != null) {
+      digests.addBytes(body, bodyLength, length);
+    }
     bodyLength = requiredBytes;
   }
 
   private void reserveBody(long capacity) {
+    if (capacity > 0 && !head.allowsBody()) {
+      throw new ProblemException(UNEXPECTED_BODY);
+    }
     if (capacity > Operation.MAX_BODY_BYTES) {
       throw new ProblemException(Problem.BODY_TOO_LARGE);
     }
-    if (!tryReserve((int) capacity)) {
+    if (!call.isPublic() && !tryReserve((int) capacity)) {
       throw new ProblemException(Problem.OVERLOADED);
     }
     if (capacity > 0) {
@@ -125,6 +154,14 @@ final class Exchange {
   void finishRequest() {
     requestComplete = true;
     if (state == State.RECEIVING) {
+      try {
+        if (digests != null) {
+          digests.checkBody();
+        }
+      } catch (ProblemException e) {
+        sendReply(e.getReply());
+        return;
+      }
       state = State.EXECUTING;
       call.executeRequest(bodyLength == body.length ? body : Arrays.copyOf(body, bodyLength), this);
       body = Reply.NO_BODY;
@@ -137,6 +174,13 @@ final class Exchange {
   void refuseRequest(Problem problem) {
     if (state == State.RECEIVING) {
       sendReply(Reply.ofProblem(problem));
+    }
+  }
+
+  /** Refuses a request that has trailer fields, which come too late to be honoured. */
+  void refuseTrailers() {
+    if (state == State.RECEIVING) {
+      sendReply(UNEXPECTED_TRAILERS);
     }
   }
 
@@ -249,6 +293,7 @@ final class Exchange {
     idleSeconds = 0;
     body = Reply.NO_BODY;
     releaseReservation();
+    connection.finishRequest(isAnonymous());
     context.getActiveCount().decrement();
   }
 

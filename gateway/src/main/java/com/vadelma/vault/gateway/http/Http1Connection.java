@@ -13,14 +13,12 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -51,6 +49,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
   private final LoopContext context;
   private final ConnectionQuota quota;
   private final Channel channel;
+  private final AcceptedConnection accepted;
   private final Queue<HttpObject> waitingMessages = new ArrayDeque<>(2);
   private @Nullable Exchange exchange;
   private boolean receivingBody;
@@ -65,17 +64,12 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
     this.context = context;
     quota = new ConnectionQuota(context.getBudget());
     this.channel = channel;
+    accepted = AcceptedConnection.of(channel);
   }
 
   static LoopContext.Connection installOn(Channel channel, LoopContext context) {
-    var limits =
-        new HttpDecoderConfig()
-            .setMaxHeaderSize(HttpServer.MAX_HEADER_BYTES)
-            .setMaxChunkSize(1 << 20);
     var connection = new Http1Connection(context, channel);
-    channel
-        .pipeline()
-        .addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), connection);
+    channel.pipeline().addLast(new Http1RequestDecoder(), new HttpResponseEncoder(), connection);
     return connection;
   }
 
@@ -83,6 +77,10 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
   public void channelRead(ChannelHandlerContext unused, Object message) {
     waitingMessages.add((HttpObject) message);
     dispatchMessages();
+    if (accepted.isAnonymous() && !waitingMessages.isEmpty()) {
+      // Anonymous requests are answered at once, so this client sends more but does not read.
+      accepted.closeImmediately();
+    }
   }
 
   private void dispatchMessages() {
@@ -121,7 +119,10 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
       } else {
         current.addContent(content.content());
       }
-      if (content instanceof LastHttpContent) {
+      if (content instanceof LastHttpContent last) {
+        if (!last.trailingHeaders().isEmpty()) {
+          current.refuseTrailers();
+        }
         receivingBody = false;
         current.finishRequest();
       }
@@ -163,7 +164,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
     awaitingContinue = head.expectsContinue && head.contentLength != 0;
     receivingBody = true;
     idleSeconds = 0;
-    exchange = new Exchange(context, quota, this, head);
+    exchange = new Exchange(context, accepted, quota, this, head);
     exchange.startRequest();
   }
 

@@ -11,18 +11,17 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AsciiString;
 import java.nio.channels.ClosedChannelException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -31,14 +30,13 @@ import java.util.function.Consumer;
  * of one event loop task together.
  */
 final class Http2Session extends Http2EventAdapter implements LoopContext.Connection {
-  private static final int MAX_STREAMS = 4096;
-  private static final int STREAM_WINDOW_BYTES = 1 << 20;
   private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
 
-  /** A client may cancel all its streams twice in this time before it counts as a reset flood. */
-  private static final int RESET_WINDOW_SECONDS = 10;
+  /** For all connections of one event loop. Each stream holds a head of up to 16 KiB. */
+  private static final int MAX_ANONYMOUS_STREAMS = 512;
 
   private final LoopContext context;
+  private final AcceptedConnection accepted;
   private final ConnectionQuota quota;
   private final Http2ConnectionHandler handler;
   private final ChannelHandlerContext handlerContext;
@@ -49,20 +47,10 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
   @SuppressWarnings("this-escape") // Frames arrive only after the constructor has returned.
   Http2Session(Channel channel, LoopContext context) throws Http2Exception {
     this.context = context;
+    accepted = AcceptedConnection.of(channel);
     flushTask = new CoalescedTask(context.getLoop(), channel::flush);
     quota = new ConnectionQuota(context.getBudget());
-    handler =
-        new Http2ConnectionHandlerBuilder()
-            .server(true)
-            .frameListener(this)
-            .initialSettings(
-                new Http2Settings()
-                    .maxConcurrentStreams(MAX_STREAMS)
-                    .initialWindowSize(STREAM_WINDOW_BYTES)
-                    .maxHeaderListSize(HttpServer.MAX_HEADER_BYTES))
-            .gracefulShutdownTimeoutMillis(0)
-            .decoderEnforceMaxRstFramesPerWindow(2 * MAX_STREAMS, RESET_WINDOW_SECONDS)
-            .build();
+    handler = Http2HandlerBuilder.buildHandler(this);
     handler.connection().addListener(this);
     channel.pipeline().addLast(handler, new FailureHandler());
     handlerContext = channel.pipeline().context(handler);
@@ -95,6 +83,9 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
       int padding,
       boolean endOfStream)
       throws Http2Exception {
+    if (!handlerContext.channel().isActive()) {
+      return;
+    }
     StreamResponder stream = streams.get(streamId);
     if (stream == null) {
       if (headers.method() == null || headers.path() == null) {
@@ -112,10 +103,23 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
                   headers.iterator()));
       streams.put(streamId, stream);
       idleSeconds = 0;
+      if (stream.exchange.isAnonymous()) {
+        context.getAnonymousStreams().add(stream);
+      }
       stream.exchange.startRequest();
+    } else if (!headers.isEmpty()) {
+      stream.exchange.refuseTrailers();
     }
     if (endOfStream) {
       stream.exchange.finishRequest();
+    }
+    limitAnonymousStreams();
+  }
+
+  private void limitAnonymousStreams() {
+    SequencedSet<StreamResponder> anonymousStreams = context.getAnonymousStreams();
+    if (anonymousStreams.size() > MAX_ANONYMOUS_STREAMS) {
+      anonymousStreams.removeFirst().evictStream();
     }
   }
 
@@ -137,6 +141,9 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
   public void onStreamClosed(Http2Stream closed) {
     StreamResponder stream = streams.remove(closed.id());
     if (stream != null) {
+      if (stream.exchange.isAnonymous()) {
+        context.getAnonymousStreams().remove(stream);
+      }
       stream.exchange.handleClose();
     }
   }
@@ -162,7 +169,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
     flushTask.requestRun();
   }
 
-  private final class StreamResponder implements Responder {
+  final class StreamResponder implements Responder {
     private final int streamId;
     private final Exchange exchange;
     private final Http2Stream stream;
@@ -170,11 +177,21 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
     StreamResponder(int streamId, RequestHead head) {
       this.streamId = streamId;
       stream = handler.connection().stream(streamId);
-      exchange = new Exchange(context, quota, this, head);
+      exchange = new Exchange(context, accepted, quota, this, head);
     }
 
     private boolean isClosed() {
       return stream.state() == Http2Stream.State.CLOSED || stream.isResetSent();
+    }
+
+    /** Ends this stream: with its response if the client takes it, and otherwise by force. */
+    private void evictStream() {
+      handlerContext.channel().flush();
+      if (!accepted.isAnonymous()) {
+        cancelExchange(false);
+      } else if (!isClosed()) {
+        accepted.closeImmediately();
+      }
     }
 
     @Override

@@ -1,7 +1,9 @@
 package com.vadelma.vault.gateway.http;
 
+import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.gateway.routing.Router;
+import com.vadelma.vault.network.PeriodicTasks;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -20,24 +22,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves the HTTP API on accepted connections: TLS, then HTTP/2 or HTTP/1.1. Thread-safe. */
-public final class HttpServer {
+public final class HttpServer implements AutoCloseable {
   static final int MAX_HEADER_BYTES = 16 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
-  private static final int MAX_CONNECTIONS = 30_000;
 
   /** Long enough for the last of a storm of reconnecting clients. */
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 30;
 
   private final SslContext sslContext;
   private final Map<EventLoop, LoopContext> contexts = new HashMap<>();
-  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final ConnectionLimiter limiter = ConnectionLimiter.forClients();
+  private final AnonymousAudit anonymousAudit;
   private final LongAdder activeCount = new LongAdder();
   private volatile boolean draining;
 
@@ -56,18 +57,25 @@ public final class HttpServer {
                     ApplicationProtocolNames.HTTP_2,
                     ApplicationProtocolNames.HTTP_1_1))
             .build();
+    anonymousAudit = new AnonymousAudit(environment.auditLog()::append);
+    PeriodicTasks.scheduleRepeating(
+        routers.keySet().iterator().next(),
+        AnonymousAudit.INTERVAL_MILLIS,
+        anonymousAudit::finishInterval,
+        EventLoopScheduler::haltProcess);
     routers.forEach(
         (loop, router) ->
-            contexts.put(loop, new LoopContext(environment, routes, router, activeCount)));
+            contexts.put(
+                loop, new LoopContext(environment, routes, router, activeCount, anonymousAudit)));
+  }
+
+  /** Returns the handler that the listening socket must have. */
+  public ConnectionLimiter getLimiter() {
+    return limiter;
   }
 
   /** Must be called on the event loop of {@code channel}. */
   public void acceptClient(Channel channel) {
-    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    if (connectionCount.incrementAndGet() > MAX_CONNECTIONS) {
-      channel.close();
-      return;
-    }
     SslHandler tlsHandler = sslContext.newHandler(channel.alloc());
     tlsHandler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     channel.pipeline().addLast(tlsHandler, new ProtocolSelector());
@@ -80,11 +88,17 @@ public final class HttpServer {
   }
 
   public int getConnectionCount() {
-    return connectionCount.get();
+    return limiter.getConnectionCount();
   }
 
   public long getActiveRequestCount() {
     return activeCount.sum();
+  }
+
+  /** Audits the requests that were only counted so far. */
+  @Override
+  public void close() {
+    anonymousAudit.finishInterval();
   }
 
   /** Logs bugs. A client's own failure is not logged, since its message may quote a record id. */
@@ -115,6 +129,12 @@ public final class HttpServer {
       if (draining) {
         connection.startDraining();
       }
+    }
+
+    /** The default logs each failure, with which anyone could fill the disk. */
+    @Override
+    protected void handshakeFailure(ChannelHandlerContext context, Throwable cause) {
+      context.close();
     }
 
     @Override

@@ -10,7 +10,9 @@ import io.netty.util.AsciiString;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -40,14 +42,21 @@ final class LoopContext {
   private final Semaphore handlerPermits = new Semaphore(MAX_RUNNING_HANDLERS);
   private final LongAdder activeCount;
   private final OverloadControl overloadControl;
+  private final AnonymousAudit anonymousAudit;
+  private final SequencedSet<Http2Session.StreamResponder> anonymousStreams = new LinkedHashSet<>();
   private AsciiString date = formatDate();
 
   LoopContext(
-      ApiEnvironment environment, List<Route> routes, Router router, LongAdder activeCount) {
+      ApiEnvironment environment,
+      List<Route> routes,
+      Router router,
+      LongAdder activeCount,
+      AnonymousAudit anonymousAudit) {
     this.environment = environment;
     this.routes = routes;
     this.router = router;
     this.activeCount = activeCount;
+    this.anonymousAudit = anonymousAudit;
     overloadControl = new OverloadControl(router.getLoop()::nanoTime);
     locator = new RecordLocator(environment.keyring());
     idempotencyHash = new KeyedHash(environment.keyring(), "idempotency");
@@ -114,6 +123,15 @@ final class LoopContext {
 
   OverloadControl getOverloadControl() {
     return overloadControl;
+  }
+
+  AnonymousAudit getAnonymousAudit() {
+    return anonymousAudit;
+  }
+
+  /** Returns the open HTTP/2 streams without a valid token, oldest first. */
+  SequencedSet<Http2Session.StreamResponder> getAnonymousStreams() {
+    return anonymousStreams;
   }
 
   Semaphore getHandlerPermits() {

@@ -22,6 +22,11 @@ final class RecordCall extends ApiCall {
 
   private static final AsciiString SHARD_HEADER = AsciiString.cached("vadelma-shard");
   private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
+  private static final Reply WEAK_TAG_FAILED =
+      Reply.ofProblem(
+          Problem.PRECONDITION_FAILED,
+          "If-Match never matches a weak ETag. A proxy that compresses responses adds the W/"
+              + " prefix; remove the prefix, or turn that compression off.");
 
   private final long startNanos = System.nanoTime();
   private final Action action;
@@ -60,7 +65,7 @@ final class RecordCall extends ApiCall {
     if (!caller.mayUseId(id)) {
       throw new ProblemException(Problem.FORBIDDEN);
     }
-    checkHeaders();
+    checkIdempotencyKey();
     precondition = EntityTags.parsePrecondition(head.ifMatch, head.ifNoneMatch);
     shard = context.getRouter().selectShard(tag);
     if (!context.getOverloadControl().admitsBody(shard, head.contentLength)) {
@@ -77,17 +82,13 @@ final class RecordCall extends ApiCall {
     };
   }
 
-  private void checkHeaders() {
+  private void checkIdempotencyKey() {
     String key = head.idempotencyKey;
     if (key != null && (key.isEmpty() || key.length() > MAX_IDEMPOTENCY_KEY_BYTES)) {
       throw new ProblemException(
           Problem.INVALID_HEADER,
           "Idempotency-Key must have 1 to %d bytes. Use a random UUID."
               .formatted(MAX_IDEMPOTENCY_KEY_BYTES));
-    }
-    if (head.hasContentRange) {
-      throw new ProblemException(
-          Problem.INVALID_HEADER, "Content-Range is not supported. Send the whole record.");
     }
   }
 
@@ -138,7 +139,7 @@ final class RecordCall extends ApiCall {
     return text.getBytes(StandardCharsets.UTF_8);
   }
 
-  private static Reply toReply(Outcome outcome, Exchange exchange) {
+  private Reply toReply(Outcome outcome, Exchange exchange) {
     return switch (outcome) {
       case Outcome.Found(long version, _, byte[] body) ->
           exchange.tryReserve(body.length)
@@ -150,7 +151,10 @@ final class RecordCall extends ApiCall {
       case Outcome.Stored(long version, boolean created) ->
           Reply.ofVersion(created ? 201 : 200, version);
       case Outcome.Deleted() -> Reply.NO_CONTENT;
-      case Outcome.PreconditionFailed() -> Reply.ofProblem(Problem.PRECONDITION_FAILED);
+      case Outcome.PreconditionFailed() ->
+          head.ifMatch != null && head.ifMatch.contains("W/")
+              ? WEAK_TAG_FAILED
+              : Reply.ofProblem(Problem.PRECONDITION_FAILED);
       case Outcome.IdempotencyConflict() -> Reply.ofProblem(Problem.IDEMPOTENCY_CONFLICT);
       case Outcome.Refused(var cause) -> Reply.ofProblem(Problem.fromRefusal(cause));
       case Outcome.Unknown() -> Reply.ofProblem(Problem.OUTCOME_UNKNOWN);

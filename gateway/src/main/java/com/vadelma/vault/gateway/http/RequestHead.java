@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.http;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class RequestHead {
   @Nullable String ifNoneMatch;
   @Nullable String idempotencyKey;
   boolean expectsContinue;
-  boolean hasContentRange;
+  Map<CheckedHeader, String> checkedHeaders = Map.of();
 
   RequestHead(
       String method,
@@ -47,11 +48,30 @@ final class RequestHead {
       ifNoneMatch = joinValues(ifNoneMatch, value);
     } else if (IDEMPOTENCY_KEY.contentEqualsIgnoreCase(name)) {
       idempotencyKey = joinValues(idempotencyKey, value);
-    } else if (HttpHeaderNames.EXPECT.contentEqualsIgnoreCase(name)) {
-      expectsContinue = HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value);
-    } else if (HttpHeaderNames.CONTENT_RANGE.contentEqualsIgnoreCase(name)) {
-      hasContentRange = true;
+    } else if (HttpHeaderNames.EXPECT.contentEqualsIgnoreCase(name)
+        && HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value)) {
+      expectsContinue = true;
+    } else {
+      readCheckedHeader(name, value);
     }
+  }
+
+  private void readCheckedHeader(CharSequence name, CharSequence value) {
+    CheckedHeader header = CheckedHeader.findHeader(name);
+    if (header != null) {
+      if (checkedHeaders.isEmpty()) {
+        checkedHeaders = new EnumMap<>(CheckedHeader.class);
+      }
+      checkedHeaders.put(header, joinValues(checkedHeaders.get(header), value));
+    }
+  }
+
+  boolean isRead() {
+    return method.equals("GET") || method.equals("HEAD");
+  }
+
+  boolean allowsBody() {
+    return method.equals("PUT") || method.equals("POST");
   }
 
   private static String joinValues(@Nullable String earlier, CharSequence value) {

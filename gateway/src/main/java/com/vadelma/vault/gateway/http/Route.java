@@ -59,7 +59,10 @@ public record Route(
     }
   }
 
-  /** A GET without a token, for load balancers. */
+  /**
+   * A GET without a token, for load balancers. {@code handler} runs on the event loop and must not
+   * block, so that these requests take neither a handler permit nor memory from the others.
+   */
   public static Route ofPublic(String path, Handler handler) {
     return new Route("GET", path, false, null, null, handler);
   }

@@ -48,6 +48,25 @@ final class RouteCall extends ApiCall {
         checkRight(caller, found.right());
       }
     }
+    refuseUnsupportedOptions();
+  }
+
+  private void refuseUnsupportedOptions() {
+    if (head.target.length() > path.length() + 1) {
+      throw new ProblemException(
+          Problem.INVALID_ARGUMENT, "This path takes no query parameters. Remove them.");
+    }
+    if (head.ifMatch != null
+        || (!head.isRead() && (head.ifNoneMatch != null || head.idempotencyKey != null))) {
+      throw new ProblemException(
+          Problem.INVALID_HEADER,
+          "If-Match, If-None-Match and Idempotency-Key apply only to records. Remove them.");
+    }
+  }
+
+  @Override
+  boolean isPublic() {
+    return route != null && !route.needsToken();
   }
 
   private Route findRoute() {
@@ -57,8 +76,9 @@ final class RouteCall extends ApiCall {
       throw new ProblemException(Problem.UNKNOWN_PATH);
     }
     for (Route candidate : candidates) {
-      boolean headOfProbe = head.method.equals("HEAD") && !candidate.needsToken();
-      if (candidate.method().equals(head.method) || headOfProbe) {
+      // HAProxy checks with OPTIONS unless it is told otherwise.
+      boolean isProbe = !candidate.needsToken() && (head.isRead() || head.method.equals("OPTIONS"));
+      if (candidate.method().equals(head.method) || isProbe) {
         return candidate;
       }
     }
@@ -70,12 +90,16 @@ final class RouteCall extends ApiCall {
   @Override
   void executeRequest(byte[] body, Exchange exchange) {
     Route admitted = Objects.requireNonNull(route);
+    var request = new Route.Request(admittedCaller, path.substring(admitted.path().length()), body);
+    if (isPublic()) {
+      exchange.sendReply(runHandler(admitted, request));
+      return;
+    }
     Semaphore permits = context.getHandlerPermits();
     if (!permits.tryAcquire()) {
       exchange.sendReply(Reply.ofProblem(Problem.OVERLOADED));
       return;
     }
-    var request = new Route.Request(admittedCaller, path.substring(admitted.path().length()), body);
     Thread.startVirtualThread(
         () -> {
           try {

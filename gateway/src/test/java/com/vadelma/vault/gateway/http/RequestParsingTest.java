@@ -4,7 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -65,5 +70,32 @@ class RequestParsingTest {
   void malformedEntityTagIsRefused(String header) {
     assertThatThrownBy(() -> EntityTags.parsePrecondition(null, header))
         .isInstanceOf(ProblemException.class);
+  }
+
+  @Test
+  void damagedDigestHeaderNeverAdmitsAnotherBody() throws NoSuchAlgorithmException {
+    byte[] body = "body".getBytes(UTF_8);
+    String base64 =
+        Base64.getEncoder().encodeToString(MessageDigest.getInstance("SHA-256").digest(body));
+    String header = "unixsum=:AAA=:, sha-256=:" + base64 + ":";
+    checkDigest(header, body);
+    for (int round = 0; round < 2000; round++) {
+      int index = random.nextInt(header.length());
+      String damaged =
+          header.substring(0, index)
+              + ":;,= a/".charAt(random.nextInt(7))
+              + header.substring(random.nextInt(index, header.length() + 1));
+      assertThatThrownBy(() -> checkDigest(damaged, "Body".getBytes(UTF_8)))
+          .as(damaged)
+          .isInstanceOf(ProblemException.class);
+    }
+  }
+
+  private static void checkDigest(String header, byte[] body) {
+    BodyDigests digests =
+        Objects.requireNonNull(
+            BodyDigests.parseHeaders(Map.of(CheckedHeader.CONTENT_DIGEST, header)));
+    digests.addBytes(body, 0, body.length);
+    digests.checkBody();
   }
 }

@@ -1,0 +1,36 @@
+package com.vadelma.vault.gateway.http;
+
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
+
+/** Limits a head's fields as well as its bytes, since each tiny field costs several objects. */
+final class Http1RequestDecoder extends HttpRequestDecoder {
+  private static final int MAX_FIELD_COUNT = 128;
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  private int fieldCount;
+
+  Http1RequestDecoder() {
+    super(
+        new HttpDecoderConfig()
+            .setMaxHeaderSize(HttpServer.MAX_HEADER_BYTES)
+            .setMaxChunkSize(MAX_CHUNK_BYTES));
+  }
+
+  @Override
+  protected HttpMessage createMessage(String[] initialLine) throws Exception {
+    fieldCount = 0;
+    return super.createMessage(initialLine);
+  }
+
+  @Override
+  protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    if (++fieldCount > MAX_FIELD_COUNT) {
+      throw new TooLongHttpHeaderException("more than " + MAX_FIELD_COUNT + " fields");
+    }
+    return super.splitHeaderName(line, start, length);
+  }
+}
