@@ -72,6 +72,31 @@ A failed fsync was recognized by the words "Failed to flush". Now it is the fail
 announced an fsync. A full disk is still recognized by its message, since Java exposes no errno; an unknown message stops
 the gateway.
 
+## Pad seeds in the log
+
+The log was purged only after 64 MiB, and Ratis never purges its open segment, so a quiet shard kept every pad seed. The
+keyring, one gateway's log and one provider's old disk rebuilt 10 of 40 deleted records after the erasure deadline.
+`ErasureTest` now searches the gateways' files too: it found 6 of 6 seeds before the change, and finds none.
+
+Every member expires its whole log once per eighth of the deadline, by its own clock, so followers and idle shards need
+no message. The directory forgets a seed within three quarters of the deadline, and the next checkpoint follows within
+an eighth. Segments and old checkpoints are zeroed before they are deleted, as at the providers. That writes each log
+and checkpoint byte twice; its effect on latency was not measured.
+
+| Option | Verdict |
+| --- | --- |
+| Close the open segment by reflection | Chosen. It makes the two calls that Ratis makes after it installs a snapshot. |
+| `onSnapshotInstalled`, the public way to those calls | It also drops the queued writes (RATIS-2902). |
+| Reopen the member, which closes its segments | An election per period. |
+| A padding entry that fills the segment | It needs a leader, and members' segments end at different entries. |
+| Keep seeds out of the log | Each new leader would lose the pad pool, and existing logs would keep their seeds. |
+
+An idle log is now purged completely, which `FollowerAppender` had to learn. `RaftLog.purge` records its index even if it
+finds nothing to purge, and ignores that index later, so we pass only the end of a closed segment. The first timer
+counts from the checkpoint's modification time; counting from the start would let frequent restarts postpone it for ever.
+
+A member that is stopped, waits for its vote floor or has no leader cannot learn that a seed is spent, and keeps it.
+
 ## Measurements
 
 Three members in one process, one proposer, 3,000-byte entries every 2 ms, ext4, on a 32-core machine that other work

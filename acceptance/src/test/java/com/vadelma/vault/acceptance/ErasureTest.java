@@ -20,7 +20,8 @@ class ErasureTest {
   private static final int PATTERN_BYTES = 32;
 
   @Test
-  void sharesOfDeletedAndReplacedRecordsLeaveEveryDiskOfAnIdleCluster() throws Exception {
+  void sharesAndPadSeedsOfDeletedAndReplacedRecordsLeaveEveryDiskOfAnIdleCluster()
+      throws Exception {
     try (var cluster = TestCluster.start(ProviderDisks.createOptions(DEADLINE.toSeconds()))) {
       var disks = new ProviderDisks(cluster.nodes);
       Map<String, byte[]> kept = TestCluster.generateRecords("kept", 200, 1000, 1);
@@ -37,7 +38,11 @@ class ErasureTest {
             .anySatisfy(entry -> assertThat(entry.data()).isEqualTo(erased.get(id)));
         shares.forEach(share -> patterns.add(new String(share, 0, PATTERN_BYTES, ISO_8859_1)));
       }
-      assertThat(countFoundPatterns(disks, patterns)).isEqualTo(patterns.size());
+      assertThat(countFoundPatterns(disks.listFiles(), patterns)).isEqualTo(patterns.size());
+
+      // With the keyring, a seed and one provider's old disk rebuild the pages that close there.
+      Set<String> seeds = GatewayDisks.findPadSeeds(cluster.nodes);
+      assertThat(countFoundPatterns(GatewayDisks.listFiles(cluster.nodes), seeds)).isPositive();
 
       // Relocation may have copied the old versions into more pages.
       var oldPages = new HashSet<>(disks.findPages("erased/1"));
@@ -45,6 +50,9 @@ class ErasureTest {
       cluster.client.put("erased/1", kept.get("erased/1"));
       cluster.client.delete("erased/0");
       Thread.sleep(DEADLINE);
+      assertThat(countFoundPatterns(GatewayDisks.listFiles(cluster.nodes), seeds))
+          .as("pad seeds left on the gateways, of %d", seeds.size())
+          .isZero();
 
       var providerNames =
           cluster.nodes.getNodes().stream()
@@ -54,7 +62,9 @@ class ErasureTest {
       for (String name : providerNames) {
         cluster.nodes.pauseNode(name);
       }
-      assertThat(countFoundPatterns(disks, patterns)).as("shares left in any file").isZero();
+      assertThat(countFoundPatterns(disks.listFiles(), patterns))
+          .as("shares left in any file")
+          .isZero();
       oldPages.addAll(disks.findPages("erased/0"));
       for (Page page : oldPages) {
         assertThat(disks.readShares(page)).as("shares left of slot %d", page.slot()).isEmpty();
@@ -65,10 +75,9 @@ class ErasureTest {
   }
 
   /** Searches every byte of every file, recycled ones included. */
-  private static int countFoundPatterns(ProviderDisks disks, Set<String> patterns)
-      throws IOException {
+  private static int countFoundPatterns(List<File> files, Set<String> patterns) throws IOException {
     var found = new HashSet<String>();
-    for (File file : disks.listFiles()) {
+    for (File file : files) {
       try {
         String content = Files.readString(file.toPath(), ISO_8859_1);
         patterns.stream().filter(content::contains).forEach(found::add);

@@ -1,6 +1,5 @@
 package com.vadelma.vault.consensus;
 
-import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -14,8 +13,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -59,12 +56,6 @@ final class CheckpointFile {
     output.flush();
     channel.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, (int) checksum.getValue()), 0);
     channel.force(true);
-  }
-
-  /** Replaces {@code file} with the complete and synced {@code temporaryFile}. */
-  static void publishDurably(Path temporaryFile, Path file) throws IOException {
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncDirectory(Objects.requireNonNull(file.getParent()));
   }
 
   /** Reads all of {@code file} and returns its header, or nothing if its checksum is wrong. */

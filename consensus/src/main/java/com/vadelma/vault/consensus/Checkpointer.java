@@ -3,11 +3,12 @@ package com.vadelma.vault.consensus;
 import com.vadelma.vault.consensus.StateMachineDriver.Capture;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.NavigableMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.slf4j.Logger;
@@ -19,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * <p>A checkpoint is due once the log has grown by the configured interval and by the size of the
  * last checkpoint, so checkpoints at most double the bytes written. A leader keeps the log that a
  * live follower still needs, so that a refill is not overtaken by the next checkpoint.
+ *
+ * <p>Once per erasure period the whole log expires, however short it is: its open segment is
+ * closed, a checkpoint covers it, and it is erased. A follower delays that by at most one period.
  */
 final class Checkpointer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
@@ -29,6 +33,7 @@ final class Checkpointer implements AutoCloseable {
   private static final int MAX_RETAINED_INTERVAL_COUNT = 32;
 
   private final long intervalBytes;
+  private final Duration erasurePeriod;
   private final GroupStorage storage;
   private final RatisMember member;
   private final StateMachineDriver driver;
@@ -37,16 +42,24 @@ final class Checkpointer implements AutoCloseable {
   private volatile boolean isCheckpointRequested;
   private volatile boolean isClosed;
   private long checkpointedBytes;
-  private long purgedIndex = -1;
+  private long expiredIndex = -1;
+  private long nextExpiryNanos;
+  private long unretainedNanos = System.nanoTime();
   private int retainedIntervalCount;
 
   Checkpointer(
-      long intervalBytes,
+      ConsensusConfig config,
       GroupStorage storage,
       RatisMember member,
       StateMachineDriver driver,
-      Consumer<Throwable> fatalErrorHandler) {
-    this.intervalBytes = intervalBytes;
+      Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    intervalBytes = config.checkpointIntervalBytes();
+    erasurePeriod = config.getErasurePeriod();
+    // Counting from the checkpoint keeps frequent restarts from postponing the erasure.
+    nextExpiryNanos =
+        System.nanoTime()
+            + TimeUnit.NANOSECONDS.convert(erasurePeriod.minus(storage.getCheckpointAge()));
     this.storage = storage;
     this.member = member;
     this.driver = driver;
@@ -75,6 +88,7 @@ final class Checkpointer implements AutoCloseable {
     while (!isClosed) {
       Thread.sleep(CHECK_INTERVAL);
       try {
+        expireLog();
         if (isCheckpointDue()) {
           writeCheckpoint();
         }
@@ -95,12 +109,28 @@ final class Checkpointer implements AutoCloseable {
     }
   }
 
+  private void expireLog() {
+    if (System.nanoTime() - nextExpiryNanos >= 0) {
+      nextExpiryNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(erasurePeriod);
+      OpenLogSegment.closeSegment(member.getLog());
+      expiredIndex = Long.MAX_VALUE;
+    }
+    // A new leader may have truncated the log.
+    expiredIndex = Math.min(expiredIndex, member.getLog().getNextIndex() - 1);
+  }
+
+  private long getCheckpointIndex() {
+    SnapshotInfo checkpoint = member.getStateMachine().getLatestSnapshot();
+    return checkpoint == null ? -1 : checkpoint.getIndex();
+  }
+
   private boolean isCheckpointDue() {
     long newBytes = member.getStateMachine().getAppliedBytes() - checkpointedBytes;
     // After a repair the state may be ahead of the log, and must not be recorded as its checkpoint.
     boolean isStateInLog = driver.getSubmittedIndex() <= member.getLog().getLastCommittedIndex();
     return isStateInLog
         && (isCheckpointRequested
+            || (getCheckpointIndex() < expiredIndex && driver.getAppliedIndex() >= expiredIndex)
             || (newBytes >= intervalBytes
                 && newBytes >= storage.getCheckpointFile().toFile().length()));
   }
@@ -112,33 +142,44 @@ final class Checkpointer implements AutoCloseable {
         FileChannel.open(temporaryFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       Capture capture = driver.captureCheckpoint().get();
       CheckpointFile.writeDurably(channel, capture.header(), capture.checkpoint());
-      CheckpointFile.publishDurably(temporaryFile, storage.getCheckpointFile());
+      storage.publishCheckpointDurably(temporaryFile);
       member.getStateMachine().setCheckpointEntry(capture.header().lastEntry());
     } finally {
-      Files.deleteIfExists(temporaryFile);
+      FileEraser.eraseRecursively(temporaryFile);
     }
     checkpointedBytes = appliedBytes;
     isCheckpointRequested = false;
     retainedIntervalCount++;
   }
 
-  private void purgeLog() {
-    SnapshotInfo checkpoint = member.getStateMachine().getLatestSnapshot();
-    if (checkpoint == null) {
+  private void purgeLog() throws IOException, InterruptedException, ExecutionException {
+    NavigableMap<Long, Path> segments = storage.listClosedSegments(computePurgeLimit());
+    if (segments.isEmpty()) {
       return;
     }
-    long limit = checkpoint.getIndex() - 1;
-    if (retainedIntervalCount <= MAX_RETAINED_INTERVAL_COUNT) {
+    for (Path segment : segments.values()) {
+      storage.retainForErasure(segment);
+    }
+    // Ratis ignores an index that it was given before, even if it could purge nothing then.
+    member.getLog().purge(segments.lastKey()).get();
+    storage.eraseRetainedFiles();
+  }
+
+  private long computePurgeLimit() {
+    long checkpointIndex = getCheckpointIndex();
+    long limit = checkpointIndex;
+    Duration retainedTime = Duration.ofNanos(System.nanoTime() - unretainedNanos);
+    if (retainedIntervalCount <= MAX_RETAINED_INTERVAL_COUNT
+        && retainedTime.compareTo(erasurePeriod) < 0) {
       for (FollowerAppender appender : member.getAppenders()) {
-        limit = Math.min(limit, appender.getPurgeLimit());
+        limit = Math.min(limit, appender.getPurgeLimit(checkpointIndex));
       }
     }
-    if (limit == checkpoint.getIndex() - 1) {
+    if (limit == checkpointIndex) {
       retainedIntervalCount = 0;
+      unretainedNanos = System.nanoTime();
     }
-    if (limit > purgedIndex) {
-      member.getLog().purge(limit);
-      purgedIndex = limit;
-    }
+    // A reopened server reads the entries that the checkpoint covers again.
+    return Math.min(limit, member.getStateMachine().getLastAppliedTermIndex().getIndex());
   }
 }

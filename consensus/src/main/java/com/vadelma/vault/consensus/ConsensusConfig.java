@@ -5,6 +5,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeTls;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
  * @param replicaCount the number of members of each group
  * @param membership read again several times a second
  * @param checkpointIntervalBytes the least log volume between two checkpoints
+ * @param erasureDeadline the time within which dead data, such as a pad seed, leaves every disk
  * @param isVoteFloorEnabled false only in tests that show that writes are lost without the floor
  */
 public record ConsensusConfig(
@@ -28,6 +30,7 @@ public record ConsensusConfig(
     Supplier<Membership> membership,
     NodeTls tls,
     long checkpointIntervalBytes,
+    Duration erasureDeadline,
     boolean isVoteFloorEnabled) {
   private static final long DEFAULT_CHECKPOINT_INTERVAL_BYTES = 64L << 20;
 
@@ -42,6 +45,7 @@ public record ConsensusConfig(
         membership,
         tls,
         DEFAULT_CHECKPOINT_INTERVAL_BYTES,
+        Duration.ofSeconds(gateway.shardSettings().erasureDeadlineSeconds()),
         true);
   }
 
@@ -53,6 +57,14 @@ public record ConsensusConfig(
   /** Returns the gateways that should host {@code shard}, the preferred leader first. */
   List<String> getDesiredMembers(int shard) {
     return Placement.selectMembers(membership.get(), shard, shardCount, replicaCount);
+  }
+
+  /**
+   * Returns how often old files are erased. The directory forgets a pad seed within three quarters
+   * of the erasure deadline, and the next checkpoint must follow within the rest.
+   */
+  Duration getErasurePeriod() {
+    return erasureDeadline.dividedBy(8);
   }
 
   boolean isStandby(String gateway) {

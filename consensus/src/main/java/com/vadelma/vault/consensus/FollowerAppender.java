@@ -20,6 +20,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -89,9 +90,11 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   /** Returns the highest index that may be purged without forcing a live follower to refill. */
-  long getPurgeLimit() {
+  long getPurgeLimit(long checkpointIndex) {
     boolean isLive = System.nanoTime() - lastReplyNanos < LOG_RETENTION_TIMEOUT.toNanos();
-    return isLive ? getFollower().getNextIndex() - 2 : Long.MAX_VALUE;
+    // A request names the entry before its first, which the log or the checkpoint must supply.
+    long previousIndex = getFollower().getNextIndex() - 1;
+    return isLive && previousIndex < checkpointIndex ? previousIndex - 1 : checkpointIndex;
   }
 
   /** Keeps the leader from stepping down over a short stall of the follower's disk. */
@@ -163,7 +166,10 @@ final class FollowerAppender extends LogAppenderBase {
     PeerConnection _ = getOrOpenConnection();
     long nextIndex = getFollower().getNextIndex();
     TermIndex previous = getPrevious(nextIndex);
-    long startIndex = getRaftLog().getStartIndex();
+    long endIndex = getRaftLog().getNextIndex();
+    long firstIndex = getRaftLog().getStartIndex();
+    // The log of an idle shard is purged completely.
+    long startIndex = firstIndex == RaftLog.INVALID_LOG_INDEX ? endIndex : firstIndex;
     if (nextIndex >= startIndex && (previous != null || nextIndex == 0)) {
       sendEntries(previous, readBatch(nextIndex));
       return;
@@ -174,7 +180,7 @@ final class FollowerAppender extends LogAppenderBase {
     sendRequest(
         FrameType.OFFER_CHECKPOINT,
         ByteBuffer.allocate(Long.BYTES + leader.length).putLong(requiredIndex).put(leader).array());
-    sendEntries(getRaftLog().getLastEntryTermIndex(), List.of());
+    sendEntries(getPrevious(getRaftLog().getNextIndex()), List.of());
     Thread.sleep(RETRY_DELAY);
   }
 

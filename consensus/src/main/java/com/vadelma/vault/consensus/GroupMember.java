@@ -1,13 +1,11 @@
 package com.vadelma.vault.consensus;
 
-import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.consensus.CheckpointFile.Header;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.GroupStorage.Contents;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -187,7 +185,7 @@ final class GroupMember {
         if (isRemoved) {
           LOG.info(
               "shard {}: this gateway is no longer a member; deleting {}", shard, storage.root());
-          DurableFiles.deleteRecursively(storage.root());
+          FileEraser.eraseRecursively(storage.root());
           host.closeReplica(shard);
         }
       } catch (IOException | RuntimeException | Error e) {
@@ -296,9 +294,7 @@ final class GroupMember {
     Optional<Header> download;
     try (running) {
       running.start();
-      try (var writer =
-          new Checkpointer(
-              config.checkpointIntervalBytes(), storage, running, driver, host::onFatalError)) {
+      try (var writer = new Checkpointer(config, storage, running, driver, host::onFatalError)) {
         setDetail("");
         checkpointSource = null;
         checkpointer = writer;
@@ -316,7 +312,7 @@ final class GroupMember {
     }
     if (download.isPresent()
         && download.get().lastEntry().getIndex() > running.getLog().getLastCommittedIndex()) {
-      CheckpointFile.publishDurably(storage.getDownloadFile(), storage.getCheckpointFile());
+      storage.publishCheckpointDurably(storage.getDownloadFile());
     }
   }
 
@@ -373,12 +369,16 @@ final class GroupMember {
         CheckpointTransfer.receiveFile(connection, shard, channel, () -> isClosed);
       } catch (IOException e) {
         setDetail("cannot download a checkpoint from " + source + ": " + e);
-        Files.delete(storage.getDownloadFile());
+        FileEraser.eraseRecursively(storage.getDownloadFile());
         return Optional.empty();
       }
       channel.force(true);
     }
-    return CheckpointFile.verifyFile(storage.getDownloadFile());
+    Optional<Header> header = CheckpointFile.verifyFile(storage.getDownloadFile());
+    if (header.isEmpty()) {
+      FileEraser.eraseRecursively(storage.getDownloadFile());
+    }
+    return header;
   }
 
   /** Returns false once the server closes, or a leader has committed this member's removal. */

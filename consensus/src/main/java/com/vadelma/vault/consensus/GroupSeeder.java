@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * and the vote floor lets only that member be elected. All members must be stopped.
  */
 public final class GroupSeeder {
+  private static final Pattern REPLACED_PATTERN =
+      Pattern.compile("shard-\\d+\\.replaced-(\\d{1,18})");
+
   private GroupSeeder() {}
 
   /** Returns whether {@code directory} holds files of {@code shard}. */
@@ -26,7 +31,7 @@ public final class GroupSeeder {
   }
 
   /**
-   * Replaces the files of {@code shard}; the old ones are renamed, not deleted.
+   * Replaces the files of {@code shard}; the old ones are renamed, and kept for a time.
    *
    * @param checkpoint the state, at exactly one of {@code members}; null at the others
    */
@@ -39,7 +44,7 @@ public final class GroupSeeder {
           storage.root(),
           directory.resolve(storage.root().getFileName() + ".replaced-" + now.toEpochMilli()));
     }
-    DurableFiles.createDirectories(storage.root());
+    DurableFiles.createDirectories(storage.getLogDirectory());
     new VoteFloor(storage.getVoteFloorFile()).raiseDurably(GroupStorage.FIRST_ENTRY);
     if (checkpoint == null) {
       return;
@@ -61,7 +66,18 @@ public final class GroupSeeder {
       CheckpointFile.writeDurably(
           channel, new CheckpointFile.Header(lastEntry, configuration), checkpoint);
     }
-    CheckpointFile.publishDurably(
-        storage.getTemporaryCheckpointFile(), storage.getCheckpointFile());
+    storage.publishCheckpointDurably(storage.getTemporaryCheckpointFile());
+  }
+
+  /** Erases the files in {@code directory} that were replaced before {@code limit}. */
+  static void eraseReplacedFiles(Path directory, Instant limit) throws IOException {
+    try (var paths = Files.newDirectoryStream(directory)) {
+      for (Path path : paths) {
+        Matcher name = REPLACED_PATTERN.matcher(path.getFileName().toString());
+        if (name.matches() && Long.parseLong(name.group(1)) < limit.toEpochMilli()) {
+          FileEraser.eraseRecursively(path);
+        }
+      }
+    }
   }
 }

@@ -7,7 +7,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * shard-N/checkpoint                 see CheckpointFile
+ * shard-N/erase-ID                   a hard link to a file that is being deleted, to zero it
  * shard-N/term                       see TermFile
  * shard-N/vote-floor                 see VoteFloor
  * shard-N/ratis/GROUP-ID/current/    log segments, term and vote, in the formats of Ratis
@@ -32,6 +38,8 @@ import org.slf4j.LoggerFactory;
 record GroupStorage(int shard, Path root) {
   private static final Logger LOG = LoggerFactory.getLogger(GroupStorage.class);
   private static final Pattern TERM_PATTERN = Pattern.compile("(?m)^term=(\\d{1,15})$");
+  private static final Pattern CLOSED_SEGMENT_PATTERN = Pattern.compile("log_\\d+-(\\d+)");
+  private static final String RETAINED_PREFIX = "erase-";
   private static final long MIN_FREE_BYTES = 16L << 20;
 
   /** The least entry of any log: the floor of a member whose only data was a damaged checkpoint. */
@@ -94,11 +102,57 @@ record GroupStorage(int shard, Path root) {
     return isFull;
   }
 
+  /** Replaces the checkpoint with the complete and synced {@code file}, and erases the old one. */
+  void publishCheckpointDurably(Path file) throws IOException {
+    if (Files.exists(getCheckpointFile())) {
+      retainForErasure(getCheckpointFile());
+    }
+    Files.move(file, getCheckpointFile(), StandardCopyOption.ATOMIC_MOVE);
+    eraseRetainedFiles();
+  }
+
+  /** Keeps the blocks of {@code file} after its deletion, until {@link #eraseRetainedFiles}. */
+  void retainForErasure(Path file) throws IOException {
+    Files.createLink(root.resolve(RETAINED_PREFIX + UUID.randomUUID()), file);
+  }
+
+  /** Makes all renames and deletions durable, and then zeroes the files that they removed. */
+  void eraseRetainedFiles() throws IOException {
+    DurableFiles.syncDirectory(root);
+    DurableFiles.syncDirectory(getLogDirectory());
+    try (var files = Files.newDirectoryStream(root, RETAINED_PREFIX + "*")) {
+      for (Path file : files) {
+        FileEraser.eraseRecursively(file);
+      }
+    }
+  }
+
+  /** Returns the closed log segments that end at or before {@code lastIndex}, by last index. */
+  NavigableMap<Long, Path> listClosedSegments(long lastIndex) throws IOException {
+    var segments = new TreeMap<Long, Path>();
+    try (var files = Files.newDirectoryStream(getLogDirectory())) {
+      for (Path file : files) {
+        Matcher name = CLOSED_SEGMENT_PATTERN.matcher(file.getFileName().toString());
+        if (name.matches()) {
+          segments.put(Long.parseLong(name.group(1)), file);
+        }
+      }
+    }
+    return segments.headMap(lastIndex, true);
+  }
+
+  /** Returns the time since the last checkpoint, or without one, since this member was created. */
+  Duration getCheckpointAge() throws IOException {
+    Path file = Files.exists(getCheckpointFile()) ? getCheckpointFile() : getRatisDirectory();
+    return Duration.between(Files.getLastModifiedTime(file).toInstant(), Instant.now()).abs();
+  }
+
   /** Verifies all files and discards what is damaged, after raising {@code floor} to cover it. */
   Contents repairDurably(VoteFloor floor) throws IOException {
-    Files.deleteIfExists(getTemporaryCheckpointFile());
-    Files.deleteIfExists(getDownloadFile());
+    FileEraser.eraseRecursively(getTemporaryCheckpointFile());
+    FileEraser.eraseRecursively(getDownloadFile());
     DurableFiles.createDirectories(getLogDirectory());
+    eraseRetainedFiles();
     boolean hasCheckpointFile = Files.exists(getCheckpointFile());
     Header checkpoint =
         hasCheckpointFile ? CheckpointFile.verifyFile(getCheckpointFile()).orElse(null) : null;
@@ -119,7 +173,7 @@ record GroupStorage(int shard, Path root) {
           shard,
           getCheckpointFile());
       floor.raiseDurably(FIRST_ENTRY);
-      Files.delete(getCheckpointFile());
+      FileEraser.eraseRecursively(getCheckpointFile());
     }
     log.repairDurably();
     LogEntryProto configuration = log.findConfiguration();

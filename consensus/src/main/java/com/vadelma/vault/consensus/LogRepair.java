@@ -88,7 +88,7 @@ final class LogRepair {
   /** Deletes the discarded segments, and truncates, syncs and closes the others. */
   void repairDurably() throws IOException {
     for (Segment segment : discarded) {
-      Files.delete(segment.file);
+      FileEraser.eraseRecursively(segment.file);
     }
     for (Segment segment : retained) {
       try (var channel = FileChannel.open(segment.file, StandardOpenOption.WRITE)) {

@@ -39,6 +39,7 @@ final class TestCluster implements AutoCloseable {
   final List<Node> nodes = new CopyOnWriteArrayList<>();
   final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   long checkpointIntervalBytes = 64 << 10;
+  Duration erasureDeadline = Duration.ofDays(1);
   boolean isVoteFloorEnabled = true;
 
   private final Path root;
@@ -214,6 +215,7 @@ final class TestCluster implements AutoCloseable {
           this::getMembership,
           nodeTls,
           checkpointIntervalBytes,
+          erasureDeadline,
           isVoteFloorEnabled);
     }
 

@@ -7,12 +7,16 @@ import com.vadelma.vault.gateway.Instrumentation;
 import com.vadelma.vault.shard.ShardObserver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** The production gateway with a checkpoint every few seconds, so that faults hit checkpoints. */
 public final class CheckpointingGatewayMain {
   private static final long CHECKPOINT_INTERVAL_BYTES = 512 << 10;
+
+  /** Makes every member close and erase its log every 5 s. */
+  private static final Duration LOG_ERASURE_DEADLINE = Duration.ofSeconds(40);
 
   private CheckpointingGatewayMain() {}
 
@@ -34,6 +38,7 @@ public final class CheckpointingGatewayMain {
                     config.membership(),
                     config.tls(),
                     CHECKPOINT_INTERVAL_BYTES,
+                    LOG_ERASURE_DEADLINE,
                     config.isVoteFloorEnabled())));
   }
 }

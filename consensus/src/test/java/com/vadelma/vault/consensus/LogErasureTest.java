@@ -1,0 +1,107 @@
+package com.vadelma.vault.consensus;
+
+import static com.vadelma.vault.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.consensus.TestCluster.Node;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogErasureTest {
+  private static final Duration SHORT_DEADLINE = Duration.ofSeconds(4);
+
+  @TempDir Path root;
+
+  @Test
+  void idleMembersZeroTheirLogsAndOldCheckpoints() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      cluster.appendValues(100);
+      assertThat(cluster.findLostValues()).isEmpty();
+      Node follower = cluster.nodes.get(2);
+      waitUntil(
+          "a checkpoint exists", () -> Files.exists(follower.getStorage().getCheckpointFile()));
+      cluster.nodes.forEach(Node::stop);
+      List<Path> segments = follower.listSegments();
+
+      // An open file stays readable after its deletion.
+      try (InputStream segment = Files.newInputStream(segments.getLast());
+          InputStream checkpoint =
+              Files.newInputStream(follower.getStorage().getCheckpointFile())) {
+        cluster.erasureDeadline = SHORT_DEADLINE;
+        cluster.startAll();
+        assertThat(cluster.findLostValues()).isEmpty();
+        waitUntilLogsAreErased(cluster);
+
+        assertThat(segment.readAllBytes()).isNotEmpty().containsOnly(0);
+        assertThat(checkpoint.readAllBytes()).isNotEmpty().containsOnly(0);
+      }
+    }
+  }
+
+  @Test
+  void groupWithErasedLogsRefillsTransfersAndRestarts() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.erasureDeadline = SHORT_DEADLINE;
+      cluster.startAll();
+      waitUntil("g0 leads", () -> cluster.nodes.get(0).isLeading(0));
+      cluster.appendValues(5);
+      waitUntilLogsAreErased(cluster);
+      Node wiped = cluster.nodes.get(2);
+      wiped.stop();
+      DurableFiles.deleteRecursively(wiped.directory);
+
+      wiped.start();
+      waitUntil("g2 is refilled", () -> wiped.replicas.get(0).getValues().size() >= 5);
+      assertThat(cluster.nodes.get(0).server.drain(Duration.ofSeconds(60))).isTrue();
+      assertThat(cluster.findLostValues()).isEmpty();
+      waitUntilLogsAreErased(cluster);
+      cluster.nodes.forEach(Node::stop);
+      cluster.startAll();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void restartDoesNotPostponeTheErasure() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      cluster.appendValues(5);
+      assertThat(cluster.findLostValues()).isEmpty();
+      Node follower = cluster.nodes.get(2);
+      follower.stop();
+      Files.setLastModifiedTime(
+          follower.getStorage().getRatisDirectory(),
+          FileTime.from(Instant.now().minus(cluster.erasureDeadline)));
+
+      follower.start();
+
+      waitUntil("the log is erased", () -> follower.listSegments().isEmpty());
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  private static void waitUntilLogsAreErased(TestCluster cluster) throws Exception {
+    for (Node node : cluster.nodes) {
+      waitUntil(
+          "the log of " + node.name + " is erased",
+          () -> node.listSegments().isEmpty() && !hasRetainedFile(node));
+    }
+  }
+
+  private static boolean hasRetainedFile(Node node) throws IOException {
+    try (var files = Files.newDirectoryStream(node.getStorage().root(), "erase-*")) {
+      return files.iterator().hasNext();
+    }
+  }
+}
