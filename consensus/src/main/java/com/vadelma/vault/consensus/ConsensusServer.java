@@ -216,6 +216,10 @@ public final class ConsensusServer implements AutoCloseable {
     Map<Integer, MemberState> states = new HashMap<>();
     groups.forEach((shard, group) -> states.put(shard, group.getState()));
     return new PeerReport(
-        config.membership().get().version(), isDraining, monitor.getStoppedPeers(), states);
+        config.membership().get().version(),
+        isDraining,
+        host.getProviderAccess(),
+        monitor.getStoppedPeers(),
+        states);
   }
 }

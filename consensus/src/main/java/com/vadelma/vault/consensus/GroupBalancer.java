@@ -17,8 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a group towards its {@link Placement}: one member at a time, and then the leadership. It
- * also starts the election after a leader has died or become silent. Used by the member's thread
- * only.
+ * also starts the election after a leader has died or become silent, and hands the leadership over
+ * when this gateway is cut off from a provider that another member reaches. Used by the member's
+ * thread only.
  *
  * <p>Ratis priorities are not used, because they make members refuse votes and so slow elections.
  */
@@ -30,6 +31,9 @@ final class GroupBalancer {
    */
   private static final Duration MIN_READY_TIME = Duration.ofSeconds(3);
 
+  /** How long a gateway that was cut off alone gets no leadership back, since its link may flap. */
+  private static final Duration HOLD_DOWN_TIME = Duration.ofSeconds(20);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_APPLY_LAG = 500;
 
@@ -37,15 +41,18 @@ final class GroupBalancer {
   private final String self;
   private final int shard;
   private final RatisMember member;
+  private final ReplicaHost host;
+  private final Map<String, Long> lastCutOffNanos = new HashMap<>();
   private final Map<String, Long> readySinceNanos = new HashMap<>();
   private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
   private long nextChangeNanos = System.nanoTime();
 
-  GroupBalancer(ConsensusConfig config, int shard, RatisMember member) {
+  GroupBalancer(ConsensusConfig config, int shard, RatisMember member, ReplicaHost host) {
     this.config = config;
     this.self = config.gatewayName();
     this.shard = shard;
     this.member = member;
+    this.host = host;
   }
 
   /** Starts at most one change, without waiting for it. */
@@ -54,6 +61,7 @@ final class GroupBalancer {
       Map<String, PeerReport> reports,
       Set<String> stoppedPeers,
       boolean isDraining) {
+    updateHoldDowns(reports);
     try {
       if (state.role() != Role.LEADER) {
         readySinceNanos.clear();
@@ -81,9 +89,12 @@ final class GroupBalancer {
     boolean isMembershipCurrent =
         reports.values().stream().allMatch(report -> report.membershipVersion() <= version);
     Optional<String> successor =
-        isDraining || isMembershipCurrent
-            ? findSuccessor(state, desired, reports, isDraining)
-            : Optional.empty();
+        findEmergencySuccessor(state, desired, reports, isDraining)
+            .or(
+                () ->
+                    !isDraining && isMembershipCurrent
+                        ? findPreferredSuccessor(desired, reports)
+                        : Optional.empty());
     if (successor.isPresent()) {
       LOG.info("shard {}: transferring the leadership to {}", shard, successor.get());
       readySinceNanos.remove(successor.get());
@@ -124,26 +135,52 @@ final class GroupBalancer {
     ready.forEach(peer -> readySinceNanos.putIfAbsent(peer, System.nanoTime()));
   }
 
-  private Optional<String> findSuccessor(
+  private void updateHoldDowns(Map<String, PeerReport> reports) {
+    long now = System.nanoTime();
+    lastCutOffNanos.values().removeIf(nanos -> now - nanos > HOLD_DOWN_TIME.toNanos());
+    if (host.getProviderAccess() == ProviderAccess.CONNECTED) {
+      reports.keySet().stream()
+          .filter(peer -> getAccess(reports, peer) == ProviderAccess.CUT_OFF)
+          .forEach(peer -> lastCutOffNanos.put(peer, now));
+    }
+  }
+
+  /** Returns the member that takes over at once, if this one is draining or cut off. */
+  private Optional<String> findEmergencySuccessor(
       MemberState state,
       List<String> desired,
       Map<String, PeerReport> reports,
       boolean isDraining) {
-    if (isDraining) {
-      return Stream.concat(desired.stream(), state.members().stream())
-          .filter(readySinceNanos::containsKey)
-          .findFirst();
-    }
+    boolean isCutOff = host.getProviderAccess() == ProviderAccess.CUT_OFF;
+    return Stream.concat(desired.stream(), state.members().stream())
+        .filter(readySinceNanos::containsKey)
+        .sorted(Comparator.comparing(peer -> getAccess(reports, peer), Comparator.reverseOrder()))
+        .findFirst()
+        .filter(
+            peer ->
+                isDraining || (isCutOff && getAccess(reports, peer) == ProviderAccess.CONNECTED));
+  }
+
+  private Optional<String> findPreferredSuccessor(
+      List<String> desired, Map<String, PeerReport> reports) {
+    ProviderAccess ownAccess = host.getProviderAccess();
     long now = System.nanoTime();
     return desired.stream()
         .takeWhile(peer -> !peer.equals(self))
         .filter(peer -> now - readySinceNanos.getOrDefault(peer, now) > MIN_READY_TIME.toNanos())
+        .filter(peer -> getAccess(reports, peer).compareTo(ownAccess) >= 0)
+        .filter(peer -> !lastCutOffNanos.containsKey(peer))
         .filter(
             peer ->
                 peer.equals(desired.getFirst())
                     || !desired.contains(self)
                     || (isIdleStandby(reports, peer) && !config.isStandby(self)))
         .findFirst();
+  }
+
+  private static ProviderAccess getAccess(Map<String, PeerReport> reports, String peer) {
+    PeerReport report = reports.get(peer);
+    return report == null ? ProviderAccess.CUT_OFF : report.providerAccess();
   }
 
   private boolean isIdleStandby(Map<String, PeerReport> reports, String peer) {

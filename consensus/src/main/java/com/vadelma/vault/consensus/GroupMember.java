@@ -319,7 +319,7 @@ final class GroupMember {
   /** Returns when Ratis must close, with the header of a downloaded checkpoint if that is why. */
   private Optional<Header> superviseMember(RatisMember running)
       throws IOException, InterruptedException {
-    var balancer = new GroupBalancer(config, shard, running);
+    var balancer = new GroupBalancer(config, shard, running, host);
     while (shouldContinue() && running.isHealthy()) {
       running.recordTick();
       MemberState state = running.getState();

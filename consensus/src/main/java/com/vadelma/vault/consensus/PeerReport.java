@@ -1,6 +1,7 @@
 package com.vadelma.vault.consensus;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -13,8 +14,14 @@ import java.util.Set;
 record PeerReport(
     long membershipVersion,
     boolean isDraining,
+    ProviderAccess providerAccess,
     Set<String> stoppedPeers,
     Map<Integer, MemberState> groups) {
+
+  PeerReport {
+    // A gateway of release 0.1.0 reports no access, and must still be able to take a leadership.
+    providerAccess = Objects.requireNonNullElse(providerAccess, ProviderAccess.CONNECTED);
+  }
 
   MemberState getState(int shard) {
     return groups.getOrDefault(shard, MemberState.EMPTY);

@@ -8,6 +8,11 @@ public interface ReplicaHost {
   /** This gateway has left the group of {@code shard}. Not called when the server closes. */
   void closeReplica(int shard);
 
+  /** Returns at once whether this gateway could serve the groups that it leads. */
+  default ProviderAccess getProviderAccess() {
+    return ProviderAccess.CONNECTED;
+  }
+
   /** An fsync failed or an invariant broke. The host must stop the process. */
   void onFatalError(Throwable cause);
 }

@@ -5,6 +5,7 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.LogStateMachine;
+import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.monitoring.PrometheusShardMetrics;
@@ -41,6 +42,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   private final FrontEnd frontEnd;
   private final EventLoopGroup storageLoops;
   private final PostgresqlStorageTransport postgresql;
+  private final NettyStorageTransport probeTransport;
+  private final ProviderMonitor providerMonitor;
   private final RecordCache cache;
   private final ShardMetrics metrics;
   private final Map<Integer, Resources> replicas = new ConcurrentHashMap<>();
@@ -60,6 +63,19 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     metrics =
         new PrometheusShardMetrics(
             frontEnd.getMetrics().getRegistry(), frontEnd.getDocuments().getMembership().get());
+    probeTransport = new NettyStorageTransport(storageLoops, frontEnd.getTls());
+    providerMonitor =
+        new ProviderMonitor(
+            new EventLoopScheduler(storageLoops.next()),
+            postgresql.combineWith(probeTransport),
+            frontEnd.getDocuments().getMembership(),
+            config.shardSettings().dataPieces());
+    providerMonitor.start();
+  }
+
+  @Override
+  public ProviderAccess getProviderAccess() {
+    return providerMonitor.getAccess();
   }
 
   @Override
@@ -151,6 +167,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   @Override
   public void close() {
     replicas.keySet().forEach(this::closeReplica);
+    providerMonitor.close();
+    probeTransport.close();
     postgresql.close();
   }
 }

@@ -1,0 +1,82 @@
+package com.vadelma.vault.consensus;
+
+import static com.vadelma.vault.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.consensus.TestCluster.Node;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProviderAccessTest {
+  /** Longer than the preferred leader must keep up before it gets its shard back. */
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(4);
+
+  @TempDir Path root;
+
+  private final Map<Node, ProviderAccess> accessByNode = new ConcurrentHashMap<>();
+
+  private record Host(Node node, Map<Node, ProviderAccess> accessByNode) implements ReplicaHost {
+    @Override
+    public ProviderAccess getProviderAccess() {
+      return accessByNode.getOrDefault(node, ProviderAccess.CONNECTED);
+    }
+
+    @Override
+    public LogStateMachine openReplica(int shard) {
+      return node.openReplica(shard);
+    }
+
+    @Override
+    public void closeReplica(int shard) {
+      node.closeReplica(shard);
+    }
+
+    @Override
+    public void onFatalError(Throwable cause) {
+      node.onFatalError(cause);
+    }
+  }
+
+  @Test
+  void cutOffLeaderHandsOverOnlyToAConnectedMemberAndIsHeldDown() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node preferred = cluster.nodes.get(0);
+      Node successor = cluster.nodes.get(2);
+      for (Node node : cluster.nodes) {
+        var tls = cluster.issueCertificate(NodeIdentity.ofGateway(node.name));
+        node.server = ConsensusServer.start(node.createConfig(tls), new Host(node, accessByNode));
+      }
+      waitUntil("g0 leads", () -> preferred.isLeading(0));
+      accessByNode.put(cluster.nodes.get(1), ProviderAccess.CUT_OFF);
+      accessByNode.put(successor, ProviderAccess.UNSTABLE);
+      Thread.sleep(Duration.ofSeconds(1));
+      accessByNode.put(preferred, ProviderAccess.CUT_OFF);
+      assertTermStays(preferred);
+
+      accessByNode.put(successor, ProviderAccess.CONNECTED);
+      waitUntil("g2 leads", () -> successor.isLeading(0));
+      accessByNode.put(preferred, ProviderAccess.CONNECTED);
+      assertTermStays(successor);
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void reportWithoutAccessCountsAsConnected() throws Exception {
+    assertThat(Json.MAPPER.readValue("{}", PeerReport.class).providerAccess())
+        .isEqualTo(ProviderAccess.CONNECTED);
+  }
+
+  private static void assertTermStays(Node leader) throws InterruptedException {
+    long term = leader.getStatus().term();
+    Thread.sleep(OBSERVATION_TIME);
+    assertThat(leader.getStatus().term()).isEqualTo(term);
+    assertThat(leader.isLeading(0)).isTrue();
+  }
+}

@@ -1,0 +1,168 @@
+package com.vadelma.vault.gateway;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.consensus.ProviderAccess;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Probes the providers, whether or not this gateway leads a shard, to find its {@link
+ * ProviderAccess}. A provider counts as silent unless a write quorum of its nodes replies.
+ *
+ * <p>It counts ticks instead of time, so a pause of this process does not count against a provider.
+ * The getters and {@link #close} are thread-safe; the rest runs on the scheduler.
+ */
+final class ProviderMonitor implements AutoCloseable {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int PROBE_INTERVAL_TICKS = 2;
+
+  // The ticks of silence after which each step is taken.
+  private static final int SEARCH_AFTER_TICKS = 4;
+  private static final int UNSTABLE_AFTER_TICKS = 7;
+  private static final int CUT_OFF_AFTER_TICKS = 14;
+
+  /** Longer than a connection takes to reopen, by which gateways differ after an outage. */
+  private static final int RECOVERY_TICKS = 30;
+
+  /**
+   * Hundreds of handshakes at once would delay the rounds of the shards that this gateway leads.
+   */
+  private static final int MAX_SEARCH_PROBES_PER_TICK = 4;
+
+  private static final class NodeState {
+    long lastProbeTick;
+    long lastReplyTick;
+    boolean isProbing;
+  }
+
+  private final Scheduler scheduler;
+  private final StorageTransport transport;
+  private final Supplier<Membership> membership;
+  private final int dataPieces;
+  private final Map<Integer, NodeState> statesByNodeId = new HashMap<>();
+  private long tick;
+  private long lastUnstableTick;
+  private volatile ProviderAccess access = ProviderAccess.UNSTABLE;
+  private volatile List<Integer> unreachableProviders = List.of();
+  private volatile boolean isClosed;
+
+  ProviderMonitor(
+      Scheduler scheduler,
+      StorageTransport transport,
+      Supplier<Membership> membership,
+      int dataPieces) {
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.membership = membership;
+    this.dataPieces = dataPieces;
+  }
+
+  void start() {
+    scheduler.execute(this::runTick);
+  }
+
+  ProviderAccess getAccess() {
+    return access;
+  }
+
+  /** Returns the providers that make the access {@link ProviderAccess#CUT_OFF}. */
+  List<Integer> getUnreachableProviders() {
+    return unreachableProviders;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private void runTick() {
+    if (isClosed) {
+      return;
+    }
+    tick++;
+    var unreachable = new ArrayList<Integer>();
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      long silentTicks = probeProvider(provider);
+      if (silentTicks >= UNSTABLE_AFTER_TICKS) {
+        lastUnstableTick = tick;
+      }
+      if (silentTicks >= CUT_OFF_AFTER_TICKS) {
+        unreachable.add(provider);
+      }
+    }
+    unreachableProviders = List.copyOf(unreachable);
+    if (!unreachable.isEmpty()) {
+      access = ProviderAccess.CUT_OFF;
+    } else {
+      boolean isStable = tick - lastUnstableTick >= RECOVERY_TICKS;
+      access = isStable ? ProviderAccess.CONNECTED : ProviderAccess.UNSTABLE;
+    }
+    scheduler.schedule(TICK_NANOS, this::runTick);
+  }
+
+  /**
+   * Probes the replica set that replied last, and other nodes only while that is silent.
+   *
+   * @return the ticks since a write quorum replied
+   */
+  private long probeProvider(int provider) {
+    List<StorageMember> nodes =
+        membership.get().nodes().stream()
+            .filter(node -> node.provider() == provider && !node.draining())
+            .sorted(Comparator.comparingLong(node -> -getState(node).lastReplyTick))
+            .toList();
+    if (nodes.isEmpty()) {
+      return 0;
+    }
+    int replicaCount = nodes.getFirst().kind().getReplicaCount(dataPieces);
+    int quorum = Math.clamp(replicaCount - 1L, 1, nodes.size());
+    long silentTicks = tick - getState(nodes.get(quorum - 1)).lastReplyTick;
+    nodes.stream().limit(replicaCount).filter(this::isProbeDue).forEach(this::probeNode);
+    if (silentTicks >= SEARCH_AFTER_TICKS) {
+      nodes.stream()
+          .filter(this::isProbeDue)
+          .sorted(Comparator.comparingLong(node -> getState(node).lastProbeTick))
+          .limit(MAX_SEARCH_PROBES_PER_TICK)
+          .forEach(this::probeNode);
+    }
+    return silentTicks;
+  }
+
+  private boolean isProbeDue(StorageMember node) {
+    NodeState state = getState(node);
+    return !state.isProbing && tick - state.lastProbeTick >= PROBE_INTERVAL_TICKS;
+  }
+
+  private void probeNode(StorageMember node) {
+    NodeState state = getState(node);
+    state.isProbing = true;
+    state.lastProbeTick = tick;
+    transport.send(
+        node,
+        new Request.Probe(),
+        PROBE_TIMEOUT_NANOS,
+        response ->
+            scheduler.execute(
+                () -> {
+                  state.isProbing = false;
+                  if (response instanceof Response.Reply) {
+                    state.lastReplyTick = tick;
+                  }
+                }));
+  }
+
+  private NodeState getState(StorageMember node) {
+    return statesByNodeId.computeIfAbsent(node.id(), _ -> new NodeState());
+  }
+}

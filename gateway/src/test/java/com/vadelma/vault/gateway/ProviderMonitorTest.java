@@ -1,0 +1,106 @@
+package com.vadelma.vault.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.consensus.ProviderAccess;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Four providers of ten nodes each, in virtual time. Node 23 is node 3 of provider 2. */
+class ProviderMonitorTest implements Scheduler {
+  private final List<Runnable> timers = new ArrayList<>();
+  private final Set<Integer> probedIds = new HashSet<>();
+  private final ProviderMonitor monitor;
+  private IntPredicate isSilent = _ -> false;
+
+  ProviderMonitorTest() {
+    List<StorageMember> nodes =
+        IntStream.range(0, 40)
+            .mapToObj(
+                id ->
+                    new StorageMember(
+                        id, "n" + id, id / 10, "o", StorageKind.NATIVE, "m", "host", 1, false))
+            .toList();
+    var membership = new Membership(1, List.of(), nodes);
+    monitor = new ProviderMonitor(this, this::answerProbe, () -> membership, 1);
+    monitor.start();
+    runTicks(30);
+  }
+
+  private void answerProbe(
+      StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
+    probedIds.add(node.id());
+    if (!isSilent.test(node.id())) {
+      callback.accept(new Response.Done(new Response.NodeState(1, false, 0, 0)));
+    } else {
+      timers.add(() -> callback.accept(new Response.Unreachable("timeout")));
+    }
+  }
+
+  @Override
+  public long nanoTime() {
+    return 0;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    timers.add(task);
+  }
+
+  /** Returns the access after each tick. */
+  private List<ProviderAccess> runTicks(int tickCount) {
+    var states = new ArrayList<ProviderAccess>();
+    for (int tick = 0; tick < tickCount; tick++) {
+      List<Runnable> dueTimers = List.copyOf(timers);
+      timers.clear();
+      dueTimers.forEach(Runnable::run);
+      states.add(monitor.getAccess());
+    }
+    return states;
+  }
+
+  @Test
+  void healthyProviderIsProbedAtOneReplicaSet() {
+    assertThat(runTicks(100)).containsOnly(ProviderAccess.CONNECTED);
+    assertThat(probedIds).hasSize(4 * 3);
+  }
+
+  @Test
+  void lossOfTheProbedNodesIsNoFaultWhileOthersReply() {
+    isSilent = id -> id % 10 < 3;
+
+    assertThat(runTicks(100)).containsOnly(ProviderAccess.CONNECTED);
+  }
+
+  @Test
+  void providerWithoutAWriteQuorumIsUnstableBeforeAndAfterItIsCutOff() {
+    isSilent = id -> id / 10 == 2 && id != 20;
+    assertThat(runTicks(14))
+        .endsWith(ProviderAccess.CUT_OFF)
+        .filteredOn(ProviderAccess.UNSTABLE::equals)
+        .hasSize(7);
+    assertThat(monitor.getUnreachableProviders()).containsExactly(2);
+
+    isSilent = _ -> false;
+    assertThat(runTicks(29)).doesNotContain(ProviderAccess.CONNECTED);
+    assertThat(monitor.getUnreachableProviders()).isEmpty();
+    assertThat(runTicks(5)).endsWith(ProviderAccess.CONNECTED);
+  }
+}
