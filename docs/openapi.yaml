@@ -223,6 +223,40 @@ paths:
               schema: {$ref: "#/components/schemas/Membership"}
         4XX: {$ref: "#/components/responses/Rejected"}
         5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/revocations:
+    get:
+      operationId: getRevocations
+      summary: Fetch the certificate revocation list that this gateway enforces
+      responses:
+        "200":
+          description: The list.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RevocationList"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+    put:
+      operationId: publishRevocations
+      summary: Send a revocation list, signed by the cluster's authority, to all members
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RevocationList"}
+      responses:
+        "200":
+          description: This gateway enforces the list, or a newer one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pending_members]
+                properties:
+                  pending_members:
+                    description: The members that have not confirmed it.
+                    type: array
+                    items: {type: string}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
   /v1/admin/credentials:
     get:
       operationId: listCredentials
@@ -389,6 +423,13 @@ components:
               oldest_needed_generation: {type: integer}
               obstacles: {type: array, items: {type: string}}
   schemas:
+    RevocationList:
+      type: object
+      required: [crl]
+      properties:
+        crl:
+          description: An X.509 CRL in DER and base64; empty if nothing is revoked.
+          type: string
     Membership:
       type: object
       required: [version, gateways, nodes]

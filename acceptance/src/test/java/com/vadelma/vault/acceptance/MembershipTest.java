@@ -7,11 +7,13 @@ import com.vadelma.vault.gateway.membership.ClusterReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.Health;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Replaces members as an operator does, by editing the topology, while clients work. */
 class MembershipTest {
@@ -68,7 +70,7 @@ class MembershipTest {
   }
 
   @Test
-  void gatewayIsAddedAndAnotherDrained() throws IOException {
+  void gatewayIsAddedAndAnotherDrained(@TempDir Path copyDirectory) throws Exception {
     try (var _ = new BackgroundLoad(cluster.client, "gateway")) {
       topology.addGateway("g3");
       topology.startNewMembers("g3");
@@ -78,7 +80,12 @@ class MembershipTest {
           .allMatch(gateway -> gateway.leaderCount() == 1 && gateway.replicaCount() == 3);
 
       topology.drainMembers("g0");
-      topology.removeMembers("g0");
+      try (var removed = new CopiedCertificate(cluster.nodes, "g0", copyDirectory)) {
+        assertThat(removed.isDeleteAnswered("p3-n0")).isTrue();
+        topology.removeMembers("g0");
+        assertThat(removed.isDeleteAnswered("p3-n0")).isFalse();
+        assertThat(removed.isServedByRaftPort("g3")).isFalse();
+      }
     }
     cluster.assertRecords(RECORDS);
     assertThat(waitUntilHealthy().gateways()).extracting(GatewayReport::name).doesNotContain("g0");

@@ -63,6 +63,12 @@ class OpenApiTest {
     assertResponse(
         200, ApiRequest.of("PUT", "/v1/admin/membership").withBody(Json.toBytes(membership)));
 
+    byte[] revocations =
+        assertResponse(200, ApiRequest.of("GET", "/v1/admin/revocations")).getBody();
+    ApiRequest publish = ApiRequest.of("PUT", "/v1/admin/revocations");
+    assertResponse(200, publish.withBody(revocations));
+    assertResponse(400, publish.withBody(Json.toBytes(Map.of("crl", new byte[10]))));
+
     byte[] grant =
         Json.toBytes(
             Map.of("name", "openapi", "rights", List.of("READ"), "requests_per_second", 0));

@@ -42,6 +42,7 @@ final class MembershipCommand {
       name = "apply",
       description = {
         "Make the running cluster's members those of the topology. It is safe to repeat.",
+        "It revokes the certificates of the members that it removes.",
         "Exit code: 0 when all data has moved, 7 while it still moves, 5 if the change is refused."
       })
   int applyTopology(@Mixin DirectoryOption directory, @Mixin WaitOption waitOption)
@@ -66,6 +67,7 @@ final class MembershipCommand {
       }
       long version = current.version();
       System.out.println("The cluster has the topology's members (version " + version + ").");
+      publishRevocations(deployment);
       List<String> moves =
           observer.waitUntilClear(waitOption.getTimeout(), report -> listMoves(report, version));
       System.out.println(
@@ -73,6 +75,15 @@ final class MembershipCommand {
               ? "Nothing is left to move."
               : "Still moving: " + String.join("; ", moves) + ". Repeat with --wait SECONDS.");
       return moves.isEmpty() ? ExitCode.OK : ExitCode.DEGRADED;
+    }
+  }
+
+  /** Sends the list, to which {@link Deployment#recordMembership} has added the removed members. */
+  private static void publishRevocations(Deployment deployment) throws IOException {
+    if (!deployment.getRevocations().readList().isEmpty()) {
+      try (var publisher = new RevocationPublisher(deployment, List.of())) {
+        System.out.println(RevocationPublisher.describeDistribution(publisher.publishList()));
+      }
     }
   }
 

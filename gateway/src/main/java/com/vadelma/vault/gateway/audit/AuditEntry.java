@@ -47,7 +47,8 @@ public record AuditEntry(
     REVOKE_CREDENTIAL,
     ROTATE_KEYS,
     RETIRE_KEYS,
-    CHANGE_MEMBERSHIP
+    CHANGE_MEMBERSHIP,
+    REVOKE_CERTIFICATES
   }
 
   static AuditEntry createMarker(Action action, long count) {

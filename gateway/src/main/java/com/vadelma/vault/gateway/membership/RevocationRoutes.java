@@ -1,0 +1,112 @@
+package com.vadelma.vault.gateway.membership;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.http.Problem;
+import com.vadelma.vault.gateway.http.ProblemException;
+import com.vadelma.vault.gateway.http.Reply;
+import com.vadelma.vault.gateway.http.Route;
+import com.vadelma.vault.gateway.routing.CallHandlers;
+import com.vadelma.vault.gateway.routing.PeerCaller;
+import com.vadelma.vault.gateway.routing.PeerMethod;
+import com.vadelma.vault.network.EventLoops;
+import com.vadelma.vault.protocol.NettyStorageTransport;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import io.netty.channel.EventLoopGroup;
+import java.security.cert.CRLException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Takes a revocation list from the operator, and reports which members enforce it. The members that
+ * it cannot reach get the list with their next Raft or storage connection.
+ */
+public final class RevocationRoutes {
+  private static final long NODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final PeerMethod<byte[], Boolean> OFFER =
+      new PeerMethod<>("revocations.offer", byte[].class, Boolean.class);
+
+  /** A revocation list in DER; it has zero bytes if nothing is revoked. */
+  public record EncodedList(byte[] crl) {}
+
+  /** The members that have not confirmed that they enforce the list. */
+  public record Distribution(List<String> pendingMembers) {}
+
+  private final NodeTls tls;
+  private final Supplier<Membership> membership;
+  private final PeerCaller caller;
+
+  public RevocationRoutes(
+      NodeTls tls, Supplier<Membership> membership, PeerCaller caller, CallHandlers handlers) {
+    this.tls = tls;
+    this.membership = membership;
+    this.caller = caller;
+    handlers.addHandler(OFFER, this::offerList);
+  }
+
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.ofAdmin(
+            "GET",
+            "revocations",
+            Action.INSPECT,
+            _ -> Reply.ofJson(200, new EncodedList(tls.getRevocations().getList().getEncoded()))),
+        Route.ofAdmin(
+            "PUT",
+            "revocations",
+            Action.REVOKE_CERTIFICATES,
+            request ->
+                Reply.ofJson(200, distributeList(request.parseBody(EncodedList.class).crl()))));
+  }
+
+  private boolean offerList(byte[] der) {
+    try {
+      return tls.getRevocations().offerList(der);
+    } catch (CRLException e) {
+      throw new ProblemException(
+          Problem.INVALID_ARGUMENT,
+          "The list is refused: " + e.getMessage() + ". Run 'vadelma certificates publish'.");
+    }
+  }
+
+  private Distribution distributeList(byte[] der) {
+    if (!offerList(der)) {
+      throw new ProblemException(
+          Problem.CONFLICT,
+          "The list lacks entries that are in effect. Run 'vadelma certificates publish'.");
+    }
+    byte[] newest = tls.getRevocations().getList().getEncoded();
+    Membership members = membership.get();
+    var confirmations = new TreeMap<String, CompletableFuture<Boolean>>();
+    for (Membership.GatewayMember gateway : members.gateways()) {
+      confirmations.put(
+          gateway.name(),
+          caller.callGateway(gateway.name(), OFFER, newest).exceptionally(_ -> false));
+    }
+    EventLoopGroup loops = EventLoops.createGroup("revocations", 1);
+    try (var transport = new NettyStorageTransport(loops, tls)) {
+      for (Membership.StorageMember node : members.nodes()) {
+        if (node.kind() == StorageKind.NATIVE) {
+          // The transport sends the list ahead of the probe, so a reply confirms it.
+          var response = new CompletableFuture<Response>();
+          transport.send(node, new Request.Probe(), NODE_TIMEOUT_NANOS, response::complete);
+          confirmations.put(node.name(), response.thenApply(Response.Reply.class::isInstance));
+        }
+      }
+      return new Distribution(
+          confirmations.entrySet().stream()
+              .filter(confirmation -> !confirmation.getValue().join())
+              .map(Map.Entry::getKey)
+              .toList());
+    } finally {
+      var _ = loops.shutdownGracefully();
+    }
+  }
+}
