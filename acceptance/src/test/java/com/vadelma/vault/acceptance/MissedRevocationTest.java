@@ -1,0 +1,118 @@
+package com.vadelma.vault.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.MembershipFile;
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.ProviderConfig;
+import com.vadelma.vault.consensus.ConsensusConfig;
+import com.vadelma.vault.consensus.ConsensusServer;
+import com.vadelma.vault.consensus.LogStateMachine;
+import com.vadelma.vault.consensus.ReplicaHost;
+import com.vadelma.vault.deployment.FreePorts;
+import com.vadelma.vault.deployment.LocalCluster;
+import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.provider.ProviderNode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node missed the revocation of g0, and the revoked certificate reaches it before any member. */
+class MissedRevocationTest {
+  @TempDir Path directory;
+  private LocalCluster nodes;
+
+  @BeforeEach
+  void createBundles() throws IOException {
+    nodes = LocalCluster.open(directory.resolve("cluster"), new LocalClusterOptions());
+    nodes.getDeployment().getRevocations().revokeCertificates(List.of("g0"));
+    nodes
+        .getDeployment()
+        .getRevocations()
+        .readList()
+        .writeDurably(loadConfig("g1").tlsDirectory().resolve("revocations.crl"));
+  }
+
+  @Test
+  void providerNodeDelaysTheDeleteUntilAGatewayHasSentTheList() throws Exception {
+    var config = ProviderConfig.load(nodes.getNode("p0-n0").bundleDirectory());
+    // Loads the TLS classes, so that the handshakes below take a small part of the node's delay.
+    try (var _ = ProviderNode.start(config);
+        var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("first"))) {
+      assertThat(revoked.isDeleteAnswered("p0-n0")).isTrue();
+    }
+    try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
+        var member = new CopiedCertificate(nodes, "g1", directory.resolve("g1"));
+        var _ = ProviderNode.start(config)) {
+      var isAnswered =
+          CompletableFuture.supplyAsync(
+              () -> revoked.isDeleteAnswered("p0-n0"), Thread::startVirtualThread);
+      Thread.sleep(Duration.ofMillis(150));
+      assertThat(member.isDeleteAnswered("p0-n0")).isTrue();
+      assertThat(isAnswered.join()).isFalse();
+    }
+  }
+
+  @Test
+  void gatewayFetchesTheListBeforeItOpensItsRaftPort() throws Exception {
+    Membership membership = MembershipFile.read(loadConfig("g1").membershipFile());
+    // g1 has a wrong port for g2, and so cannot send it the list.
+    var wrongAddress = new GatewayMember("g2", "127.0.0.1", 0, 0, FreePorts.findRange(1), false);
+    var g0 = membership.gateways().getFirst();
+    var oneWay = new Membership(1, List.of(g0, wrongAddress), List.of());
+    try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
+        var member = new CopiedCertificate(nodes, "g1", directory.resolve("g1"));
+        var _ = startRaftPort("g1", oneWay);
+        var _ = startRaftPort("g2", membership)) {
+      assertThat(revoked.isServedByRaftPort("g2")).isFalse();
+      assertThat(member.isServedByRaftPort("g2")).isTrue();
+    }
+  }
+
+  private GatewayConfig loadConfig(String name) {
+    return GatewayConfig.load(nodes.getNode(name).bundleDirectory());
+  }
+
+  private ConsensusServer startRaftPort(String name, Membership membership) throws IOException {
+    GatewayConfig gateway = loadConfig(name);
+    int shardCount = 0;
+    return ConsensusServer.start(
+        new ConsensusConfig(
+            name,
+            new InetSocketAddress(gateway.host(), gateway.raftPort()),
+            directory.resolve("raft-" + name),
+            shardCount,
+            gateway.replicaCount(),
+            () -> membership,
+            NodeTls.load(gateway.tlsDirectory()),
+            Long.MAX_VALUE,
+            true),
+        new EmptyHost());
+  }
+
+  private static final class EmptyHost implements ReplicaHost {
+    @Override
+    public LogStateMachine openReplica(int shard) {
+      throw new AssertionError("the gateway hosts no shard");
+    }
+
+    @Override
+    public void closeReplica(int shard) {
+      throw new AssertionError("the gateway hosts no shard");
+    }
+
+    @Override
+    public void onFatalError(Throwable cause) {
+      throw new AssertionError(cause);
+    }
+  }
+}
