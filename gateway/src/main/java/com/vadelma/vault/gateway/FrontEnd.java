@@ -19,6 +19,7 @@ import com.vadelma.vault.gateway.http.HttpServer;
 import com.vadelma.vault.gateway.http.RequestMetrics;
 import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.membership.MembershipRoutes;
+import com.vadelma.vault.gateway.membership.RevocationRoutes;
 import com.vadelma.vault.gateway.monitoring.GatewayMetrics;
 import com.vadelma.vault.gateway.routing.CallHandlers;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
@@ -65,7 +66,7 @@ final class FrontEnd {
   FrontEnd(GatewayConfig config, MemoryBudget budget, Resources resources) throws IOException {
     this.config = config;
     this.budget = budget;
-    tls = NodeTls.load(config.tlsDirectory());
+    tls = NodeTls.load(config.tlsDirectory(), config.dataDirectory());
     shards = new ShardTable(config.name(), config.shardCount());
     metrics = new GatewayMetrics(shards);
     documents = new ClusterDocuments(config, callHandlers);
@@ -116,6 +117,9 @@ final class FrontEnd {
     routes.addAll(new KeyRoutes(documents, routerList.getFirst(), config.shardCount()).getRoutes());
     routes.addAll(
         new MembershipRoutes(config, documents.getMembership(), routerList.getFirst(), tls)
+            .getRoutes());
+    routes.addAll(
+        new RevocationRoutes(tls, documents.getMembership(), routerList.getFirst(), callHandlers)
             .getRoutes());
     return List.copyOf(routes);
   }
