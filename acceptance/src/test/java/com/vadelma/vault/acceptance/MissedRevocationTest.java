@@ -95,6 +95,7 @@ class MissedRevocationTest {
             () -> membership,
             NodeTls.load(gateway.tlsDirectory()),
             Long.MAX_VALUE,
+            Duration.ofDays(1),
             true),
         new EmptyHost());
   }
