@@ -31,6 +31,8 @@ class PostgresqlLifecycleTest {
         var cluster = TestCluster.start(options)) {
       Map<String, byte[]> records = TestCluster.generateRecords("stored", 200, 3000, 1);
       cluster.storeRecords(records);
+      // The backup of the credentials must not keep a partition from being truncated.
+      cluster.runCli("credentials", "issue", "lab", "--rights", "READ").assertSuccess();
       var topology = new TopologyEditor(cluster);
 
       try (var _ = new BackgroundLoad(cluster.client, "join")) {
@@ -42,6 +44,7 @@ class PostgresqlLifecycleTest {
       }
       cluster.assertRecords(records);
 
+      assertThat(countOwners(server)).as("one shard and the credentials").isEqualTo(2);
       assertSharesLeaveTableFiles(server);
 
       try (var _ = new BackgroundLoad(cluster.client, "leave")) {
@@ -67,6 +70,17 @@ class PostgresqlLifecycleTest {
     Thread.sleep(ERASURE_DEADLINE);
     server.executeSql("CHECKPOINT");
     assertThat(countFoundPatterns(server, patterns)).as("shares left in table files").isZero();
+  }
+
+  private static int countOwners(PostgresqlServer server) throws SQLException {
+    try (var connection = server.openConnection();
+        var rows =
+            connection
+                .createStatement()
+                .executeQuery("SELECT count(DISTINCT owner) FROM vadelma_v1_extents")) {
+      rows.next();
+      return rows.getInt(1);
+    }
   }
 
   private static List<String> readSharePrefixes(PostgresqlServer server) throws SQLException {
