@@ -29,5 +29,15 @@ checkpoint does it for every record in random order, and a hash map halved that 
 misses the memory goal, probably because G1 rounds its 10 MB arrays up to whole regions.
 
 Those rows came from a scratch program. `simulation/run directory-cost` replaces it, and uses the
-gateways' ZGC. [docs/scaling.md](../docs/scaling.md#the-directory) has its figures for 32 shards: the memory
-per record is the same, and the collector's longest pause was 0.13 ms.
+gateways' ZGC. One run at commit `14dcb3b` had 60 million records in 32 shards, in one 12 GiB heap on 16 cores:
+
+| Measure | Mean | Maximum |
+| --- | --- | --- |
+| Heap | 90 bytes per record, 5.4 GB | |
+| Checkpoint of one shard | 103 MiB | |
+| Capturing it, on the shard's thread | 3 ms | 28 ms |
+| Writing and syncing it, on another thread | 0.34 s | 0.40 s |
+| Reading it at a restart, from the page cache | 0.52 s, or 17 s for all shards | 0.66 s |
+| Applying 100 stores while the tables grow | 0.09 ms | 23 ms |
+| Applying 100 stores during a checkpoint | 0.8 ms | 10 ms |
+| Garbage collection pause | | 0.13 ms |

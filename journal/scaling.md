@@ -1,7 +1,7 @@
 # Scaling out
 
-[docs/scaling.md](../docs/scaling.md) has the machines and the main figures. This page has what
-changed because of them, the other runs, and what was not run. Every figure here is one run, and most are
+[docs/scaling.md](../docs/scaling.md) has the machines and the latest figures. This page has every run, what
+changed because of them, and what was not run. Every figure here is one run, and most are
 20 to 30 s long. Latencies are the fetch / store p99 in ms.
 
 ## First attempt: 12 million records
@@ -139,6 +139,23 @@ had the generator on ZGC, so the gain below belongs to both.
 | 96 | 85,079, 84,273 | 26,252 | 45 / 65, 36 / 51 |
 | 192 | 149,796, 158,226 | 52,504 | 45 / 66, 43 / 56 |
 
+### Throughput by size
+
+Before `bd5fb10`, with 0.6 to 2.4 million records in 4 to 16 shards, on 4 + 24 to 16 + 96 gateways and provider nodes,
+and a round trip of 2 to 3 ms. Saturation is closed loop, with 500 `hospital` or 250 `uniform` clients per gateway. The
+latencies are the worst generator's at 3,282 `hospital` operations/s per gateway. The table above has `hospital`'s
+saturation, and the latency with no added delay.
+
+| Cores | 48 | 96 | 192 |
+| --- | --- | --- | --- |
+| `uniform` at saturation, operations/s | 14,565 | 32,009 | 62,614 |
+| Failed requests at saturation, `hospital` and `uniform` | 0 | 0 | 15,041 and 183 |
+| p99 with a 10 ms round trip to the providers | 45 / 58 | 48 / 65 | 65 / 82 |
+| p99 with 30 ms | 67 / 85 | 80 / 92 | 74 / 93 |
+
+At 192 cores, throughput per core is 95% of that at 48 for `hospital`, and 107% for `uniform`. At 384
+cores and 210,000/s it is 62%: the slowest gateways refuse requests while the average one is 59% busy.
+
 ### Fan-out against forwarding
 
 | Cores | Design | Saturation | Gateway CPU | Provider CPU | Latency at the rate above |
@@ -149,7 +166,7 @@ had the generator on ZGC, so the gain below belongs to both.
 | 192 | Forwarding | 133,862 | 399 | 480 | 48 / 87 |
 
 Forwarding cut a gateway's bytes from 23 to 9 KB per operation, but not its messages, and it nearly
-doubled the providers'. Fan-out stays the default.
+doubled the providers'. Fan-out served 18 to 22% more, and stays the default.
 
 ### Leakage checks on a cluster's logs
 
@@ -179,7 +196,8 @@ not timed against the old code. Wider placement would spread repair, at more req
 
 32 gateways, 192 provider nodes and 20 generators with 10,240 connections, in steady state. Three
 provider machines had already been lost and repaired. The providers held 4.4 TB, or 35 bytes per live
-byte. Each generator ran:
+byte. The build is from before `bd5fb10`. The 32 gateways were those of 40 with the least steal time, and three more were
+replaced for it later. Steal time still reached 36%. Each generator ran:
 
 ```sh
 vadelma bench --records 60000000 --partition-count 20 --partition INDEX --reuse --allow-missing \
@@ -276,7 +294,7 @@ The first ran `c734483` with 3 million records at 13,126 operations/s:
 - **A read-back is slow**: 7,200 records/s, since every fetch rewrites a page. That set the size of the
   second slice.
 
-The second ran `5037efc`; [docs/scaling.md](../docs/scaling.md#the-slice) has its main runs. Its client fails the
+The second ran `5037efc`; its main runs are [below](#the-second-slices-runs). Its client fails the
 requests to a silent gateway within 2 s.
 
 - **105,000/s was the wrong guess** for the highest rate within 50 ms. The first slice had reached 42 / 50,
@@ -296,6 +314,49 @@ requests to a silent gateway within 2 s.
   and 6 fetches that a running gateway had not answered after 10 s. Those 6 were not traced.
 - **The machine that failed by itself** took its statistics with it. Provider costs are those of the other 23, times 24/23.
 
+### The second slice's runs
+
+4 shards on 5 gateways and 24 provider nodes, 54 cores in all, with 3.75 million records and a round trip of 3 ms. The
+machines were used as they came, without selection. Later commits added a MAC to each share, keep up to an eighth more
+disk space for reuse, and make stores wait for a late provider that has spare nodes, which adds about 2 ms to the p99.9
+under pauses in virtual time.
+
+Each row is 120 s without an error. The first row joins four runs of 30 s. CPU time is that of the whole
+machines, for gateways + providers, and steal time is the worst gateway's.
+
+| Workload | Served/s | At full size | p50 | p99 | Hit rate | CPU µs/op | Network KB/op | Disk writes KB/op | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `hospital` | 6,553 | 52,500 | 21 / 26 | **39 / 47** | 0.72 | 1,424 + 1,378 | 49 | 48 | 8% |
+| `hospital` | 13,119 | 105,000 | 25 / 33 | 49 / 62 | 0.76 | 834 + 784 | 35 | 31 | 11% |
+| `hospital` | 13,125 | 105,000 | 29 / 39 | 56 / 74 | 0.76 | 841 + 801 | 35 | 34 | 15% |
+| `hospital` | 13,070 | 105,000 | 26 / 35 | 54 / 70 | 0.76 | 852 + 803 | 36 | 33 | 12% |
+| `hospital` | 26,235 | 210,000 | 35 / 49 | 105 / 148 | 0.77 | 510 + 506 | 30 | 24 | 11% |
+| `uniform` | 1,992 | 16,000 | 22 / 25 | **45 / 46** | 0.04 | 4,201 + 4,439 | 146 | 149 | 6% |
+| `uniform` | 2,003 | 16,000 | 22 / 26 | 48 / 51 | 0.04 | 4,177 + 4,371 | 143 | 145 | 11% |
+| `uniform` | 1,998 | 16,000 | 22 / 25 | **47 / 48** | 0.04 | 4,155 + 4,481 | 142 | 167 | 10% |
+
+In a closed loop, `uniform` fell from 14,000/s after the load to 9,200/s near steady state. Its goal of
+105,000/s at full size is 13,126/s here, so it is **missed** at any latency.
+
+### The second slice's faults
+
+`hospital` at 13,126/s, one run of each fault, in this order. Another provider machine failed by itself 77 s
+into the pauses, so **every later fault came during a repair**, and one provider ended with four nodes of six.
+
+| Fault | Goal | Result |
+| --- | --- | --- |
+| Every provider node pauses for 200 ms, 1% of the time, for 120 s | p99.9 of 100 ms | **Missed**: 87 / 109, with no error. The three runs without pauses had 67 to 82 / 85 to 107. |
+| A provider is cut off for 30 s | Only refusals, full rate in 10 s | Met: all 402,639 failures were refusals, and the rate was full 3 s after its return. |
+| A gateway is killed and restarted | Serving in 60 s | Met: it led its shard after 12 s. 1,909 requests failed. |
+| A provider node with 12 GB is killed and restarted | Serving in 60 s | Met: 6 s, and no error. |
+| One machine in each provider is destroyed | No error, p99 of 50 ms, three copies in 10 minutes | No error in 4.7 million requests, and three copies of the records after 441 s for these half-size nodes; the backup's were not counted. The p99 **missed**: 133 / 107. |
+| A gateway machine is destroyed | A stall of 2 s, p99 of 50 ms in 15 s | Its shard stalled for 1.3 s, and 2,103 requests failed. The p99 was back at the repair's level after 2 s, which **missed** 50 ms. |
+
+The history check passed on 115,958 calls beside these faults, and no run had a wrong answer. Last came a
+[read-back](../docs/benchmarking.md#checking-across-runs) of all 3.75 million records, which found **no lost store or
+delete**: 3,746,597 had their exact version, 2,381 stayed deleted, and 1,022 had one of the states that
+overlapping writes or unknown outcomes allow.
+
 ## Did the code lower the slice's saturation rate?
 
 Probably not. One 32-core machine ran 4 gateways and 24 nodes on 16 of its cores, with a round trip of 3 to 4.5 ms, space
@@ -308,6 +369,33 @@ alternating runs of 30 s:
 | c615001 | 57,836, 63,406, 64,509 | 122–135 | 82–94 |
 
 That leaves the hosts, or their disks, as the cause of 32,000 against 42,578. The shares' MACs came later.
+
+## 117 nodes on one machine
+
+The repetition of the [functional run](#9-gateways-and-108-provider-nodes) used commit `99793f2`, on 16 cores and 38 GB of memory, with 100,000 records:
+
+```sh
+vadelma cluster start --dir DIR --gateways 9 --nodes-per-provider 27 --cache-mib 1 --request-log
+export VADELMA_CLUSTER=DIR/cluster.json
+vadelma bench --records 100000 --http2 --rate 3000 --duration 30
+vadelma verify leakage --cluster DIR/cluster.json
+vadelma verify faults --cluster DIR/cluster.json --seconds 100 &     # kill nodes meanwhile
+vadelma bench --records 100000 --http2 --reuse --rate 2000 --duration 105
+vadelma bench --records 100000 --http2 --reuse --load-only --read-back
+vadelma verify leakage --cluster DIR/cluster.json --had-faults
+```
+
+The cluster was healthy after 75 s. It kept all 16 cores busy, with a median latency of 200 to 300 ms, so
+this run checks function only. One gateway and one node of each provider were killed and restarted, and
+then five others, which returned with empty disks.
+
+| Check | Result |
+| --- | --- |
+| History | Passed on 11,661 calls. |
+| Read-back of all records | No wrong answer: 99,581 had their exact version, 17 stayed deleted and 402 were [ambiguous](../docs/benchmarking.md#checking-across-runs). |
+| Leakage, before the faults | All six exact checks passed on 1.5 million labels. |
+| Leakage, whole run | None of 3.8 million labels was written twice or seen at two providers, so none collided. The five checks that apply under faults passed. |
+| Labels read twice | 15,899 of 3.4 million, all by a shard's new leader just after the four changes of leader. It [refills its pool](../docs/architecture.md#a-fetch) that way. |
 
 ## Not run
 

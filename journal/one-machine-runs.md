@@ -1,0 +1,124 @@
+# Runs on one machine up to release 0.1.0
+
+[docs/performance.md](../docs/performance.md) has the machine, the commands and the latest result for each figure. This
+page has all the runs. The tuning runs, and the sustained runs of `bd5fb10`, are in [throughput.md](throughput.md).
+In the docs, build A is `d5232c4` and `351aaf0`, B is `dd85322`, and C is `bd5fb10` or earlier. Every section here but the
+first is from build C.
+
+## Sustained load
+
+Every run, in order, with one host for each commit. The first row is `dd85322` with the change of `b2f6397` and timing
+probes, and predates the shares' MACs.
+The cluster stores 64 to 69 bytes per live byte. The hit rate is 0.80 for `hospital` and 0.05 for `uniform`.
+Steal is the mean number of cores that the hypervisor withheld. Each run follows a restart and 30 s of warm-up,
+except that those at 26,000/s follow one at 21,000/s.
+
+| Commit | Workload, operations/s | Seconds | Fetch p99 ms | Store p99 ms | Steal | Node CPU µs/op | Disk KB/op | Network KB/op |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `dd85322`+ | `hospital`, 21,000 | 60 | **12.9, 12.6, 15.8** | **16.5, 16.0, 21** | 0, 0, 0 | 397–410 | 19.0–19.3 | 24.1–24.3 |
+| `d5232c4` | `hospital`, 21,000 | 120 | 87, 49, 54 | 151, 72, 93 | 1.4, 8.9, 1.7 | 416–450 | 16.5–18.8 | 22.0–23.7 |
+| `d5232c4` | `hospital`, 26,000 | 120 | 119, 127, 103 | 182, 269, 173 | 1.6, 4.2, 0.6 | 325–363 | 16.8–17.2 | 22.5–23.0 |
+| `d5232c4` | `uniform`, 6,000 | 120 | failed, 35, 79 | failed, 65, 138 | 1.7, 0, 5.6 | 1,238–1,395 | 66–72 | 79–85 |
+| `351aaf0` | `hospital`, 21,000 | 120 | 24, 277, 419 | 43, 822, failed | 0, 6.0, 9.0 | 421–649 | 15.3–18.7 | 21.3–24.6 |
+| `351aaf0` | `uniform`, 5,000 | 120 | 150, 414, 70 | 285, 656, 106 | 6.9, 7.2, 3.7 | 2,516–2,660 | 61–62 | 76–78 |
+
+"Failed" means that over 1% of the requests did.
+
+Steal does not explain the two misses without any. The disk's [slow periods](#roofline) may; they were not traced.
+With 120,000 records on tmpfs, an earlier, instrumented build had a p99 of 13 / 15 ms at 21,000 operations/s, and
+of 20 / 25 ms at 83,837. Those were single runs of 15 to 20 s with `--no-conditional`; the second was before steady state.
+
+With 1,024 clients and before steady state, five `hospital` runs of 50 to 90 s on four hosts reached 36,732 and 45,322
+operations/s (`dd85322` with timing probes), 33,762 with a steal of 5.7 and 49,893 (`d5232c4`), and 40,867 (`351aaf0`),
+at 15 KB each. `uniform` reached 11,742 for 35 s at 56 KB each, with a steal of 6.2.
+
+A run with a steal of over one core is void by the benchmark's rules, which leaves three of the 15 runs of 120 s.
+
+## Latency by rate
+
+One run of 10 s at each rate of `hospital`, so the disk's cache absorbs the bursts. Only a plot of these runs was kept;
+the latencies are read from its coordinates.
+
+| Offered/s | Fetch p50 / p99 ms | Store p50 / p99 ms | Refused |
+| --- | --- | --- | --- |
+| 10,000 | 7.3 / 13 | 8.9 / 20 | |
+| 30,000 | 8.1 / 13 | 10 / 16 | |
+| 40,000 | 14 / 160 | 24 / 1,100 | 641 |
+| 50,000 | 9.5 / 33 | 14 / 61 | |
+| 60,000 | 69 / 1,150 | 790 / refused | 54,429 |
+
+## Roofline
+
+Each page is written 12 times. An operation of `hospital` writes 0.24 pages, and one of `uniform` 0.91.
+
+| Resource | `hospital` needs | Measured limit | Operations/s at the limit |
+| --- | --- | --- | --- |
+| Disk writes, on average | 14.4 KB | 889 MB/s | 62,000 |
+| Disk writes, in slow periods of up to 30 s | 16.7 KB | 425 to 570 MB/s | 25,000 to 34,000 |
+| Syncs | about 8,000 a second at any rate (calculated) | 12,000 a second of 152 KiB, while the disk is fast | |
+| Disk reads | none: the page cache holds the store | | |
+| Loopback | 20 KB | not reached at 1.4 GB/s | over 70,000 |
+| CPU, generator included | 244 µs | 32 vCPUs | 131,000 |
+
+Page and pad ciphers take under 2% of a gateway's CPU time, TLS about 7%, and system calls about a third
+of all nodes'. The disk rates are from `fio`: 12 writers overwrite 25 GB for 40 to 45 s and sync each
+152 KiB. The host absorbs about 12 GB at 1.7 GB/s before it slows down.
+
+At saturation, with 1,024 clients and `fio` run just before:
+
+| Machine | `fio` MB/s | Workload | Seconds | Operations/s | Disk KB/op | Of the roofline | Node CPU µs/op |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| first | 889 | `hospital` | 60 | 48,719 | 14.4 | 79% | 205 |
+| first | 889 | `uniform` | 35 | 14,436 | 54.4 | 88% | 628 |
+| second | 1,271 | `hospital` | 120 | 55,202 | 14.6 | 64% | 232 |
+| second | 1,271 | `uniform` | 60 | 20,761 | 53.2 | 87% | 523 |
+
+The device wrote 1.10 bytes per share byte for `hospital` and 1.06 for `uniform`. That includes the
+gateways' logs and the file system's metadata.
+
+## Slow providers
+
+Either each provider node is frozen for 200 ms, 1% of the time (60 s), or 1% of the requests to providers
+are 200 ms late (50 s). Cells are fetch / store.
+
+| Fault | Workload | Operations/s | p99.9 ms | Over 100 ms |
+| --- | --- | --- | --- | --- |
+| Pauses | `hospital` | 18,158 | 20 / 32 | 0.001% / 0.023% |
+| Pauses | `uniform` | 3,486 | 29 / 50 | 0.003% / 0.062% |
+| Delays | `hospital` | 18,162 | 59 / 92 | 0.004% / 0.057% |
+| Delays | `uniform` | 3,499 | 37 / 61 | 0.007% / 0.042% |
+
+## Interfaces
+
+| Measure | Result |
+| --- | --- |
+| 1,024 clients for 20 s: the reference for the next three rows | 61,307/s |
+| Over 10,000 connections | 63,107/s |
+| One record takes 20% of the traffic | 69,604/s |
+| HTTP/1.1 | 53,612/s |
+| 10,000 connections reconnect at once (45,000/s, 30,000 records) | No error. The p99 is as before after 5 s with HTTP/2; with HTTP/1.1 it is then 28 to 46 ms, against 21 to 30. |
+| One client on an idle cluster, HTTP/1.1 | p50 2.6 ms for a fetch and 4.5 ms for a store |
+| `import` of 300,000 records | 32,023/s, against 23,572/s for `load` just after |
+| `vadelma put` or `get`, whole command | 1.0 s; 3 to 4 s the first time after a build |
+| Start of a local cluster, and restart with 300,000 records | 10 to 13 s, and 9 s |
+| One node killed in each provider (25,000/s, 100,000 records, before commit 0150e2a) | no error; longest gap between answers 40 ms |
+| One provider on PostgreSQL 15 (10,000/s, a small store, before commit 0150e2a) | no error; fetch p50 / p99 7.3 / 15 ms, store 10.8 / 81 ms |
+
+One `curl` request on an idle cluster, TLS handshake included. Cells are the median of three in ms, for
+HTTP/1.1 / HTTP/2.
+
+| Size | 0 | 2 KiB | 64 KiB | 1 MiB | 16 MiB |
+| --- | --- | --- | --- | --- | --- |
+| Store | 20 / 20 | 16 / 20 | 145 / 103 | 478 / 430 | 3,755 / 3,476 |
+| Fetch | 14 / 16 | 12 / 16 | 13 / 15 (cached) | 522 / 400 | 2,168 / 2,737 |
+
+## Against the baseline
+
+Three alternating runs each, with 1,024 clients for 40 s on 120,000 records and `--cache-mib 3`:
+
+| `hospital` | Operations/s | Node CPU µs/op | Disk KB/op |
+| --- | --- | --- | --- |
+| `baseline` (92aee72) | 29,790, 45,519, 41,919 | 534, 347, 352 | 25.0, 18.6, 19.2 |
+| Build C | 62,143, 66,809, 69,300 | 191, 166, 167 | 13.6, 13.5, 13.5 |
+
+The ratio of the median rates is 1.59.
