@@ -1,3 +1,4 @@
+# Objects state additionalProperties, because generated Java clients otherwise reject unlisted keys.
 openapi: 3.1.0
 info:
   title: Vadelma Vault
@@ -38,7 +39,8 @@ paths:
             ETag: {$ref: "#/components/headers/ETag"}
             Vadelma-Shard: {$ref: "#/components/headers/Shard"}
           content:
-            application/octet-stream: {}
+            application/octet-stream:
+              schema: {type: string, format: binary}
         "304":
           description: If-None-Match names the current version.
           headers:
@@ -72,9 +74,11 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
-        description: 0 bytes to 16 MiB.
+        description: 0 bytes to 16 MiB, sent as they are. An empty body stores an empty record.
+        required: true
         content:
-          application/octet-stream: {}
+          application/octet-stream:
+            schema: {type: string, format: binary}
       responses:
         "200":
           description: Replaced.
@@ -113,6 +117,7 @@ paths:
               schema:
                 type: object
                 required: [partition_count]
+                additionalProperties: true
                 properties:
                   partition_count: {type: integer, minimum: 1}
         4XX: {$ref: "#/components/responses/Rejected"}
@@ -124,10 +129,11 @@ paths:
         - {name: partition, in: path, required: true, schema: {type: integer, minimum: 0}}
       responses:
         "200":
-          description: The schema describes each line. A stream without the end line is incomplete.
+          description: x-line-schema describes each line. A stream without the end line is incomplete.
           content:
             application/x-ndjson:
-              schema:
+              schema: {type: string, format: binary}
+              x-line-schema:
                 oneOf:
                   - type: object
                     required: [id, body_base64]
@@ -153,6 +159,7 @@ paths:
               schema:
                 type: object
                 required: [shard_count, leaders]
+                additionalProperties: true
                 properties:
                   shard_count: {type: integer}
                   leaders: {type: array, items: {type: [string, "null"]}}
@@ -173,6 +180,7 @@ paths:
               schema:
                 type: object
                 required: [name, problems, certificate_expiry, shards, raft]
+                additionalProperties: true
                 properties:
                   name: {type: string}
                   problems: {type: array, items: {type: string}}
@@ -197,6 +205,7 @@ paths:
               schema:
                 type: object
                 required: [health, redundancy_complete, problems, gateways, shards, nodes, membership]
+                additionalProperties: true
                 properties:
                   health: {type: string}
                   redundancy_complete: {type: boolean}
@@ -250,6 +259,7 @@ paths:
               schema:
                 type: object
                 required: [pending_members]
+                additionalProperties: true
                 properties:
                   pending_members:
                     description: The members that have not confirmed it.
@@ -269,6 +279,7 @@ paths:
               schema:
                 type: object
                 required: [credentials]
+                additionalProperties: true
                 properties:
                   credentials: {type: array, items: {$ref: "#/components/schemas/Grant"}}
         4XX: {$ref: "#/components/responses/Rejected"}
@@ -288,6 +299,7 @@ paths:
               schema:
                 type: object
                 required: [name, token]
+                additionalProperties: true
                 properties:
                   name: {type: string}
                   token: {type: string}
@@ -351,7 +363,8 @@ paths:
         "200":
           description: The Prometheus text format.
           content:
-            text/plain: {}
+            text/plain:
+              schema: {type: string}
         4XX: {$ref: "#/components/responses/Rejected"}
 components:
   securitySchemes:
@@ -418,6 +431,7 @@ components:
           schema:
             type: object
             required: [generations, oldest_needed_generation, obstacles]
+            additionalProperties: true
             properties:
               generations: {type: array, items: {type: integer}}
               oldest_needed_generation: {type: integer}
@@ -426,6 +440,7 @@ components:
     RevocationList:
       type: object
       required: [crl]
+      additionalProperties: true
       properties:
         crl:
           description: An X.509 CRL in DER and base64; empty if nothing is revoked.
@@ -433,6 +448,7 @@ components:
     Membership:
       type: object
       required: [version, gateways, nodes]
+      additionalProperties: true
       properties:
         version: {type: integer}
         gateways: {type: array, items: {type: object}}
@@ -440,6 +456,7 @@ components:
     Grant:
       type: object
       required: [name, rights, requests_per_second]
+      additionalProperties: true
       properties:
         name: {type: string}
         rights: {type: array, items: {enum: [READ, WRITE, DELETE, ADMIN, MONITOR]}}
@@ -449,6 +466,7 @@ components:
       description: RFC 9457.
       type: object
       required: [type, title, status, detail, code]
+      additionalProperties: true
       properties:
         type: {type: string}
         title: {type: string}

@@ -175,8 +175,10 @@ class OpenApiTest {
                     .isNotNull());
     if (documented.has("content")) {
       String mediaType = response.getHeader("content-type").split(";")[0];
-      if (documented.get("content").required(mediaType).get("schema")
-          instanceof ObjectNode schema) {
+      JsonNode content = documented.get("content").required(mediaType);
+      var schema =
+          (ObjectNode) content.required(content.has("x-line-schema") ? "x-line-schema" : "schema");
+      if (mediaType.endsWith("json")) {
         var validator =
             SCHEMAS.getSchema(
                 schema
