@@ -16,8 +16,24 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "Gateway {{ $labels.instance }} refuses some requests."
+          summary: "Gateway {{ $labels.instance }} refuses all requests."
           description: "Its /readyz names what is missing."
+      - alert: VadelmaShardUnavailable
+        expr: vadelma_unavailable_shards > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Gateway {{ $labels.instance }} refuses the requests of some shards."
+          description: "Its /readyz names the shards and the causes."
+      - alert: VadelmaNetworkFault
+        expr: vadelma_network_faults > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Gateway {{ $labels.instance }} is cut off from a provider or another gateway."
+          description: "'vadelma status' names the link. Repair it before a second one fails."
       - alert: VadelmaProviderUnreachable
         expr: max by (provider) (vadelma_provider_unreachable) == 1
         for: 15s

@@ -192,7 +192,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Waits until every running gateway answers {@code /readyz} with 200. */
+  /** Waits until every running gateway is ready and serves every shard. */
   public void waitUntilReady(Duration timeout) throws IOException {
     ClientConfig config =
         ClientConfig.readClusterFile(getClusterFile())
@@ -307,6 +307,9 @@ public final class LocalCluster implements AutoCloseable {
             client.send(getGatewayNames().indexOf(name), ApiRequest.of("GET", "/readyz"));
         if (response.getStatus() != 200) {
           return Optional.of(name + " answers " + response.describeProblem());
+        }
+        if (!response.parseJson().path("problems").isEmpty()) {
+          return Optional.of(name + " answers " + response.getText());
         }
       } catch (VaultException e) {
         return Optional.of(name + " does not answer: " + e.getMessage());

@@ -10,6 +10,7 @@ import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes;
+import com.vadelma.vault.gateway.endpoints.Readiness;
 import com.vadelma.vault.gateway.endpoints.StatusRoutes;
 import com.vadelma.vault.gateway.http.AcceptedConnection;
 import com.vadelma.vault.gateway.http.ApiEnvironment;
@@ -60,6 +61,7 @@ final class FrontEnd {
   private final List<Channel> clientListeners = new ArrayList<>();
   private final HttpServer httpServer;
   private volatile Supplier<List<GroupStatus>> raftStatus = List::of;
+  private volatile Supplier<List<Integer>> unreachableProviders = List::of;
   private volatile boolean draining;
 
   /** Registers with {@code resources} everything that must be closed. */
@@ -104,12 +106,33 @@ final class FrontEnd {
 
   private List<Route> createRoutes(ApiEnvironment environment) {
     List<Router> routerList = List.copyOf(routers.values());
+    var readiness =
+        new Readiness(
+            config.shardCount(),
+            routerList,
+            documents,
+            auditLog,
+            () -> unreachableProviders.get(),
+            () -> draining);
     var status =
         new StatusRoutes(
-            shards, routerList, documents, auditLog, tls, () -> raftStatus.get(), () -> draining);
+            shards,
+            routerList.getFirst(),
+            documents,
+            auditLog,
+            tls,
+            () -> raftStatus.get(),
+            readiness);
     callHandlers.addHandler(GatewayStatus.FETCH, _ -> status.collectStatus());
+    metrics.addGauge("ready", "1 if /readyz succeeds", () -> readiness.isReady() ? 1 : 0);
     metrics.addGauge(
-        "ready", "1 if /readyz succeeds", () -> status.listProblems().isEmpty() ? 1 : 0);
+        "unavailable_shards",
+        "Shards whose operations are refused",
+        readiness::countUnavailableShards);
+    metrics.addGauge(
+        "network_faults",
+        "Broken links to providers and gateways",
+        () -> readiness.listNetworkFaults().size());
     var routes = new ArrayList<>(status.getRoutes());
     routes.add(metrics.getRoute());
     routes.addAll(new ExportRoutes(shards, routerList, callHandlers, environment).getRoutes());
@@ -142,6 +165,11 @@ final class FrontEnd {
         .get(SslHandler.class)
         .handshakeFuture()
         .addListener(result -> AcceptedConnection.of(channel).setAnonymous(!result.isSuccess()));
+  }
+
+  /** Sets the source of the providers that this gateway is cut off from. */
+  void setUnreachableProviders(Supplier<List<Integer>> source) {
+    unreachableProviders = source;
   }
 
   private void addGauges() {

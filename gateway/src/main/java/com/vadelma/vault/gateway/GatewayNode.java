@@ -51,7 +51,7 @@ public final class GatewayNode implements AutoCloseable {
     LOG.info("Gateway {} listens on {}:{}", config.name(), config.host(), config.httpPort());
   }
 
-  /** Opens the ports and returns. {@code /readyz} tells when every shard is served. */
+  /** Opens the ports and returns. {@code /readyz} lists the shards not yet served. */
   public static GatewayNode start(GatewayConfig config, Instrumentation instrumentation)
       throws IOException {
     var resources = new Resources();

@@ -71,6 +71,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
             frontEnd.getDocuments().getMembership(),
             config.shardSettings().dataPieces());
     providerMonitor.start();
+    frontEnd.setUnreachableProviders(providerMonitor::getUnreachableProviders);
   }
 
   @Override

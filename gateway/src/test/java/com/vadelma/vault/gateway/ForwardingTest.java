@@ -117,6 +117,11 @@ class ForwardingTest extends FakeClusterTestBase {
     var response = cluster.sendAsync(cluster.createPut(1, "transferred", BODY));
     assertThatThrownBy(() -> response.get(2200, TimeUnit.MILLISECONDS))
         .isInstanceOf(TimeoutException.class);
+    var readiness = cluster.send(cluster.createRequest(1, "/readyz"));
+    assertThat(readiness.statusCode()).isEqualTo(200);
+    assertThat(parseJson(readiness).at("/problems/0").asText())
+        .isEqualTo("shard 0: its leadership is being transferred");
+
     cluster.electLeader(2);
 
     assertThat(response.join().statusCode()).isEqualTo(201);

@@ -66,6 +66,13 @@ class RelayTest extends FakeClusterTestBase {
   }
 
   @Test
+  void statusNamesTheBrokenLink() throws IOException {
+    assertThat(
+            parseJson(cluster.send(cluster.createRequest(1, "/v1/status"))).get("network_faults"))
+        .hasToString("[\"it reaches gateway g0 only through another one\"]");
+  }
+
+  @Test
   void writeIsUnknownIfTheRelayStopsAndLaterOnesAreRefused() throws IOException {
     long writeCount = cluster.store.countWrites();
     cluster.store.delayNanos = TimeUnit.SECONDS.toNanos(2);

@@ -1,5 +1,7 @@
 package com.vadelma.vault.gateway.endpoints;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import com.vadelma.vault.shard.ShardStatus;
@@ -8,7 +10,8 @@ import java.util.List;
 /**
  * The body of {@code GET /v1/status}: one gateway's view.
  *
- * @param problems what {@code /readyz} reports as missing; empty when the gateway is ready
+ * @param problems what {@code /readyz} reports as missing; empty when every shard is served
+ * @param networkFaults the broken links that clients do not notice
  * @param certificateExpiry in ISO 8601
  * @param keyGenerations the generations in this gateway's keyring, oldest first
  * @param auditHead the number of audit blocks on disk and the last one's MAC
@@ -16,6 +19,7 @@ import java.util.List;
 public record GatewayStatus(
     String name,
     List<String> problems,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> networkFaults,
     String certificateExpiry,
     int shardCount,
     long membershipVersion,

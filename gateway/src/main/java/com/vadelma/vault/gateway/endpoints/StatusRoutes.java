@@ -20,23 +20,20 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Liveness, readiness, status and routing.
- *
- * @param routers one for each event loop
- */
+/** Liveness, readiness, status and routing. */
 public record StatusRoutes(
     ShardTable shards,
-    List<Router> routers,
+    Router router,
     ClusterDocuments documents,
     AuditLog auditLog,
     NodeTls tls,
     Supplier<List<GroupStatus>> raftStatus,
-    BooleanSupplier draining) {
+    Readiness readiness) {
+  private record ReadyBody(String status, List<String> problems) {}
+
   private record Routing(
       int shardCount, List<@Nullable String> leaders, @Nullable String routingKey) {}
 
@@ -50,37 +47,14 @@ public record StatusRoutes(
   }
 
   private Reply checkReadiness() {
-    List<String> problems = listProblems();
-    if (!problems.isEmpty()) {
+    // The problems are read first, so that a 503 always names one.
+    List<String> problems = readiness.listProblems();
+    if (!problems.isEmpty() && !readiness.isReady()) {
       throw new ProblemException(
           Problem.NOT_READY,
           "Not ready: " + String.join("; ", problems) + ". Wait, or run 'vadelma status'.");
     }
-    return Reply.ofJson(200, Map.of("status", "ready"));
-  }
-
-  /** Returns why some request to this gateway would be refused now. */
-  public List<String> listProblems() {
-    var problems = new ArrayList<String>();
-    if (draining.getAsBoolean()) {
-      problems.add("the gateway is shutting down");
-    }
-    if (!auditLog.isAvailable()) {
-      problems.add("the audit log is not writable");
-    }
-    if (!documents.isCurrent()) {
-      problems.add("a majority of the gateways is unreachable");
-    }
-    for (int shard = 0; shard < shards.getShardCount(); shard++) {
-      for (Router router : routers) {
-        LeaderClaim leader = router.getLeaders().get(shard);
-        if (leader == null || !leader.problem().isEmpty()) {
-          problems.add("shard " + shard + ": " + (leader == null ? "no leader" : leader.problem()));
-          break;
-        }
-      }
-    }
-    return problems;
+    return Reply.ofJson(200, new ReadyBody("ready", problems));
   }
 
   /** Blocks until each shard thread has reported. */
@@ -89,7 +63,8 @@ public record StatusRoutes(
         shards.getShards().stream().map(hosted -> hosted.getShard().getStatus()).toList();
     return new GatewayStatus(
         shards.getGatewayName(),
-        listProblems(),
+        readiness.listProblems(),
+        readiness.listNetworkFaults(),
         tls.getCertificateExpiry().toString(),
         shards.getShardCount(),
         documents.getMembership().get().version(),
@@ -101,7 +76,7 @@ public record StatusRoutes(
   }
 
   private Routing collectRouting(Caller caller) {
-    Map<Integer, LeaderClaim> claims = routers.getFirst().getLeaders();
+    Map<Integer, LeaderClaim> claims = router.getLeaders();
     var leaders = new ArrayList<@Nullable String>();
     for (int shard = 0; shard < shards.getShardCount(); shard++) {
       LeaderClaim claim = claims.get(shard);

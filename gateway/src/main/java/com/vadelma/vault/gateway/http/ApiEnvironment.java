@@ -10,8 +10,8 @@ import java.util.function.BooleanSupplier;
  * What the HTTP API takes from the rest of the gateway.
  *
  * @param keyring used only for keyed hashes, which no rotation changes
- * @param credentialsCurrent whether this gateway has lately compared its credentials with a
- *     majority
+ * @param credentialsCurrent whether this gateway has lately compared its credentials with enough
+ *     others to know of every revocation
  */
 public record ApiEnvironment(
     Keyring keyring,

@@ -39,8 +39,9 @@ final class Diagnosis {
       addRedundancyProblem(subject + " is unreachable");
     } else {
       if (!status.problems().isEmpty()) {
-        problems.add(subject + " is not ready: " + String.join("; ", status.problems()));
+        problems.add(subject + " reports: " + String.join("; ", status.problems()));
       }
+      status.networkFaults().forEach(fault -> warnings.add(subject + ": " + fault));
       status.raft().stream()
           .map(GroupStatus::detail)
           .filter(detail -> !detail.isEmpty())

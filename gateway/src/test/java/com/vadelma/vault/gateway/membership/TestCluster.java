@@ -87,6 +87,7 @@ final class TestCluster {
     return new GatewayStatus(
         name,
         List.of(),
+        List.of(),
         EXPIRY,
         1,
         leaderMembershipVersion,

@@ -1,0 +1,88 @@
+package com.vadelma.vault.gateway.endpoints;
+
+import com.vadelma.vault.gateway.audit.AuditLog;
+import com.vadelma.vault.gateway.documents.ClusterDocuments;
+import com.vadelma.vault.gateway.routing.Router;
+import com.vadelma.vault.gateway.routing.RouterStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether this gateway is worth sending requests to, and names what is missing.
+ * Thread-safe.
+ *
+ * @param routers one for each event loop
+ * @param unreachableProviders those of which this gateway reaches too few nodes to lead a shard
+ */
+public record Readiness(
+    int shardCount,
+    List<Router> routers,
+    ClusterDocuments documents,
+    AuditLog auditLog,
+    Supplier<List<Integer>> unreachableProviders,
+    BooleanSupplier draining) {
+
+  /**
+   * Returns whether this gateway admits requests and some shard accepts them. A shard's outage is
+   * the same at every gateway, so failing for it would make a load balancer drop the other shards
+   * too.
+   */
+  public boolean isReady() {
+    return listGatewayProblems().isEmpty() && countUnavailableShards() < shardCount;
+  }
+
+  /** Returns the number of shards whose operations this gateway would refuse now. */
+  public long countUnavailableShards() {
+    return IntStream.range(0, shardCount)
+        .filter(shard -> !streamStatuses().allMatch(status -> status.acceptsOperations(shard)))
+        .count();
+  }
+
+  /** Returns why some request to this gateway would be refused or held now. */
+  List<String> listProblems() {
+    List<String> problems = listGatewayProblems();
+    for (int index = 0; index < shardCount; index++) {
+      int shard = index;
+      streamStatuses()
+          .map(status -> status.describeProblem(shard))
+          .filter(problem -> !problem.isEmpty())
+          .findFirst()
+          .ifPresent(problem -> problems.add("shard " + shard + ": " + problem));
+    }
+    return problems;
+  }
+
+  /** Returns the network faults that relaying or a transfer of leadership hides from clients. */
+  public List<String> listNetworkFaults() {
+    return Stream.concat(
+            unreachableProviders.get().stream()
+                .map(provider -> "it reaches too few nodes of provider " + provider),
+            streamStatuses()
+                .flatMap(status -> status.relayedGateways().stream())
+                .distinct()
+                .map(gateway -> "it reaches gateway " + gateway + " only through another one"))
+        .toList();
+  }
+
+  private List<String> listGatewayProblems() {
+    var problems = new ArrayList<String>();
+    if (draining.getAsBoolean()) {
+      problems.add("the gateway is shutting down");
+    }
+    if (!auditLog.isAvailable()) {
+      problems.add("the audit log is not writable");
+    }
+    if (!documents.isCurrent()) {
+      problems.add("too few gateways are reachable to confirm its credentials");
+    }
+    return problems;
+  }
+
+  private Stream<RouterStatus> streamStatuses() {
+    return routers.stream().map(Router::getStatus);
+  }
+}
