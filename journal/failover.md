@@ -162,3 +162,50 @@ To reproduce it, 8 clients stored through another gateway while the new leader w
 That is weak evidence, since the window is narrow. Pinning only the shard's thread to a busy core had no effect in 24 runs,
 probably through a mistake in the script. Restarting the timeout when the leader begins to serve was not built: a request could
 then outlast the client's 10 s.
+
+## Partial partitions
+
+Three faults refused requests for as long as they lasted, although enough of the cluster was connected. The limit was set
+before the first run: at most 1% of the calls that start 3 to 8 s after the fault may fail. 24 closed-loop clients without
+retries, one run each, on a machine with a load average of 70 to 90.
+
+| Fault | Before: failed calls after 3 s | After |
+| --- | --- | --- |
+| A gateway loses one provider | 970 of 2,282 | None. 21 calls failed in all, and the last ended 1.25 s after the cut. |
+| Two gateways lose each other | 36 of 950; each held its client for 1.75 s | None. Two writes in flight ended as unknown after 1.1 s. |
+| Two of four gateways are killed (the shards that kept a majority) | 206 of 222 | Within the limit |
+
+The rejected options below were not built.
+
+**A leader that is cut off from a provider.** The leader knows that it refuses, but not whether a follower would do
+better, since followers probed every 10 s and ignored the answer. Each gateway now probes one replica set of each provider five
+times a second (`ProviderMonitor`), and reports a `ProviderAccess` to its peers.
+
+| Option | Verdict |
+| --- | --- |
+| Step down and let an election decide | In a provider's outage the leaders rotate for ever, and each change empties a cache. |
+| Hand over to any peer that reports "reachable" | Gateways notice the start and the end of an outage at different times, so each outage would move shards twice. |
+| Three states: a peer is unstable after 0.7 s of silence and for 3 s afterwards, and a leader is cut off after 1.4 s | Chosen. No term changed in an outage of all gateways. |
+| Send the provider traffic through a peer | Doubles that peer's load, and hides the fault from the leader's latency estimates. |
+
+The preferred leader gets its shard back only 20 s after it was last seen cut off alone. Without that, a link that fails
+every 10 s would cost 1.4 s of refusals each time. A link with a longer period still does.
+
+**A broken link between gateways.** Raft is unaffected: the third member refuses the pre-votes. Only forwarding failed.
+Moving both shards to the third gateway would triple its load, and does not help a gateway outside the group. So the
+third gateway relays. To put every gateway's leaders in every heartbeat would grow with the square of the cluster, so a gateway
+lists the peers that it lacks in its own heartbeats, and gets only their claims. A relay stops offering a peer after 0.4 s
+of silence: otherwise writes for a frozen leader would turn from refused into unknown.
+
+**Half of the gateways down.** A gateway needed pulls from a majority to trust its credentials. But a change is on a majority, so half
+of the gateways, rounded up, is enough to see it. Half of a new membership need not overlap a majority of the old one
+(a revocation on two of three, then a fourth gateway), so a start and a new membership still need a majority once. With more
+than half down, every gateway refuses, also for a shard that has its Raft majority. That cannot change while the missing
+gateways may be alive, and acknowledge a revocation among themselves.
+
+**Readiness** required every shard, so one shard's outage or transfer failed it everywhere at once. It now requires one
+shard. The list of problems moved into the body of the 200, where `cluster start` waits for it to be empty.
+
+**A status that throws.** The next poll was scheduled in a dependent stage of the status future, so one exception ended the
+polling silently. To halt would follow the rule for bugs, but a status changes no state, and the same bug would halt each
+successor. The poll logs, marks the shard as a problem and goes on.

@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Runs scenarios one after another on one cluster. After each, it ends all faults, waits for
- * service and redundancy, reads every record back and checks the whole history.
+ * Runs scenarios one after another on one cluster for each number of gateways. After each, it ends
+ * all faults, waits for service and redundancy, reads every record back and checks the whole
+ * history.
  */
 final class FaultSuite {
   private final LoadSettings settings;
@@ -25,8 +26,22 @@ final class FaultSuite {
     this.output = output;
   }
 
-  /** Creates a cluster in {@code directory}; throws CheckFailedException at the first failure. */
+  /**
+   * Creates the clusters in {@code directory}; throws CheckFailedException at the first failure.
+   */
   void runScenarios(
+      Path directory, LocalClusterOptions options, boolean usesPostgresql, List<Scenario> scenarios)
+      throws IOException, InterruptedException {
+    for (int count : scenarios.stream().mapToInt(Scenario::getGatewayCount).distinct().toArray()) {
+      runOnNewCluster(
+          directory.resolve(count + "-gateways"),
+          options.setGatewayCount(count),
+          usesPostgresql,
+          scenarios.stream().filter(scenario -> scenario.getGatewayCount() == count).toList());
+    }
+  }
+
+  private void runOnNewCluster(
       Path directory, LocalClusterOptions options, boolean usesPostgresql, List<Scenario> scenarios)
       throws IOException, InterruptedException {
     try (var server = usesPostgresql ? PostgresqlServer.startPrimary() : null;
@@ -38,7 +53,7 @@ final class FaultSuite {
       run.storeAllRecords();
       var random = new SplittableRandom(settings.seed());
       for (Scenario scenario : scenarios) {
-        output.printf("%-22s", scenario);
+        output.printf("%-23s", scenario);
         output.flush();
         runScenario(scenario, cluster, run, random.split());
       }

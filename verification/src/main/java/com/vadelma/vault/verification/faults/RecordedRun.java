@@ -1,10 +1,10 @@
 package com.vadelma.vault.verification.faults;
 
+import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.history.Call;
-import com.vadelma.vault.history.History;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.history.Violation;
@@ -13,7 +13,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The recorded load on one cluster, and the checks on it. Each check throws if it fails. */
@@ -25,11 +28,16 @@ final class RecordedRun implements AutoCloseable {
   private static final int PROBE_RECORD_COUNT = 32;
 
   private static final int REPORTED_VIOLATION_COUNT = 3;
+  private static final int MAX_FAILURE_PERCENT = 1;
+
+  /** Fewer calls than this mean that the clients hang. */
+  private static final int MIN_CALL_COUNT = 20;
 
   private final HistoryRecorder recorder;
   private final VaultClient client;
   private final LoadGenerator load;
   private final int recordCount;
+  private final List<String> recordIds;
 
   /** The size of the load. */
   record LoadSettings(long seed, int recordCount, int clientCount, int pageBytes) {}
@@ -47,8 +55,50 @@ final class RecordedRun implements AutoCloseable {
                 .setAttemptTimeout(Duration.ofSeconds(4)));
     String idPrefix = "verify-faults/" + UUID.randomUUID().toString().substring(0, 8) + "/";
     var workload = new Workload(settings.seed(), idPrefix, recordCount, settings.pageBytes());
+    recordIds = workload.getRecordIds();
     load =
         new LoadGenerator(new RecordingClient(client, recorder), workload, settings.clientCount());
+  }
+
+  VaultClient getClient() {
+    return client;
+  }
+
+  /** Returns the ids of the load that belong to {@code shards}. Every shard must be served. */
+  Set<String> selectRecordIds(Set<Integer> shards) {
+    return recordIds.stream()
+        .map(id -> Map.entry(id, client.sendAsync(0, ApiRequest.forRecord("HEAD", id))))
+        .toList()
+        .stream()
+        .filter(
+            entry ->
+                shards.contains(
+                    Integer.valueOf(entry.getValue().join().getHeader("vadelma-shard"))))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** Limits the refused or unknown among the selected calls that began after {@code startNanos}. */
+  void checkFailureRate(long startNanos, Predicate<Call> isSelected) {
+    List<Call> calls = listCallsSince(startNanos).stream().filter(isSelected).toList();
+    List<Call> failures = calls.stream().filter(call -> !call.hasDefiniteAnswer()).toList();
+    if (calls.size() < MIN_CALL_COUNT
+        || 100 * failures.size() > MAX_FAILURE_PERCENT * calls.size()) {
+      throw new CheckFailedException(
+          "SERVICE_CONTINUES: %d of %d calls failed, but the limit is %d%% of at least %d; first: %s"
+              .formatted(
+                  failures.size(),
+                  calls.size(),
+                  MAX_FAILURE_PERCENT,
+                  MIN_CALL_COUNT,
+                  failures.stream().findFirst()));
+    }
+  }
+
+  private List<Call> listCallsSince(long startNanos) {
+    return recorder.getHistory().calls().stream()
+        .filter(call -> call.startNanos() >= startNanos)
+        .toList();
   }
 
   void storeAllRecords() {
@@ -91,9 +141,7 @@ final class RecordedRun implements AutoCloseable {
 
   /** Returns the counts of the calls that started after {@code startNanos}. */
   String summarizeCalls(long startNanos) {
-    History history = recorder.getHistory();
-    List<Call> calls =
-        history.calls().stream().filter(call -> call.startNanos() >= startNanos).toList();
+    List<Call> calls = listCallsSince(startNanos);
     return "%,d calls, %,d refused or unknown"
         .formatted(calls.size(), calls.stream().filter(call -> !call.hasDefiniteAnswer()).count());
   }

@@ -8,16 +8,23 @@ import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.history.Answer;
 import com.vadelma.vault.history.Answer.Status;
 import com.vadelma.vault.history.Bodies;
+import com.vadelma.vault.history.Call;
 import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.history.Invocation;
 import com.vadelma.vault.history.Invocation.Method;
 import com.vadelma.vault.history.Workload.Request;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Sends single attempts to chosen gateways and records each one. Thread-safe. */
 record RecordingClient(VaultClient client, HistoryRecorder recorder) {
   int getGatewayCount() {
     return client.getGatewayUrls().size();
+  }
+
+  /** Returns the gateway that received {@code call}, which each answer's detail starts with. */
+  static String getGatewayName(Call call) {
+    return Objects.requireNonNull(call.answer().detail()).split(" ", 2)[0];
   }
 
   Answer sendRequest(int gatewayIndex, Request request) {

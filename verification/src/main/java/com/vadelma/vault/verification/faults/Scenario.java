@@ -12,6 +12,8 @@ public enum Scenario {
   ISOLATED_LEADER(ScenarioSteps::isolateLeader),
   ONE_WAY_PARTITIONS(ScenarioSteps::partitionOneWay),
   PROVIDER_OUTAGE(ScenarioSteps::interruptProvider),
+  GATEWAY_PROVIDER_CUT(ScenarioSteps::cutGatewaysFromProvider),
+  BROKEN_GATEWAY_LINK(ScenarioSteps::breakGatewayLink),
   CLOCK_JUMPS(ScenarioSteps::jumpClocks),
   WIPED_DISKS(steps -> steps.damageReplicas(DiskDamage.WIPE)),
   ROLLED_BACK_DISKS(steps -> steps.damageReplicas(DiskDamage.ROLL_BACK)),
@@ -23,7 +25,10 @@ public enum Scenario {
   FULL_GATEWAY_DISKS(ScenarioSteps::fillGatewayDisks),
   CLUSTER_RESTART(ScenarioSteps::killEverything),
   MIXED(ScenarioSteps::mixFaults),
-  ROLLED_BACK_PROVIDER(ScenarioSteps::rollBackProvider);
+  ROLLED_BACK_PROVIDER(ScenarioSteps::rollBackProvider),
+  HALF_OF_GATEWAYS_DOWN(4, ScenarioSteps::loseHalfOfGateways);
+
+  private final int gatewayCount;
 
   @SuppressWarnings("ImmutableEnumChecker") // The scripts capture no state.
   private final Script script;
@@ -33,7 +38,16 @@ public enum Scenario {
   }
 
   Scenario(Script script) {
+    this(3, script);
+  }
+
+  Scenario(int gatewayCount, Script script) {
+    this.gatewayCount = gatewayCount;
     this.script = script;
+  }
+
+  int getGatewayCount() {
+    return gatewayCount;
   }
 
   /** Injects the faults. The suite ends those that remain. */

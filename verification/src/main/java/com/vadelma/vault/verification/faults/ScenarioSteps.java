@@ -97,6 +97,22 @@ final class ScenarioSteps {
     recorder.recordOutage(startNanos);
   }
 
+  void cutGatewaysFromProvider() throws IOException, InterruptedException {
+    var steps = new PartitionSteps(cluster, run, recorder);
+    steps.cutGatewayFromProvider(drawGateway(), drawProvider());
+    steps.cutAllGatewaysFromProvider(drawProvider());
+  }
+
+  void breakGatewayLink() throws IOException, InterruptedException {
+    List<String> pair = listOthers(cluster.getGatewayNames(), drawGateway());
+    new PartitionSteps(cluster, run, recorder)
+        .breakGatewayLink(pair.subList(0, 1), pair.subList(1, 2));
+  }
+
+  void loseHalfOfGateways() throws IOException, InterruptedException {
+    new PartitionSteps(cluster, run, recorder).loseHalfOfGateways();
+  }
+
   void jumpClocks() throws IOException, InterruptedException {
     List<String> names = new ArrayList<>(cluster.getGatewayNames());
     names.addAll(drawElement(cluster.getNativeProviders()));

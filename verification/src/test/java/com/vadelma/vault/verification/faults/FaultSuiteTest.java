@@ -20,4 +20,16 @@ class FaultSuiteTest {
                     + "old-disk-election,full-provider-disks,cluster-restart");
     assertThat(exitCode).isZero();
   }
+
+  @Test
+  void serviceContinuesThroughPartialPartitions() {
+    int exitCode =
+        new CommandLine(new FaultsCommand())
+            .execute(
+                "--seed=1",
+                "--records=400",
+                "--output-directory=" + Path.of("target", "faults").toAbsolutePath(),
+                "--scenario=gateway-provider-cut,broken-gateway-link,half-of-gateways-down");
+    assertThat(exitCode).isZero();
+  }
 }
