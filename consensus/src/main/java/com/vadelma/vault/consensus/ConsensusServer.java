@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class ConsensusServer implements AutoCloseable {
   private final Map<Integer, GroupMember> groups = new ConcurrentHashMap<>();
   private final List<Runnable> overrideListeners = new CopyOnWriteArrayList<>();
   private final Thread thread;
+  private final Thread erasureThread;
   private volatile boolean isDraining;
   private volatile boolean isClosed;
 
@@ -58,6 +60,7 @@ public final class ConsensusServer implements AutoCloseable {
       throw e;
     }
     thread = Threads.startDaemon("raft-server", this::runLoop);
+    erasureThread = Threads.startDaemon("raft-erase", this::eraseReplacedFiles);
   }
 
   /** Binds the Raft port and returns; the groups load and elect leaders in the background. */
@@ -121,8 +124,10 @@ public final class ConsensusServer implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+    erasureThread.interrupt();
     try {
       thread.join();
+      erasureThread.join();
       groups.values().forEach(GroupMember::startClosing);
       monitor.close();
       network.close();
@@ -154,6 +159,21 @@ public final class ConsensusServer implements AutoCloseable {
       }
     } catch (IOException | RuntimeException e) {
       host.onFatalError(e);
+    }
+  }
+
+  /** Erases the state that a recovery replaced, half an erasure deadline later. */
+  private void eraseReplacedFiles() throws InterruptedException {
+    try {
+      while (!isClosed) {
+        GroupSeeder.eraseReplacedFiles(
+            config.directory(), Instant.now().minus(config.erasureDeadline().dividedBy(2)));
+        Thread.sleep(config.getErasurePeriod());
+      }
+    } catch (IOException e) {
+      if (!isClosed) {
+        host.onFatalError(e);
+      }
     }
   }
 

@@ -91,6 +91,27 @@ class LogErasureTest {
     }
   }
 
+  @Test
+  void stateThatARecoveryReplacedIsKeptForHalfTheDeadline() throws Exception {
+    try (var cluster = new TestCluster(root, 1, 1, 1)) {
+      Node node = cluster.nodes.getFirst();
+      Instant expired = Instant.now().minus(cluster.erasureDeadline.dividedBy(2));
+      Instant recent = expired.plusSeconds(600);
+      for (Instant time : List.of(Instant.EPOCH, expired, recent)) {
+        GroupSeeder.seedMember(node.directory, 0, List.of(node.name), null, time);
+      }
+      Path expiredState = node.directory.resolve("shard-0.replaced-" + expired.toEpochMilli());
+      assertThat(expiredState).isNotEmptyDirectory();
+
+      node.start();
+
+      waitUntil("the older state is erased", () -> Files.notExists(expiredState));
+      node.stop();
+      assertThat(node.directory.resolve("shard-0.replaced-" + recent.toEpochMilli()))
+          .isNotEmptyDirectory();
+    }
+  }
+
   private static void waitUntilLogsAreErased(TestCluster cluster) throws Exception {
     for (Node node : cluster.nodes) {
       waitUntil(
