@@ -326,7 +326,26 @@ paths:
   /v1/admin/keys/rotate:
     post:
       operationId: rotateKeys
-      summary: Add a key generation
+      summary: Add a pending key generation, unless there is one
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/keys/activate:
+    post:
+      operationId: activateKeys
+      summary: Start using the pending key generation
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [saved_keyring]
+              properties:
+                saved_keyring:
+                  type: string
+                  description: A copy of a gateway's keyring file, made after the rotation, in Base64.
       responses:
         "200": {$ref: "#/components/responses/Keys"}
         4XX: {$ref: "#/components/responses/Rejected"}
@@ -425,15 +444,16 @@ components:
         application/json:
           schema: {type: object, required: [status]}
     Keys:
-      description: The last generation seals new pages.
+      description: The current generation seals new pages. A later one is pending.
       content:
         application/json:
           schema:
             type: object
-            required: [generations, oldest_needed_generation, obstacles]
+            required: [generations, current_generation, oldest_needed_generation, obstacles]
             additionalProperties: true
             properties:
               generations: {type: array, items: {type: integer}}
+              current_generation: {type: integer}
               oldest_needed_generation: {type: integer}
               obstacles: {type: array, items: {type: string}}
   schemas:

@@ -79,7 +79,8 @@ class OpenApiTest {
             .asText();
     assertResponse(200, ApiRequest.of("GET", "/v1/admin/credentials"));
     // A rotation would rewrite the whole shared cluster, and answers with the schema of GET keys.
-    for (String path : List.of("/v1/admin/keys/rotate", "/v1/admin/keys/retire")) {
+    for (String path :
+        List.of("/v1/admin/keys/rotate", "/v1/admin/keys/activate", "/v1/admin/keys/retire")) {
       assertResponse(
           403, ApiRequest.of("POST", path).withHeader("Authorization", "Bearer " + token));
     }
