@@ -184,6 +184,7 @@ paths:
                 properties:
                   name: {type: string}
                   problems: {type: array, items: {type: string}}
+                  network_faults: {type: array, items: {type: string}}
                   certificate_expiry: {type: string, format: date-time}
                   shards:
                     type: array
@@ -368,7 +369,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Check that every shard can be served through this gateway
+      summary: Check that this gateway admits requests and serves at least one shard
       security: []
       responses:
         "200": {$ref: "#/components/responses/Healthy"}
@@ -442,7 +443,15 @@ components:
       description: The check passed.
       content:
         application/json:
-          schema: {type: object, required: [status]}
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string}
+              problems:
+                type: array
+                items: {type: string}
+                description: From /readyz, the shards that are not served now, each with its cause.
     Keys:
       description: The current generation seals new pages. A later one is pending.
       content:
