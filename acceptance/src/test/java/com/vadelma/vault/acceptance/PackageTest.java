@@ -40,6 +40,11 @@ class PackageTest {
   }
 
   @Test
+  void releaseHasNoDeadLink() throws IOException {
+    assertThat(MarkdownLinks.findDeadLinks(release)).isEmpty();
+  }
+
+  @Test
   void demoPassesAndLeavesNothingBehind() throws IOException {
     Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
     CommandResult demo =
