@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.GatewayConfig;
-import com.vadelma.vault.common.PemFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -13,8 +12,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,9 +66,11 @@ class DescriptorLimitTest {
   }
 
   private Socket openClientConnection() throws IOException, GeneralSecurityException {
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, new TrustManager[] {PemFiles.readTrustManager(cluster.getCaFile())}, null);
-    Socket socket = tls.getSocketFactory().createSocket(config.host(), config.httpPort());
+    Socket socket =
+        cluster
+            .createSslContext()
+            .getSocketFactory()
+            .createSocket(config.host(), config.httpPort());
     socket.setSoTimeout(8000);
     sockets.add(socket);
     return socket;

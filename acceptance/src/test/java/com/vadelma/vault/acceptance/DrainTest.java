@@ -3,19 +3,36 @@ package com.vadelma.vault.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.client.ApiRequest;
-import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.deployment.Polling;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpClient.Version;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.SubmissionPublisher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(SharedCluster.class)
 class DrainTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration CHUNK_INTERVAL = Duration.ofMillis(100);
+  private static final int CHUNK_COUNT = 50;
+  private static final int CHUNK_BYTES = 128;
+
   /**
    * The first client has no retries and no idempotency keys, so it would see any interrupted write.
    */
@@ -38,31 +55,118 @@ class DrainTest {
     }
   }
 
+  /**
+   * One store for each HTTP version starts before SIGTERM. Its body is sent only once the client
+   * port has closed, and takes longer than the drain's other steps, which have 4 s in all.
+   */
   @Test
-  void requestInProgressIsFinished(TestCluster cluster) throws IOException {
-    var records = TestCluster.generateRecords("drain-large", 1, 256 << 10, 1);
-    ApiRequest request =
-        ApiRequest.forRecord("PUT", "drain-large/0").withBody(records.get("drain-large/0"));
+  void requestsInProgressAreFinished(TestCluster cluster) throws Exception {
+    var records = TestCluster.generateRecords("drain-upload", 2, CHUNK_COUNT * CHUNK_BYTES, 1);
+    try (var http1Upload = new Upload(cluster, "drain-upload/0", records, Version.HTTP_1_1);
+        var http2Upload = new Upload(cluster, "drain-upload/1", records, Version.HTTP_2)) {
+      List<Upload> uploads = List.of(http1Upload, http2Upload);
+      uploads.forEach(Upload::sendHead);
+      for (Upload upload : uploads) {
+        upload.waitForContinue();
+      }
 
-    CompletableFuture<ApiResponse> response =
-        cluster.client.sendAsync(0, request.withHeader("idempotency-key", "drain"));
-    Polling.waitUntil(
-        Duration.ofMinutes(1),
-        () ->
-            response.isDone()
-                || cluster.sumMetric("vadelma_reserved_bytes") > request.body().length);
-    cluster.nodes.stopNode("g0");
-
-    assertThat(response.join().getStatus()).isEqualTo(201);
+      var stopTask =
+          new FutureTask<>(
+              () -> {
+                cluster.nodes.stopNode("g0");
+                return null;
+              });
+      Thread.startVirtualThread(stopTask);
+      try {
+        URI url = URI.create(cluster.getUrl(0, ""));
+        assertThat(Polling.waitUntil(TIMEOUT, () -> isConnectionRefused(url)))
+            .as("the drain closes the client port")
+            .isTrue();
+        for (int index = 0; index < CHUNK_COUNT; index++) {
+          Thread.sleep(CHUNK_INTERVAL);
+          for (Upload upload : uploads) {
+            upload.sendChunk(index);
+          }
+        }
+        uploads.forEach(Upload::assertCreated);
+      } finally {
+        stopTask.get();
+      }
+    }
     cluster.assertRecords(records);
+  }
+
+  private static boolean isConnectionRefused(URI url) throws IOException {
+    try (var _ = new Socket(url.getHost(), url.getPort())) {
+      return false;
+    } catch (SocketException e) {
+      return true;
+    }
   }
 
   private static void waitUntilFirstGatewayLeads(TestCluster cluster) throws IOException {
     ApiRequest routing = ApiRequest.of("GET", "/v1/routing");
     String url = cluster.getUrl(0, "");
     assertThat(
-            Polling.waitUntil(
-                Duration.ofMinutes(1), () -> cluster.client.call(routing).getText().contains(url)))
+            Polling.waitUntil(TIMEOUT, () -> cluster.client.call(routing).getText().contains(url)))
         .isTrue();
+  }
+
+  /** A store at g0, without retries, whose body the test sends in chunks. */
+  private static final class Upload implements AutoCloseable {
+    private final SubmissionPublisher<ByteBuffer> chunks = new SubmissionPublisher<>();
+    private final byte[] body;
+    private final HttpClient client;
+    private final HttpRequest request;
+    private CompletableFuture<HttpResponse<String>> response;
+
+    /** Opens the connection, so that no TLS handshake counts against an upload's timeout. */
+    Upload(TestCluster cluster, String id, Map<String, byte[]> records, Version version)
+        throws Exception {
+      body = records.get(id);
+      client =
+          HttpClient.newBuilder().sslContext(cluster.createSslContext()).version(version).build();
+      HttpRequest.Builder builder =
+          HttpRequest.newBuilder(URI.create(cluster.getUrl(0, "/v1/records/" + id)))
+              .header("authorization", "Bearer " + cluster.getToken())
+              .timeout(TIMEOUT);
+      assertThat(client.send(builder.build(), BodyHandlers.discarding()).version())
+          .isEqualTo(version);
+      request =
+          builder
+              .expectContinue(true)
+              .PUT(BodyPublishers.fromPublisher(chunks, body.length))
+              .build();
+    }
+
+    void sendHead() {
+      response = client.sendAsync(request, BodyHandlers.ofString());
+    }
+
+    /** The client subscribes to the body when the gateway has admitted the request with a 100. */
+    void waitForContinue() throws IOException {
+      assertThat(Polling.waitUntil(TIMEOUT, chunks::hasSubscribers))
+          .as("the %s store is admitted", client.version())
+          .isTrue();
+    }
+
+    void sendChunk(int index) {
+      assertThat(response)
+          .as("the %s response before chunk %d", client.version(), index)
+          .isNotDone();
+      chunks.submit(ByteBuffer.wrap(body, index * CHUNK_BYTES, CHUNK_BYTES));
+      if (index == CHUNK_COUNT - 1) {
+        chunks.close();
+      }
+    }
+
+    void assertCreated() {
+      assertThat(response.join().statusCode()).as(response.join().body()).isEqualTo(201);
+    }
+
+    @Override
+    public void close() {
+      client.shutdownNow();
+    }
   }
 }

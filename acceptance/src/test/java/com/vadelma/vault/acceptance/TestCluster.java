@@ -8,11 +8,13 @@ import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.PemFiles;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +26,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 
 /**
  * A cluster of real processes in a temporary directory, with clients for it. Tests that leave the
@@ -144,6 +148,13 @@ final class TestCluster implements AutoCloseable {
 
   Path getCaFile() {
     return config.getCaFile();
+  }
+
+  /** Returns a client context that trusts the cluster's CA. */
+  SSLContext createSslContext() throws IOException, GeneralSecurityException {
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, new TrustManager[] {PemFiles.readTrustManager(getCaFile())}, null);
+    return context;
   }
 
   String getToken() {
