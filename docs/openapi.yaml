@@ -71,6 +71,9 @@ paths:
     put:
       operationId: storeRecord
       summary: Create or replace a record
+      description: >-
+        A body that does not match its Content-Digest, Repr-Digest, Digest or Content-MD5 header
+        gets 400. One with a Content-Encoding gets 415.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
@@ -507,4 +510,5 @@ components:
              forbidden, record_not_found, unknown_path, method_not_allowed, upload_stalled, conflict,
              precondition_failed, body_too_large, idempotency_conflict, rate_limited, internal_error,
              overloaded, no_leader, no_quorum, provider_unavailable, disk_full, page_unreadable,
-             recovery_required, audit_unavailable, not_ready, outcome_unknown]
+             recovery_required, audit_unavailable, not_ready, outcome_unknown, digest_mismatch,
+             unsupported_encoding]

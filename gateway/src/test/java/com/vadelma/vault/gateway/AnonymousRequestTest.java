@@ -138,7 +138,7 @@ class AnonymousRequestTest extends FakeClusterTestBase {
   }
 
   private static long countDenials(AuditEntry entry) {
-    if (entry.tag() == null && entry.version() != 0) {
+    if (entry.action() == AuditEntry.Action.UNAUTHENTICATED) {
       return entry.version();
     }
     return entry.status() == 401 ? 1 : 0;

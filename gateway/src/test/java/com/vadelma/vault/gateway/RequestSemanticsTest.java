@@ -57,8 +57,8 @@ class RequestSemanticsTest extends FakeClusterTestBase {
     }
 
     body[100_000] ^= 1;
-    assertRefused(request, 400, "invalid_header");
-    assertRefused(request.PUT(BodyPublishers.noBody()), 400, "invalid_header");
+    assertRefused(request, 400, "digest_mismatch");
+    assertRefused(request.PUT(BodyPublishers.noBody()), 400, "digest_mismatch");
   }
 
   @ParameterizedTest
@@ -91,7 +91,8 @@ class RequestSemanticsTest extends FakeClusterTestBase {
   void encodedBodyIsRefused(String coding) throws IOException {
     HttpRequest.Builder request =
         cluster.createPut(1, "e", BODY).header("Content-Encoding", coding);
-    assertRefused(request, 400, "invalid_header");
+    assertRefused(request, 415, "unsupported_encoding");
+    assertThat(cluster.send(request).headers().firstValue("accept-encoding")).hasValue("identity");
   }
 
   @Test

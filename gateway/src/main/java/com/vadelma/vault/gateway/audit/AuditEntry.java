@@ -48,7 +48,9 @@ public record AuditEntry(
     ROTATE_KEYS,
     RETIRE_KEYS,
     CHANGE_MEMBERSHIP,
-    REVOKE_CERTIFICATES
+    REVOKE_CERTIFICATES,
+    /** As many requests without a valid token as the version field says got no entry each. */
+    UNAUTHENTICATED
   }
 
   static AuditEntry createMarker(Action action, long count) {

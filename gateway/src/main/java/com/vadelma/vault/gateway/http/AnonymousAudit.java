@@ -32,7 +32,8 @@ final class AnonymousAudit {
     requestCount = 0;
     if (omittedCount > 0) {
       log.accept(
-          new AuditEntry(System.currentTimeMillis(), Action.INSPECT, "", null, omittedCount, 0));
+          new AuditEntry(
+              System.currentTimeMillis(), Action.UNAUTHENTICATED, "", null, omittedCount, 0));
     }
   }
 }

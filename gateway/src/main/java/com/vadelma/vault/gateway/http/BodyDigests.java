@@ -96,7 +96,7 @@ final class BodyDigests {
     for (Expectation expected : expectations) {
       if (!MessageDigest.isEqual(expected.value(), actual.get(expected.algorithm()))) {
         throw new ProblemException(
-            Problem.INVALID_HEADER,
+            Problem.DIGEST_MISMATCH,
             "The body does not match the %s value of %s, and nothing was stored. Check both, and send the request again."
                 .formatted(expected.algorithm(), expected.header().getFieldName()));
       }

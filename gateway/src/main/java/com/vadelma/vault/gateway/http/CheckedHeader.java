@@ -44,7 +44,7 @@ enum CheckedHeader {
       case CONTENT_DIGEST, REPR_DIGEST, DIGEST, CONTENT_MD5 -> {} // See BodyDigests.
       case CONTENT_ENCODING -> {
         if (!value.isEmpty() && !value.equalsIgnoreCase("identity")) {
-          throw createFailure("is not supported. Send the body decoded.");
+          throw new ProblemException(Problem.UNSUPPORTED_ENCODING);
         }
       }
       case CONTENT_RANGE -> throw createFailure("is not supported. Send the whole record.");

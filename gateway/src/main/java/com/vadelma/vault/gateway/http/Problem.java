@@ -9,6 +9,7 @@ public enum Problem {
   INVALID_ID(400, "An id is 1 to 256 bytes of percent-encoded UTF-8. Correct the id."),
   INVALID_HEADER(400, "A header is invalid. Correct it."),
   INVALID_ARGUMENT(400, "An argument is invalid. Correct it."),
+  DIGEST_MISMATCH(400, "The body does not match its digest. Send the request again."),
   UNAUTHENTICATED(
       401, "The token is missing, unknown or revoked. Send 'Authorization: Bearer TOKEN'."),
   FORBIDDEN(403, "The credential lacks the right, or the id prefix. Ask an administrator for it."),
@@ -20,6 +21,10 @@ public enum Problem {
   PRECONDITION_FAILED(
       412, "If-Match or If-None-Match does not hold. Fetch the record for its current ETag."),
   BODY_TOO_LARGE(413, "The body exceeds 16 MiB (16777216 bytes). Split it into several records."),
+  UNSUPPORTED_ENCODING(
+      415,
+      "Content-Encoding is not supported. Send the body decoded, or remove the header to store its"
+          + " bytes as they are."),
   IDEMPOTENCY_CONFLICT(422, "The Idempotency-Key was used for a different request. Use a new key."),
   RATE_LIMITED(429, "The credential exceeded its rate limit. Retry later, at a lower rate."),
   INTERNAL_ERROR(500, "The gateway failed unexpectedly. See its log."),

@@ -110,6 +110,8 @@ public record Reply(
     }
     if (status == 401) {
       headers.accept(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    } else if (problem == Problem.UNSUPPORTED_ENCODING) {
+      headers.accept(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.IDENTITY);
     } else if (status == 429 || status == 503) {
       headers.accept(HttpHeaderNames.RETRY_AFTER, "1");
     }

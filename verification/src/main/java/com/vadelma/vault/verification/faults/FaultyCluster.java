@@ -272,6 +272,12 @@ final class FaultyCluster implements AutoCloseable {
     }
   }
 
+  void limitDescriptors(String name, int limit) throws IOException {
+    recorder.recordEvent("limit " + name + " to " + limit + " file descriptors");
+    Commands.runCommand(
+        "prlimit", "--pid=" + cluster.findPid(name).orElseThrow(), "--nofile=" + limit + ":");
+  }
+
   private void setFileSizeLimit(String name, String limit) throws IOException {
     OptionalLong pid = cluster.findPid(name);
     if (pid.isPresent()) {

@@ -23,6 +23,7 @@ public enum Scenario {
   OLD_DISK_ELECTION(ScenarioSteps::offerElectionToOldDisk),
   FULL_PROVIDER_DISKS(ScenarioSteps::fillProviderDisks),
   FULL_GATEWAY_DISKS(ScenarioSteps::fillGatewayDisks),
+  CONNECTION_FLOOD(ScenarioSteps::floodGateway),
   CLUSTER_RESTART(ScenarioSteps::killEverything),
   MIXED(ScenarioSteps::mixFaults),
   ROLLED_BACK_PROVIDER(ScenarioSteps::rollBackProvider),

@@ -113,6 +113,13 @@ final class ScenarioSteps {
     new PartitionSteps(cluster, run, recorder).loseHalfOfGateways();
   }
 
+  void floodGateway() throws IOException, InterruptedException {
+    List<String> gateway = drawGateway();
+    ConnectionFlood.floodGateway(cluster, gateway.getFirst());
+    // The restart restores the descriptor limit.
+    cluster.killNodes(gateway);
+  }
+
   void jumpClocks() throws IOException, InterruptedException {
     List<String> names = new ArrayList<>(cluster.getGatewayNames());
     names.addAll(drawElement(cluster.getNativeProviders()));
