@@ -11,7 +11,7 @@ import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageCodec;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +35,7 @@ class LimitsTest {
   @Test
   void bodiesFromEmptyTo16MibWorkThroughCurlAndTheCli() throws IOException {
     String id = "size/0";
-    int capacity = PageCipher.getFragmentCapacity(ShardSettings.DEFAULT.pageBytes(), id.length());
+    int capacity = PageCodec.getFragmentCapacity(ShardSettings.DEFAULT.pageBytes(), id.length());
     String url = cluster.getUrl(0, RECORDS + id);
     for (int size : new int[] {0, 1, capacity - 1, capacity, capacity + 1}) {
       byte[] body = TestCluster.generateRecords("size", 1, size, size).get(id);

@@ -9,7 +9,8 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
-import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.shard.api.PagePlacement;
+import com.vadelma.vault.shard.api.ShardObserver;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -17,10 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /**
  * A gateway that logs which labels form each page, and holds back the shares for one provider while
@@ -43,19 +44,14 @@ public final class ObservedGatewayMain {
     var observer =
         new ShardObserver() {
           @Override
-          public void onPageWritten(
-              int shard,
-              long slot,
-              int closingProvider,
-              List<Label> labels,
-              List<EntryTruth> entries) {
+          public void onPageWritten(int shard, PagePlacement page, List<EntryTruth> entries) {
             if (!entries.isEmpty()) {
               pageLog.println(
                   Json.toText(
                       new Page(
-                          slot,
-                          closingProvider,
-                          labels,
+                          page.slot(),
+                          page.closingProvider(),
+                          page.labels(),
                           entries.stream().map(EntryTruth::tag).toList())));
             }
           }
@@ -63,7 +59,9 @@ public final class ObservedGatewayMain {
     GatewayMain.runGateway(
         GatewayConfig.load(bundle),
         new Instrumentation(
-            observer, Set.of(), transport -> holdShares(transport, bundle.resolve(HOLD_FILE))));
+            observer,
+            UnaryOperator.identity(),
+            transport -> holdShares(transport, bundle.resolve(HOLD_FILE))));
   }
 
   /** A held request times out, and is delivered late, when the hold ends. */

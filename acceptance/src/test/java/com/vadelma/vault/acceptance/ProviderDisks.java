@@ -11,6 +11,7 @@ import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
 import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.deployment.LocalCluster;
@@ -18,7 +19,7 @@ import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.provider.ShareReader;
-import com.vadelma.vault.shard.RecordLocator;
+import com.vadelma.vault.shard.api.RecordLocator;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -112,7 +113,8 @@ final class ProviderDisks {
         LabelCipher.forShares(keyring, generation, page.closingProvider())
             .decodeLabel(encodeLabel(page.labels().get(page.closingProvider())));
     var cipher = new PageCipher(keyring, generation, id.kind(), id.shard(), id.epoch());
-    return Optional.ofNullable(cipher.openPage(page.slot(), ciphertext));
+    return Optional.ofNullable(cipher.openPage(page.slot(), ciphertext))
+        .map(PageCodec::decodeEntries);
   }
 
   static byte[] encodeLabel(Label label) {

@@ -8,7 +8,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.audit.AuditEntry;
 import com.vadelma.vault.gateway.audit.AuditReader;
 import com.vadelma.vault.gateway.http.EntityTags;
-import com.vadelma.vault.shard.RecordLocator;
+import com.vadelma.vault.shard.api.RecordLocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

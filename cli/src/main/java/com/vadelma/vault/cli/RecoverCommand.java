@@ -2,7 +2,7 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.gateway.GatewayRecovery;
-import com.vadelma.vault.shard.BackupRestorer.RestoredShard;
+import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -21,7 +21,7 @@ public final class CipherWarmUp {
     var authenticator = new ShareAuthenticator(keyring, keyring.getCurrentGeneration(), 0, 0, 0);
     PadGenerator pads = PadGenerator.generate(random);
     for (long pageId = 0; pageId < PAGE_COUNT; pageId++) {
-      byte[] page = cipher.sealPage(pageId, List.of(), PAGE_BYTES);
+      byte[] page = cipher.sealPage(pageId, PageCodec.encodeEntries(List.of(), PAGE_BYTES));
       cipher.openPage(pageId, page);
       pads.applyPad(0, pageId, page, page, 0);
       authenticator.writeMac(pageId, page, 0, PAGE_BYTES);

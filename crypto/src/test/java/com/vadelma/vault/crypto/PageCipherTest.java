@@ -19,23 +19,26 @@ class PageCipherTest {
     var random = new Random(1);
     for (int pageId = 0; pageId < 500; pageId++) {
       List<PageEntry> entries = generateEntries(random);
-      byte[] page = cipher.sealPage(pageId, entries, PAGE_BYTES);
+      byte[] page = sealEntries(pageId, entries);
       assertThat(page).hasSize(PAGE_BYTES);
-      assertThat(cipher.openPage(pageId, page)).usingRecursiveComparison().isEqualTo(entries);
+      assertThat(PageCodec.decodeEntries(cipher.openPage(pageId, page)))
+          .usingRecursiveComparison()
+          .isEqualTo(entries);
     }
   }
 
   @Test
   void entryOfExactlyTheFragmentCapacityFits() {
-    byte[] data = new byte[PageCipher.getFragmentCapacity(PAGE_BYTES, 256)];
+    byte[] data = new byte[PageCodec.getFragmentCapacity(PAGE_BYTES, 256)];
     var entry = new PageEntry(new byte[256], 1, -1, data);
-    assertThat(entry.getEncodedSize()).isEqualTo(PageCipher.getCapacity(PAGE_BYTES));
-    assertThat(cipher.openPage(0, cipher.sealPage(0, List.of(entry), PAGE_BYTES))).hasSize(1);
+    assertThat(entry.getEncodedSize()).isEqualTo(PageCodec.getCapacity(PAGE_BYTES));
+    assertThat(PageCodec.decodeEntries(cipher.openPage(0, sealEntries(0, List.of(entry)))))
+        .hasSize(1);
   }
 
   @Test
   void anyFlippedBitFailsAuthentication() {
-    byte[] page = cipher.sealPage(5, generateEntries(new Random(2)), PAGE_BYTES);
+    byte[] page = sealEntries(5, generateEntries(new Random(2)));
     for (int index = 0; index < page.length; index++) {
       byte[] corrupted = page.clone();
       corrupted[index] ^= (byte) (1 << index % 8);
@@ -45,9 +48,10 @@ class PageCipherTest {
 
   @Test
   void pageOpensOnlyUnderItsOwnIdentity() {
-    byte[] page = cipher.sealPage(5, List.of(), PAGE_BYTES);
+    byte[] page = sealEntries(5, List.of());
     Keyring rotated = keyring.addGeneration(new SecureRandom());
-    assertThat(new PageCipher(rotated, 1, ItemId.KIND_DATA, 2, 77).openPage(5, page)).isEmpty();
+    assertThat(new PageCipher(rotated, 1, ItemId.KIND_DATA, 2, 77).openPage(5, page))
+        .isEqualTo(PageCodec.encodeEntries(List.of(), PAGE_BYTES));
     assertThat(cipher.openPage(6, page)).isNull();
     assertThat(new PageCipher(rotated, 2, ItemId.KIND_DATA, 2, 77).openPage(5, page)).isNull();
     assertThat(new PageCipher(keyring, 1, ItemId.KIND_BACKUP, 2, 77).openPage(5, page)).isNull();
@@ -55,9 +59,13 @@ class PageCipherTest {
     assertThat(new PageCipher(keyring, 1, ItemId.KIND_DATA, 2, 78).openPage(5, page)).isNull();
   }
 
+  private byte[] sealEntries(long pageId, List<PageEntry> entries) {
+    return cipher.sealPage(pageId, PageCodec.encodeEntries(entries, PAGE_BYTES));
+  }
+
   private static List<PageEntry> generateEntries(Random random) {
     var entries = new ArrayList<PageEntry>();
-    int freeBytes = PageCipher.getCapacity(PAGE_BYTES);
+    int freeBytes = PageCodec.getCapacity(PAGE_BYTES);
     while (true) {
       var entry =
           new PageEntry(

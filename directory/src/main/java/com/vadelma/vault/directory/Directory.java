@@ -95,6 +95,10 @@ public final class Directory {
     return pages;
   }
 
+  public long getRecordCount() {
+    return records.getRecordCount();
+  }
+
   public RecordTable getRecords() {
     return records;
   }

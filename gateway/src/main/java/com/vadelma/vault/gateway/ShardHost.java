@@ -14,12 +14,13 @@ import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.LeaderWarmUp;
-import com.vadelma.vault.shard.RecordCache;
+import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.ShardEnvironment;
-import com.vadelma.vault.shard.ShardMetrics;
 import com.vadelma.vault.shard.ShardReplica;
-import com.vadelma.vault.shard.ShardStatus;
-import com.vadelma.vault.shard.TinyLfuCache;
+import com.vadelma.vault.shard.api.RecordCache;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.api.TinyLfuCache;
 import io.netty.channel.EventLoopGroup;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -87,27 +88,27 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     var transport = resources.add(new NettyStorageTransport(storageLoops, frontEnd.getTls()));
     var scheduler = resources.addThread("shard" + shard);
     ClusterDocuments documents = frontEnd.getDocuments();
-    var replica =
-        new ShardReplica(
-            new ShardEnvironment(
-                shard,
-                config.shardCount(),
-                config.shardSettings(),
-                scheduler,
-                new SecureRandom(),
-                documents.getKeyring(),
-                documents.getMembership(),
-                instrumentation.transportDecorator().apply(postgresql.combineWith(transport)),
-                cache,
-                metrics,
-                instrumentation.observer(),
-                instrumentation.disabledMechanisms(),
-                task ->
-                    Thread.ofPlatform()
-                        .daemon()
-                        .name("backup" + shard)
-                        .uncaughtExceptionHandler((_, failure) -> onFatalError(failure))
-                        .start(task)));
+    var environment =
+        new ShardEnvironment(
+            shard,
+            config.shardCount(),
+            config.shardSettings(),
+            scheduler,
+            new SecureRandom(),
+            documents.getKeyring(),
+            documents.getMembership(),
+            instrumentation.transportDecorator().apply(postgresql.combineWith(transport)),
+            cache,
+            metrics,
+            instrumentation.observer(),
+            Mechanisms.DEFAULT,
+            task ->
+                Thread.ofPlatform()
+                    .daemon()
+                    .name("backup" + shard)
+                    .uncaughtExceptionHandler((_, failure) -> onFatalError(failure))
+                    .start(task));
+    var replica = new ShardReplica(instrumentation.shardDecorator().apply(environment));
     scheduler.execute(() -> maintainConnections(transport, scheduler));
     // A leader with an outdated keyring could meet pages that it cannot open.
     HostedShard hosted =

@@ -8,7 +8,7 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditEntry;
 import com.vadelma.vault.gateway.audit.AuditReader;
-import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.api.Operation;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
 import java.net.Socket;

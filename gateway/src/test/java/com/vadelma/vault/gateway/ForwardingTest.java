@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
-import com.vadelma.vault.shard.Outcome;
-import com.vadelma.vault.shard.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.shard.Operation;
-import com.vadelma.vault.shard.Shard;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Shard;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.client.RefusedException;
 import com.vadelma.vault.client.VaultClient;
-import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.api.Outcome;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;

@@ -3,15 +3,25 @@ package com.vadelma.vault.shard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.consensus.ReplicatedLog;
-import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.LogEntry;
-import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.Result;
-import com.vadelma.vault.shard.Outcome.RefusalCause;
-import com.vadelma.vault.shard.ShardStatus.LeaderStatus;
-import com.vadelma.vault.shard.ShardStatus.NodeStatus;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
+import com.vadelma.vault.shard.core.Invariants;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.core.ProviderHealth;
+import com.vadelma.vault.shard.records.OperationTracker;
+import com.vadelma.vault.shard.records.PendingOperation;
+import com.vadelma.vault.shard.records.RecordService;
+import com.vadelma.vault.shard.rounds.DeferredShares;
+import com.vadelma.vault.shard.rounds.RoundScheduler;
+import com.vadelma.vault.shard.store.backup.BackupTail;
+import com.vadelma.vault.shard.store.pages.PageStore;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Serves one shard for one epoch. All its state is in memory and is discarded when it stops.
  *
  * <pre>
- * BEGINNING -> CHECKING  the epoch's first entry is applied, and with it all earlier entries
+ * BEGINNING -> CHECKING  the epoch's first log entry is applied, and with it all earlier ones
  * CHECKING  -> SERVING   the keyring is complete and the providers hold nothing unknown
- * any       -> stopped   leadership or a log entry is lost
+ * any       -> STOPPED   leadership or a log entry is lost
  * </pre>
  *
  * Operations that arrive before it serves wait, up to their timeout.
@@ -33,14 +43,29 @@ final class Leader {
   private static final long SLOW_TICK_NANOS = MILLISECONDS.toNanos(500);
   private static final int MAX_PENDING_OPERATIONS = 32_768;
 
-  private enum Phase {
+  private enum Phase implements Invariants.State<Phase> {
     BEGINNING,
     CHECKING,
-    SERVING
+    SERVING,
+    STOPPED;
+
+    @Override
+    public boolean canPrecede(Phase next) {
+      return switch (this) {
+        case BEGINNING -> next == CHECKING || next == STOPPED;
+        case CHECKING -> next == SERVING || next == STOPPED;
+        case SERVING -> next == STOPPED;
+        case STOPPED -> false;
+      };
+    }
   }
 
   private final LeaderContext context;
-  private final LeaderParts parts;
+  private final Proposer proposer;
+  private final PageStore store;
+  private final ProviderHealth providers;
+  private final RecordService records;
+  private final OperationTracker tracker;
   private final RoundScheduler rounds;
   private final Runnable onFailure;
   private final ArrayDeque<PendingOperation> earlyOperations = new ArrayDeque<>();
@@ -55,20 +80,49 @@ final class Leader {
       long term,
       Runnable onFailure) {
     this.onFailure = onFailure;
-    context = new LeaderContext(environment, directory, backupTail);
-    parts = new LeaderParts(context, new Proposer(context, log, term, onFailure));
-    rounds = new RoundScheduler(context, parts);
+    Mechanisms mechanisms = environment.mechanisms();
+    context = environment.createLeaderContext(directory);
+    proposer = new Proposer(context, log, term, onFailure);
+    var deferredShares = new DeferredShares(context.random, context::nanoTime);
+    store =
+        new PageStore(
+            context,
+            environment.createStoreEnvironment(),
+            mechanisms,
+            proposer,
+            backupTail,
+            directory::createSnapshot,
+            deferredShares::streamPages);
+    providers = store.getProviders();
+    records =
+        new RecordService(
+            context,
+            mechanisms,
+            directory,
+            environment.cache(),
+            new RecordLocator(environment.keyring().get()),
+            proposer,
+            store.getBackup());
+    tracker = records.getTracker();
+    rounds =
+        new RoundScheduler(
+            context, mechanisms.createPlanner(context.settings), store, records, deferredShares);
   }
 
   void start() {
-    context.environment.observer().onLeaderStarted(context.environment.shard());
-    context.setAfterEvent(this::advance);
-    context.runEvent(() -> context.repeat(FAST_TICK_NANOS, this::runFastTick));
+    context.observer.onLeaderStarted(context.shard);
+    context.setAfterEvent(this::startPendingWork);
+    context.runEvent(() -> context.runPeriodically(FAST_TICK_NANOS, this::runFastTick));
   }
 
   void stop() {
+    enterPhase(Phase.STOPPED);
     context.deactivate();
-    parts.tracker.abandonAll(RefusalCause.NOT_LEADER);
+    tracker.abandonAll(RefusalCause.NOT_LEADER);
+  }
+
+  private void enterPhase(Phase next) {
+    phase = Invariants.checkTransition("a leader", phase, next);
   }
 
   /** Runs {@code event}, then whatever work it has made possible. */
@@ -76,14 +130,16 @@ final class Leader {
     context.runEvent(event);
   }
 
-  /** {@code results} is null if the directory ignored the entry. */
-  void onEntryApplied(LogEntry entry, @Nullable List<Result> results) {
-    boolean own = entry.epoch() == context.epoch;
-    if (own && results != null) {
-      phase = phase == Phase.BEGINNING ? Phase.CHECKING : phase;
-      parts.backup.onEntryApplied(entry);
-      context.runEvent(() -> parts.proposer.onEntryApplied(results));
-    } else if (own || (results != null && phase != Phase.BEGINNING)) {
+  /** {@code results} is null if the directory ignored the log entry. */
+  void onLogEntryApplied(LogEntry entry, @Nullable List<Result> results) {
+    boolean isOwn = entry.epoch() == context.epoch;
+    if (isOwn && results != null) {
+      if (phase == Phase.BEGINNING) {
+        enterPhase(Phase.CHECKING);
+      }
+      store.onLogEntryApplied(entry);
+      context.runEvent(() -> proposer.onEntryApplied(results));
+    } else if (isOwn || (results != null && phase != Phase.BEGINNING)) {
       onFailure.run();
     }
   }
@@ -93,126 +149,73 @@ final class Leader {
     if (cause != null) {
       callback.accept(new Outcome.Refused(cause));
     } else if (phase == Phase.SERVING) {
-      dispatchOperation(
-          parts.tracker.track(
-              operation,
-              context.isEnabled(Mechanism.WRITE_ORDER_SWEEP)
-                  ? callback
-                  : EagerDeletion.watchPage(context, parts, operation.tag()).andThen(callback)));
+      records.dispatchOperation(tracker.trackOperation(operation, callback));
     } else {
-      earlyOperations.add(parts.tracker.track(operation, callback));
+      earlyOperations.add(tracker.trackOperation(operation, callback));
     }
   }
 
-  private void dispatchOperation(PendingOperation pending) {
-    switch (pending.operation) {
-      case Operation.Fetch fetch -> parts.fetches.addFetch(pending, fetch);
-      case Operation.Store store -> parts.stores.addStore(pending, store);
-      case Operation.Delete delete ->
-          context.barrier.await(
-              () -> parts.backup.admitDelete(() -> proposeDelete(pending, delete)));
+  private void startPendingWork() {
+    if (phase == Phase.CHECKING && store.checkProviders()) {
+      beginServing();
     }
-  }
-
-  private void proposeDelete(PendingOperation pending, Operation.Delete delete) {
-    if (pending.finished) {
-      return;
-    }
-    parts.writes.proposeWrite(
-        pending,
-        Precondition.ABSENT,
-        new Command.Delete(delete.tag(), delete.precondition(), delete.idempotencyKey()),
-        result -> {
-          if (result.status() != Result.Status.DELETED) {
-            parts.tracker.finish(pending, result);
-            return;
-          }
-          if (!result.repeated()) {
-            parts.fetches.onRecordChanged(delete.tag(), null);
-          }
-          parts.awaitBackup(() -> parts.tracker.finish(pending, result));
-        });
-  }
-
-  private void advance() {
-    if (phase == Phase.CHECKING) {
-      parts.inventory.listUnverifiedNodes();
-      if (parts.inventory.hasCheckedProviders() && hasAllKeys()) {
-        beginServing();
-      }
-    }
-    if (phase == Phase.SERVING && !parts.inventory.hasFoundUnknownExtent()) {
+    if (phase == Phase.SERVING && !store.hasFoundUnknownExtent()) {
       context.barrier.releaseWaiters();
-      parts.committer.bypassStalledRounds(parts.allocator);
+      store.prepareWrites();
       rounds.sendDueRounds();
     }
-    parts.proposer.proposeEntries();
-  }
-
-  private boolean hasAllKeys() {
-    int generation = context.environment.keyring().get().getNewestGeneration();
-    return context.pages.getExtents().stream()
-        .allMatch(extent -> extent.getKeyGeneration() <= generation);
+    proposer.proposeEntries();
   }
 
   private void beginServing() {
-    phase = Phase.SERVING;
-    parts.padPool.updateTargetSize(parts.sweeper.getAllowedPages());
-    parts.padPool.loadPads();
-    parts.retirement.beginRefill();
-    parts.backup.start();
-    context.repeat(SLOW_TICK_NANOS, this::runSlowTick);
-    context.repeat(Inventory.LISTING_PERIOD_NANOS, parts.inventory::listNodes);
-    earlyOperations.stream().filter(pending -> !pending.finished).forEach(this::dispatchOperation);
+    enterPhase(Phase.SERVING);
+    store.loadPads();
+    records.getRetiredPages().beginRefill();
+    store.startBackup();
+    context.runPeriodically(SLOW_TICK_NANOS, this::runSlowTick);
+    store.startPeriodicListings();
+    earlyOperations.stream()
+        .filter(pending -> !pending.isFinished())
+        .forEach(records::dispatchOperation);
     earlyOperations.clear();
   }
 
   private void runFastTick() {
-    parts.nodes.refreshMembership();
+    store.refreshMembership();
     context.barrier.expediteCommit();
     if (phase != Phase.BEGINNING) {
-      parts.nodes.probeSilentNodes();
+      store.probeSilentNodes();
     }
     RefusalCause outage = findOutage();
     if (outage == RefusalCause.PROVIDER_UNAVAILABLE || outage == RefusalCause.RECOVERY_REQUIRED) {
-      parts.tracker.abandonUnproposed(outage);
+      tracker.abandonUnproposed(outage);
     }
-    parts.tracker.abandonStalled(diagnoseStall());
-    earlyOperations.removeIf(pending -> pending.finished);
+    tracker.abandonStalled(diagnoseStall());
+    earlyOperations.removeIf(PendingOperation::isFinished);
     if (phase == Phase.SERVING && outage == null) {
-      parts.inventory.listUnverifiedNodes();
-      parts.retirement.refuseBlockedFetches();
-      parts.sweeper.updateBudget(parts.tracker.hasRecentArrival());
-      parts.sweeper.releaseExtents();
+      store.maintainSpace(tracker.hasRecentArrival());
+      records.getRetiredPages().refuseBlockedFetches();
     }
   }
 
   private void runSlowTick() {
-    parts.keys.forgetRetiredKeys();
-    if (findOutage() != null) {
-      return;
+    store.forgetRetiredKeys();
+    if (findOutage() == null) {
+      records.getRetiredPages().scheduleRetries();
+      store.maintainExtents();
+      records.getPool().flushEntriesThrough(store.getSweeper().findLastOverdueExtent());
     }
-    parts.keys.forgetSpentSeeds(context.pages);
-    parts.retirement.scheduleRetries();
-    parts.repairer.startRepairs();
-    parts.sweeper.findUrgentExtents();
-    parts.allocator.abandonExtents(parts.sweeper.getLastUrgentExtent());
-    parts.pool.flushEntriesThrough(parts.sweeper.findLastOverdueExtent());
   }
 
   /** Returns why every operation is refused now, if it is. */
   private @Nullable RefusalCause findOutage() {
-    if (parts.inventory.hasFoundUnknownExtent()) {
-      return parts.inventory.isRecoveryRequired()
-          ? RefusalCause.RECOVERY_REQUIRED
-          : RefusalCause.NO_QUORUM;
+    if (store.hasFoundUnknownExtent()) {
+      return store.isRecoveryRequired() ? RefusalCause.RECOVERY_REQUIRED : RefusalCause.NO_QUORUM;
     }
-    if (!parts.nodes.getUnreachableProviders().isEmpty()) {
+    if (!providers.getUnreachableProviders().isEmpty()) {
       return RefusalCause.PROVIDER_UNAVAILABLE;
     }
-    return parts.proposer.isStalledFor(OperationTracker.TIMEOUT_NANOS)
-        ? RefusalCause.NO_QUORUM
-        : null;
+    return proposer.isStalledFor(OperationTracker.TIMEOUT_NANOS) ? RefusalCause.NO_QUORUM : null;
   }
 
   private @Nullable RefusalCause findRefusalCause(Operation operation) {
@@ -220,51 +223,29 @@ final class Leader {
     if (outage != null) {
       return outage;
     }
-    if (operation instanceof Operation.Store && parts.sweeper.isSpaceLow()) {
+    if (operation instanceof Operation.Store && store.getSweeper().isSpaceLow()) {
       return RefusalCause.DISK_FULL;
     }
-    if (!(operation instanceof Operation.Fetch) && !parts.nodes.isWritable()) {
-      return parts.nodes.isSpaceLow() ? RefusalCause.DISK_FULL : RefusalCause.PROVIDER_UNAVAILABLE;
+    if (!(operation instanceof Operation.Fetch) && !providers.isWritable()) {
+      return providers.isSpaceLow() ? RefusalCause.DISK_FULL : RefusalCause.PROVIDER_UNAVAILABLE;
     }
-    return parts.tracker.size() >= MAX_PENDING_OPERATIONS ? RefusalCause.OVERLOADED : null;
+    return tracker.size() >= MAX_PENDING_OPERATIONS ? RefusalCause.OVERLOADED : null;
   }
 
   private RefusalCause diagnoseStall() {
-    if (parts.proposer.isStalledFor(OperationTracker.TIMEOUT_NANOS / 2)) {
+    if (proposer.isStalledFor(OperationTracker.TIMEOUT_NANOS / 2)) {
       return RefusalCause.NO_QUORUM;
     }
-    return phase == Phase.SERVING && parts.nodes.isWritable()
+    return phase == Phase.SERVING && providers.isWritable()
         ? RefusalCause.OVERLOADED
         : RefusalCause.PROVIDER_UNAVAILABLE;
   }
 
   LeaderStatus getStatus() {
     RefusalCause cause = findOutage();
-    if (cause == null
-        && (phase != Phase.SERVING
-            || parts.padPool.getAvailablePages() <= 0
-            || parts.backup.isInterrupted())) {
+    if (cause == null && (phase != Phase.SERVING || !store.isReady())) {
       cause = phase == Phase.BEGINNING ? RefusalCause.NO_QUORUM : RefusalCause.PROVIDER_UNAVAILABLE;
     }
-    Int2IntMap extentCounts = parts.inventory.countExtentsByNode();
-    List<NodeStatus> nodes =
-        parts.nodes.getNodes().stream()
-            .map(
-                node ->
-                    new NodeStatus(
-                        node.member.name(),
-                        node.reachable && node.verified,
-                        node.isLowOnSpace(),
-                        extentCounts.get(node.getId()) + parts.backup.countExtentsOn(node)))
-            .toList();
-    return new LeaderStatus(
-        cause,
-        parts.nodes.getUnreachableProviders(),
-        parts.padPool.size(),
-        parts.pool.size(),
-        Math.max(0, parts.sweeper.getBacklog()),
-        parts.copyChecker.countBacklog(),
-        parts.backup.countBacklog(),
-        nodes);
+    return store.getStatus(cause, records.getPool().size());
   }
 }

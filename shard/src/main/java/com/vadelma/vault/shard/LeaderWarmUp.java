@@ -10,10 +10,15 @@ import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.api.TinyLfuCache;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -144,7 +149,6 @@ public final class LeaderWarmUp {
             new MemoryProviders(scheduler),
             new TinyLfuCache(CACHE_BYTES),
             ShardMetrics.NONE,
-            ShardObserver.NONE,
-            Set.of()));
+            ShardObserver.NONE));
   }
 }

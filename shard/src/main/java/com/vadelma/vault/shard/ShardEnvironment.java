@@ -4,9 +4,14 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.api.RecordCache;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.store.pages.StoreEnvironment;
 import java.security.SecureRandom;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -16,7 +21,7 @@ import java.util.function.Supplier;
  * @param scheduler the shard's own thread
  * @param keyring read again periodically; the leader moves to a new key generation by itself
  * @param membership read again periodically; the leader uses new nodes and drains others by itself
- * @param disabledMechanisms empty in production
+ * @param mechanisms {@link Mechanisms#DEFAULT} in production
  * @param backgroundExecutor serializes the checkpoints of the backup
  */
 public record ShardEnvironment(
@@ -31,7 +36,7 @@ public record ShardEnvironment(
     RecordCache cache,
     ShardMetrics metrics,
     ShardObserver observer,
-    Set<Mechanism> disabledMechanisms,
+    Mechanisms mechanisms,
     Executor backgroundExecutor) {
 
   /** Creates a single-threaded environment for a cluster's last shard, as a simulation needs. */
@@ -45,8 +50,7 @@ public record ShardEnvironment(
       StorageTransport transport,
       RecordCache cache,
       ShardMetrics metrics,
-      ShardObserver observer,
-      Set<Mechanism> disabledMechanisms) {
+      ShardObserver observer) {
     this(
         shard,
         shard + 1,
@@ -59,11 +63,34 @@ public record ShardEnvironment(
         cache,
         metrics,
         observer,
-        disabledMechanisms,
+        Mechanisms.DEFAULT,
         scheduler);
   }
 
-  public boolean isEnabled(Mechanism mechanism) {
-    return !disabledMechanisms.contains(mechanism);
+  /** Returns a copy with other mechanisms and another cache, for a control run. */
+  public ShardEnvironment replaceMechanisms(Mechanisms newMechanisms, RecordCache newCache) {
+    return new ShardEnvironment(
+        shard,
+        shardCount,
+        settings,
+        scheduler,
+        random,
+        keyring,
+        membership,
+        transport,
+        newCache,
+        metrics,
+        observer,
+        newMechanisms,
+        backgroundExecutor);
+  }
+
+  LeaderContext createLeaderContext(Directory directory) {
+    return new LeaderContext(shard, settings, directory, scheduler, random, metrics, observer);
+  }
+
+  StoreEnvironment createStoreEnvironment() {
+    return new StoreEnvironment(
+        shardCount, random, keyring, membership, transport, backgroundExecutor);
   }
 }

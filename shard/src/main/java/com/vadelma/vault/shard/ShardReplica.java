@@ -1,7 +1,7 @@
 package com.vadelma.vault.shard;
 
 import com.vadelma.vault.consensus.ReplicatedLog;
-import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
@@ -10,9 +10,12 @@ import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
-import com.vadelma.vault.directory.Snapshot;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Shard;
+import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.store.backup.BackupTail;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -44,7 +47,7 @@ public final class ShardReplica implements Shard {
 
   public ShardReplica(ShardEnvironment environment) {
     this.environment = environment;
-    directory = new Directory(PageCipher.getCapacity(environment.settings().pageBytes()));
+    directory = new Directory(PageCodec.getCapacity(environment.settings().pageBytes()));
   }
 
   /** Returns the applied state, for checkers. Use it only on the shard thread. */
@@ -116,7 +119,7 @@ public final class ShardReplica implements Shard {
     PageTable pages = directory.getPages();
     return new ShardStatus(
         environment.shard(),
-        directory.getRecords().getRecordCount(),
+        directory.getRecordCount(),
         directory.getRecords().getLiveBytes(),
         pages.getExtents().stream().mapToLong(Extent::getWrittenSlotCount).sum(),
         pages.getQuarantinedPageCount(),
@@ -143,7 +146,7 @@ public final class ShardReplica implements Shard {
       backupTail.addEntry(entry, bytes);
     }
     if (leader != null) {
-      leader.onEntryApplied(entry, results);
+      leader.onLogEntryApplied(entry, results);
     }
   }
 
@@ -182,17 +185,7 @@ public final class ShardReplica implements Shard {
 
   @Override
   public Checkpoint captureCheckpoint() {
-    return createCheckpoint(directory, backupTail);
-  }
-
-  /** Freezes the replicated state: the directory's snapshot, followed by that of the tail. */
-  static Checkpoint createCheckpoint(Directory directory, BackupTail backupTail) {
-    List<Snapshot> snapshots = List.of(directory.createSnapshot(), backupTail.createSnapshot());
-    return output -> {
-      for (Snapshot snapshot : snapshots) {
-        snapshot.writeTo(new DataOutputStream(output));
-      }
-    };
+    return backupTail.createCheckpoint(directory);
   }
 
   @Override

@@ -1,6 +1,6 @@
 package com.vadelma.vault.simulation;
 
-import com.vadelma.vault.shard.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardMetrics;
 
 /** Sums the counters of all simulated gateways. */
 final class CountingMetrics implements ShardMetrics {

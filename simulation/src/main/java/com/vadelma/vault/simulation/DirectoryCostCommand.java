@@ -1,6 +1,6 @@
 package com.vadelma.vault.simulation;
 
-import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.LogEntry;
@@ -70,7 +70,7 @@ public final class DirectoryCostCommand implements Callable<Integer> {
   /** Returns the report's rows, with a sample for each shard or log entry. */
   Map<String, DoubleSummaryStatistics> measureCosts() throws IOException, InterruptedException {
     int pageCapacity =
-        PageCipher.getCapacity(new SettingsOverrides(Map.of()).toSettings().pageBytes());
+        PageCodec.getCapacity(new SettingsOverrides(Map.of()).toSettings().pageBytes());
     var directories = new Directory[shardCount];
     var workloads = new DirectoryWorkload[shardCount];
     long emptyHeapBytes = measureHeapBytes();

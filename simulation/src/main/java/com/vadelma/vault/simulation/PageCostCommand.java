@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.vadelma.vault.bench.Bodies;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.deployment.SettingsOverrides;
-import com.vadelma.vault.shard.Mechanism;
-import com.vadelma.vault.shard.Operation;
-import com.vadelma.vault.shard.ShardMetrics.Counter;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.simulation.PageCostMeter.Quantity;
+import com.vadelma.vault.simulation.controls.Mechanism;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -128,7 +128,7 @@ public final class PageCostCommand implements Callable<Integer> {
     double operationCount = totals.getOrDefault(Quantity.OPERATIONS, 0L);
     ToDoubleFunction<Enum<?>> mean = key -> totals.getOrDefault(key, 0L) / operationCount;
     ToDoubleFunction<Enum<?>> meanPages =
-        key -> mean.applyAsDouble(key) / PageCipher.getCapacity(pageBytes);
+        key -> mean.applyAsDouble(key) / PageCodec.getCapacity(pageBytes);
     double dataPages = mean.applyAsDouble(Counter.PAGES_WRITTEN);
     double backupPages = mean.applyAsDouble(Counter.BACKUP_PAGES);
     double entryPages = meanPages.applyAsDouble(Counter.ENTRY_BYTES_WRITTEN);

@@ -1,12 +1,12 @@
 package com.vadelma.vault.simulation;
 
-import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
-import com.vadelma.vault.protocol.Label;
-import com.vadelma.vault.shard.ShardMetrics;
-import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.shard.api.PagePlacement;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardObserver;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,8 +46,8 @@ final class PageCostMeter implements ShardMetrics, ShardObserver {
 
   PageCostMeter(Supplier<RecordTable> records, int pageBytes, int idLength) {
     this.records = records;
-    fragmentCapacity = PageCipher.getFragmentCapacity(pageBytes, idLength);
-    entryOverheadBytes = PageCipher.getCapacity(pageBytes) - fragmentCapacity;
+    fragmentCapacity = PageCodec.getFragmentCapacity(pageBytes, idLength);
+    entryOverheadBytes = PageCodec.getCapacity(pageBytes) - fragmentCapacity;
   }
 
   /** Returns the totals since the last call. */
@@ -72,9 +72,8 @@ final class PageCostMeter implements ShardMetrics, ShardObserver {
   }
 
   @Override
-  public void onPageWritten(
-      int shard, long slot, int closingProvider, List<Label> labels, List<EntryTruth> entries) {
-    unreadPages.put(slot, entries);
+  public void onPageWritten(int shard, PagePlacement page, List<EntryTruth> entries) {
+    unreadPages.put(page.slot(), entries);
     for (EntryTruth entry : entries) {
       Relocation relocation = entry.relocated() ? pooledEntries.remove(toKey(entry)) : null;
       if (relocation != null) {

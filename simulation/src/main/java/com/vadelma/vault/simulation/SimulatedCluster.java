@@ -4,12 +4,12 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
-import com.vadelma.vault.shard.BackupRestorer;
-import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.store.backup.BackupRestorer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -67,7 +67,7 @@ final class SimulatedCluster {
     secureRandom = new SeededSecureRandom(random.split());
     scenario = drawScenario.apply(random);
     keyring = Keyring.generate(secureRandom);
-    committed = new Directory(PageCipher.getCapacity(scenario.settings().pageBytes()));
+    committed = new Directory(PageCodec.getCapacity(scenario.settings().pageBytes()));
     traffic = new TrafficChecker(this::getCommittedDirectory, names, scenario);
     directoryChecker =
         new DirectoryChecker(this::getCommittedDirectory, traffic, names, recoveryChecker);

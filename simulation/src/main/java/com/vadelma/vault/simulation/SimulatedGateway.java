@@ -2,14 +2,13 @@ package com.vadelma.vault.simulation;
 
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.RecordTag;
-import com.vadelma.vault.shard.Operation;
-import com.vadelma.vault.shard.Outcome;
-import com.vadelma.vault.shard.RecordCache;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardReplica;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.RecordCache;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +65,7 @@ final class SimulatedGateway implements SimulatedNode {
                 cluster.transportDecorator.apply(cluster.network.createTransport(name, process)),
                 new FifoCache(cluster.scenario.cacheRecordCount(), new LinkedHashMap<>()),
                 cluster.metrics,
-                cluster.observer,
-                Set.of()));
+                cluster.observer));
     return new Incarnation(process, replica, cluster.log.addMember(name, process, replica));
   }
 

@@ -13,7 +13,7 @@ import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.history.Rule;
 import com.vadelma.vault.history.Violation;
 import com.vadelma.vault.protocol.Label;
-import com.vadelma.vault.shard.ShardMetrics.Counter;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -6,15 +6,16 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.StorageTransport;
-import com.vadelma.vault.shard.Mechanism;
 import com.vadelma.vault.shard.MemoryProviders;
-import com.vadelma.vault.shard.RecordLocator;
 import com.vadelma.vault.shard.ShardEnvironment;
-import com.vadelma.vault.shard.ShardMetrics;
-import com.vadelma.vault.shard.ShardObserver;
 import com.vadelma.vault.shard.ShardReplica;
-import com.vadelma.vault.shard.TinyLfuCache;
+import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.api.TinyLfuCache;
 import com.vadelma.vault.simulation.SimulatedCluster.SeededSecureRandom;
+import com.vadelma.vault.simulation.controls.ControlMechanisms;
+import com.vadelma.vault.simulation.controls.Mechanism;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
@@ -70,7 +71,7 @@ public final class VirtualShard {
       ShardMetrics metrics,
       ShardObserver observer,
       StorageTransport transport) {
-    return new ShardReplica(
+    var environment =
         new ShardEnvironment(
             0,
             settings,
@@ -81,8 +82,8 @@ public final class VirtualShard {
             transport,
             new TinyLfuCache(cacheBytes),
             metrics,
-            observer,
-            disabledMechanisms));
+            observer);
+    return new ShardReplica(ControlMechanisms.disableMechanisms(environment, disabledMechanisms));
   }
 
   void startLeading(ShardReplica replica) {

@@ -3,8 +3,8 @@ package com.vadelma.vault.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import com.vadelma.vault.shard.Operation;
-import com.vadelma.vault.shard.ShardMetrics.Counter;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
 import java.util.List;
 import org.junit.jupiter.api.Test;

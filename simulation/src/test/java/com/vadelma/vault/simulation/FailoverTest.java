@@ -3,7 +3,7 @@ package com.vadelma.vault.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.RecordTag;
-import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.simulation.FailoverFixture.Results;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

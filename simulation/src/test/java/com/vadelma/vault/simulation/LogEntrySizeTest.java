@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.Precondition;
-import com.vadelma.vault.shard.Operation;
-import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
 import java.io.IOException;
 import java.util.SplittableRandom;

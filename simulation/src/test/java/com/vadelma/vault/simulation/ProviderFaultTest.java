@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.shard.Operation;
-import com.vadelma.vault.shard.Outcome;
-import com.vadelma.vault.shard.ShardMetrics.Counter;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
 import java.io.IOException;
 import java.util.List;

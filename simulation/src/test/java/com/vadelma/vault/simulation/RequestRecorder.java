@@ -5,7 +5,8 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.shard.api.PagePlacement;
+import com.vadelma.vault.shard.api.ShardObserver;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,12 +78,11 @@ final class RequestRecorder implements ShardObserver {
   }
 
   @Override
-  public void onPageWritten(
-      int shard, long slot, int closingProvider, List<Label> labels, List<EntryTruth> truths) {
-    labelsBySlot.put(slot, labels);
-    pageLabels.addAll(labels);
+  public void onPageWritten(int shard, PagePlacement page, List<EntryTruth> truths) {
+    labelsBySlot.put(page.slot(), page.labels());
+    pageLabels.addAll(page.labels());
     if (firstStoreClosingProvider < 0 && !truths.stream().allMatch(EntryTruth::relocated)) {
-      firstStoreClosingProvider = closingProvider;
+      firstStoreClosingProvider = page.closingProvider();
     }
   }
 

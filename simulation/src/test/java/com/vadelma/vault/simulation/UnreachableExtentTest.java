@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
-import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
 import java.util.Arrays;
 import java.util.List;

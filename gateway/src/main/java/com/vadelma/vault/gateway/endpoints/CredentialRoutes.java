@@ -10,7 +10,7 @@ import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.http.Reply;
 import com.vadelma.vault.gateway.http.Route;
-import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.api.Operation;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.EnumSet;

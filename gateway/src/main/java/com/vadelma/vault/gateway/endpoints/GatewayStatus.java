@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.routing.PeerMethod;
-import com.vadelma.vault.shard.ShardStatus;
+import com.vadelma.vault.shard.api.ShardStatus;
 import java.util.List;
 
 /**

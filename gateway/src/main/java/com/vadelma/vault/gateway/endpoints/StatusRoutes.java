@@ -13,7 +13,7 @@ import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.LeaderClaim;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.ShardTable;
-import com.vadelma.vault.shard.RecordLocator;
+import com.vadelma.vault.shard.api.RecordLocator;
 import io.netty.util.NetUtil;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -1,7 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.gateway.routing.MemoryBudget;
-import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.api.Operation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;

@@ -9,7 +9,7 @@ import com.vadelma.vault.gateway.routing.LeaderClaim;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.ShardTable;
-import com.vadelma.vault.shard.Shard;
+import com.vadelma.vault.shard.api.Shard;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

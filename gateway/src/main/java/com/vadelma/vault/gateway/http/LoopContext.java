@@ -4,7 +4,7 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.crypto.KeyedHash;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
 import com.vadelma.vault.gateway.routing.Router;
-import com.vadelma.vault.shard.RecordLocator;
+import com.vadelma.vault.shard.api.RecordLocator;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.util.AsciiString;
 import java.time.Instant;

@@ -1,6 +1,6 @@
 package com.vadelma.vault.gateway.http;
 
-import com.vadelma.vault.shard.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.util.Locale;
 
 /** The errors of the HTTP API. Each detail names the cause and the next step. */

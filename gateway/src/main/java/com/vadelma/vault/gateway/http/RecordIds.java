@@ -1,6 +1,6 @@
 package com.vadelma.vault.gateway.http;
 
-import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.api.Operation;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;

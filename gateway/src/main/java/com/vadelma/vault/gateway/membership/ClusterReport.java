@@ -1,7 +1,7 @@
 package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.shard.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

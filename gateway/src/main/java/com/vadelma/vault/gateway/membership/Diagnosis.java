@@ -7,7 +7,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport.Health;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ProviderReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
-import com.vadelma.vault.shard.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package com.vadelma.vault.gateway.monitoring;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.gateway.http.RequestMetrics;
-import com.vadelma.vault.shard.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardMetrics;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;

@@ -2,7 +2,7 @@ package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.CoalescedTask;
-import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.api.Operation;
 import io.github.bucket4j.Bucket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -1,6 +1,6 @@
 package com.vadelma.vault.gateway.routing;
 
-import com.vadelma.vault.shard.Operation;
+import com.vadelma.vault.shard.api.Operation;
 import java.util.concurrent.Semaphore;
 
 /**

@@ -1,8 +1,8 @@
 package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.common.Scheduler;
-import com.vadelma.vault.shard.Operation;
-import com.vadelma.vault.shard.Outcome;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package com.vadelma.vault.gateway.routing;
 
-import com.vadelma.vault.shard.Outcome;
-import com.vadelma.vault.shard.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.util.concurrent.TimeUnit;
 
 /** Decides whether one operation is routed again after a failed attempt. */

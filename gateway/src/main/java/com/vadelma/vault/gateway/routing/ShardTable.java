@@ -1,7 +1,7 @@
 package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.common.Scheduler;
-import com.vadelma.vault.shard.Shard;
+import com.vadelma.vault.shard.api.Shard;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentNavigableMap;

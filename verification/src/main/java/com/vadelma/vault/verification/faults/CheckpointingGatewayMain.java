@@ -4,7 +4,7 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.gateway.GatewayMain;
 import com.vadelma.vault.gateway.Instrumentation;
-import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.shard.api.ShardObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +26,7 @@ public final class CheckpointingGatewayMain {
         GatewayConfig.load(Path.of(arguments[0])),
         new Instrumentation(
             ShardObserver.NONE,
-            Set.of(),
+            UnaryOperator.identity(),
             UnaryOperator.identity(),
             config ->
                 new ConsensusConfig(

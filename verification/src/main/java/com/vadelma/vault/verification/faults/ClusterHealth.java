@@ -7,7 +7,7 @@ import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
-import com.vadelma.vault.shard.ShardStatus;
+import com.vadelma.vault.shard.api.ShardStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -5,7 +5,8 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
-import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.shard.api.PagePlacement;
+import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.verification.instrumentation.TruthEvent.EventType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedOutputStream;
@@ -69,10 +70,9 @@ public final class GroundTruthWriter implements ShardObserver, Closeable {
   }
 
   @Override
-  public void onPageWritten(
-      int shard, long slot, int closingProvider, List<Label> labels, List<EntryTruth> entries) {
-    var values = LongArrayList.of(slot, closingProvider);
-    values.addElements(values.size(), TruthEvent.truncateLabels(labels));
+  public void onPageWritten(int shard, PagePlacement page, List<EntryTruth> entries) {
+    var values = LongArrayList.of(page.slot(), page.closingProvider());
+    values.addElements(values.size(), TruthEvent.truncateLabels(page.labels()));
     for (EntryTruth entry : entries) {
       values.add(entry.tag().high());
       values.add(entry.version());

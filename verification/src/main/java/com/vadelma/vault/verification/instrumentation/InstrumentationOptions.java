@@ -2,8 +2,10 @@ package com.vadelma.vault.verification.instrumentation;
 
 import com.vadelma.vault.gateway.Instrumentation;
 import com.vadelma.vault.protocol.StorageTransport;
-import com.vadelma.vault.shard.Mechanism;
-import com.vadelma.vault.shard.ShardObserver;
+import com.vadelma.vault.shard.ShardEnvironment;
+import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.simulation.controls.ControlMechanisms;
+import com.vadelma.vault.simulation.controls.Mechanism;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -62,11 +64,13 @@ public record InstrumentationOptions(
     UnaryOperator<StorageTransport> delay =
         transport ->
             delayFraction == 0 ? transport : new DelayingTransport(transport, delayFraction);
+    UnaryOperator<ShardEnvironment> control =
+        environment -> ControlMechanisms.disableMechanisms(environment, disabledMechanisms);
     if (truthDirectory == null) {
-      return new Instrumentation(ShardObserver.NONE, disabledMechanisms, delay);
+      return new Instrumentation(ShardObserver.NONE, control, delay);
     }
     var writer = new GroundTruthWriter(truthDirectory, TruthEvent::getTimeMicros);
     return new Instrumentation(
-        writer, disabledMechanisms, transport -> writer.observeRequests(delay.apply(transport)));
+        writer, control, transport -> writer.observeRequests(delay.apply(transport)));
   }
 }

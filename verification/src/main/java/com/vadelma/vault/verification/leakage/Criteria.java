@@ -37,7 +37,7 @@ import static com.vadelma.vault.verification.leakage.Workload.LARGE_QUIET;
 import static com.vadelma.vault.verification.leakage.Workload.QUIET;
 import static com.vadelma.vault.verification.leakage.Workload.ZIPFIAN;
 
-import com.vadelma.vault.shard.Mechanism;
+import com.vadelma.vault.simulation.controls.Mechanism;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

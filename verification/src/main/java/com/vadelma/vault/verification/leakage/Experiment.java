@@ -4,7 +4,7 @@ import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.Polling;
-import com.vadelma.vault.shard.Mechanism;
+import com.vadelma.vault.simulation.controls.Mechanism;
 import com.vadelma.vault.verification.instrumentation.InstrumentationOptions;
 import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import com.vadelma.vault.verification.instrumentation.TruthEvent;

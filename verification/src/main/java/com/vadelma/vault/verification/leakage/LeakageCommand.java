@@ -3,7 +3,7 @@ package com.vadelma.vault.verification.leakage;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.deployment.ClusterFile;
-import com.vadelma.vault.shard.Mechanism;
+import com.vadelma.vault.simulation.controls.Mechanism;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package com.vadelma.vault.verification.leakage;
 
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,12 +41,12 @@ final class WorkloadGenerator {
   /** Returns the size that fills the same fraction of the suite's pages as of default pages. */
   private int scaleRecordSize(int size) {
     int pageBytes = scale.getPageBytes(workload);
-    int capacity = PageCipher.getCapacity(ShardSettings.DEFAULT.pageBytes());
+    int capacity = PageCodec.getCapacity(ShardSettings.DEFAULT.pageBytes());
     int fullFragmentCount = (size - 1) / (capacity - ENTRY_OVERHEAD_BYTES);
     int lastEntrySize =
         size - fullFragmentCount * (capacity - ENTRY_OVERHEAD_BYTES) + ENTRY_OVERHEAD_BYTES;
-    int scaledEntrySize = lastEntrySize * PageCipher.getCapacity(pageBytes) / capacity;
-    return fullFragmentCount * PageCipher.getFragmentCapacity(pageBytes, ID_LENGTH)
+    int scaledEntrySize = lastEntrySize * PageCodec.getCapacity(pageBytes) / capacity;
+    return fullFragmentCount * PageCodec.getFragmentCapacity(pageBytes, ID_LENGTH)
         + Math.max(1, scaledEntrySize - PageEntry.HEADER_BYTES - ID_LENGTH);
   }
 

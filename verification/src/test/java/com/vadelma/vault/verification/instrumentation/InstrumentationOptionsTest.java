@@ -8,7 +8,7 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
-import com.vadelma.vault.shard.Mechanism;
+import com.vadelma.vault.simulation.controls.Mechanism;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Properties;

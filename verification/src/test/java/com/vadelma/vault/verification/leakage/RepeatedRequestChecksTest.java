@@ -6,6 +6,7 @@ import com.vadelma.vault.gateway.Instrumentation;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.shard.api.PagePlacement;
 import com.vadelma.vault.verification.instrumentation.InstrumentationOptions;
 import com.vadelma.vault.verification.instrumentation.TruthEvent;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -40,7 +41,10 @@ class RepeatedRequestChecksTest {
     for (long slot : new long[] {10, 20, 40, 80}) {
       instrumentation
           .observer()
-          .onPageWritten(0, slot, 0, toLabels(slot, slot + 1, slot + 2, slot + 3), List.of());
+          .onPageWritten(
+              0,
+              new PagePlacement(slot, 0, toLabels(slot, slot + 1, slot + 2, slot + 3)),
+              List.of());
     }
     sendPut(0, 10, 20, 40, 80);
     sendPut(1, 10, 20, 40, 80);

@@ -1,0 +1,38 @@
+package com.vadelma.vault.shard.api;
+
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import org.jspecify.annotations.Nullable;
+
+/** A client's request to one shard. The shard keeps the arrays, so callers must not modify them. */
+public sealed interface Operation {
+  int MAX_ID_BYTES = 256;
+  int MAX_BODY_BYTES = 16 << 20;
+
+  RecordTag tag();
+
+  Precondition precondition();
+
+  /** Reads a record, or with {@code metadataOnly} just its version and size. */
+  record Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly)
+      implements Operation {}
+
+  /** A store or a delete. */
+  sealed interface Write extends Operation {
+    @Nullable IdempotencyKey idempotencyKey();
+  }
+
+  /** Creates or replaces a record. */
+  record Store(
+      RecordTag tag,
+      Precondition precondition,
+      @Nullable IdempotencyKey idempotencyKey,
+      byte[] id,
+      byte[] body)
+      implements Write {}
+
+  /** Deletes a record, present or not. */
+  record Delete(RecordTag tag, Precondition precondition, @Nullable IdempotencyKey idempotencyKey)
+      implements Write {}
+}

@@ -1,0 +1,52 @@
+package com.vadelma.vault.shard.api;
+
+/** A shard's answer to an {@link Operation}. A version is the record's ETag. */
+public sealed interface Outcome {
+  /** The record. The arrays are shared with the cache and must not be modified. */
+  record Found(long version, byte[] id, byte[] body) implements Outcome {}
+
+  /** The answer to a fetch with {@code metadataOnly}. */
+  record Metadata(long version, int size) implements Outcome {}
+
+  /** A fetch's {@code If-None-Match} names the current version. */
+  record NotModified(long version) implements Outcome {}
+
+  /** The record does not exist. */
+  record NotFound() implements Outcome {}
+
+  /** The store took effect. */
+  record Stored(long version, boolean created) implements Outcome {}
+
+  /** The delete took effect. */
+  record Deleted() implements Outcome {}
+
+  /** The precondition does not hold. No effect. */
+  record PreconditionFailed() implements Outcome {}
+
+  /** The idempotency key was used for a different request. No effect. */
+  record IdempotencyConflict() implements Outcome {}
+
+  /** The operation had no effect and never will, so it is safe to repeat. */
+  record Refused(RefusalCause cause) implements Outcome {}
+
+  /** The store or delete may take effect. Repeating it is safe only with an idempotency key. */
+  record Unknown() implements Outcome {}
+
+  /** Why an operation was refused. */
+  enum RefusalCause {
+    /** This gateway does not lead the shard; the caller should route to the leader. */
+    NOT_LEADER,
+    /** The directory log did not commit in time. */
+    NO_QUORUM,
+    /** A provider is unreachable, or too few of its nodes accept writes. */
+    PROVIDER_UNAVAILABLE,
+    /** A queue is full. */
+    OVERLOADED,
+    /** A provider is out of space. */
+    DISK_FULL,
+    /** A page of the record is missing or corrupt at every replica of a provider. */
+    PAGE_UNREADABLE,
+    /** The providers hold data that the directory does not know; it must be recovered. */
+    RECOVERY_REQUIRED
+  }
+}

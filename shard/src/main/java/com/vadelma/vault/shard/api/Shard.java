@@ -1,0 +1,27 @@
+package com.vadelma.vault.shard.api;
+
+import com.vadelma.vault.consensus.LogStateMachine;
+import com.vadelma.vault.directory.RecordTag;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One gateway's replica of one shard. These methods may be called from any thread. */
+public interface Shard extends LogStateMachine {
+  /** The number of partitions that {@link #listTags} divides a shard into. */
+  int PARTITION_COUNT = 256;
+
+  /**
+   * Runs {@code operation} and calls {@code callback} exactly once, on the shard thread, where it
+   * must not block. An operation that makes no progress for 1.5 s ends as refused or unknown.
+   */
+  void submit(Operation operation, Consumer<Outcome> callback);
+
+  /**
+   * Returns the tags of one partition, including those of all stores acknowledged before the call.
+   * Fails if this replica does not lead or refuses operations.
+   */
+  CompletableFuture<List<RecordTag>> listTags(int partition);
+
+  CompletableFuture<ShardStatus> getStatus();
+}

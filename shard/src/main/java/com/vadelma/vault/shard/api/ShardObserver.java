@@ -1,0 +1,33 @@
+package com.vadelma.vault.shard.api;
+
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.Label;
+import java.util.List;
+
+/**
+ * Receives the ground truth that the leakage suite and the simulation score against. It sees what
+ * providers must never learn, so no configuration file can install one. Called on the shard thread.
+ * A slot is the directory's address of a page. Rounds count from 0 for each leader.
+ */
+public interface ShardObserver {
+  ShardObserver NONE = new ShardObserver() {};
+
+  /** One entry of a page. */
+  record EntryTruth(
+      RecordTag tag, long version, int fragmentIndex, int fragmentCount, boolean relocated) {}
+
+  /** This replica began to lead {@code shard}. */
+  default void onLeaderStarted(int shard) {}
+
+  /** A round that moves data leaves. Its other events follow. */
+  default void onRoundStarted(int shard, long round) {}
+
+  /** A page is written. */
+  default void onPageWritten(int shard, PagePlacement page, List<EntryTruth> entries) {}
+
+  /** A page of the directory backup is written; {@code labels} has one label per provider. */
+  default void onBackupPageWritten(int shard, List<Label> labels) {}
+
+  /** A page is read; {@code requestedTags} names the records that clients wait for, if any. */
+  default void onPageRead(int shard, long slot, List<RecordTag> requestedTags, boolean swept) {}
+}

@@ -1,0 +1,48 @@
+package com.vadelma.vault.shard.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot of one shard replica.
+ *
+ * @param oldestKeyGeneration the oldest key generation that stored pages need
+ * @param leader null on a follower
+ */
+public record ShardStatus(
+    int shard,
+    long recordCount,
+    long liveBytes,
+    long storedSlots,
+    int quarantinedPages,
+    int oldestKeyGeneration,
+    @Nullable LeaderStatus leader) {
+
+  /**
+   * What only the leader knows.
+   *
+   * @param refusalCause why operations are refused now, or null while they are served
+   * @param unreachableProviders the providers of which no node replies
+   * @param padPoolSize the unused pads of the provider that has fewest
+   * @param sweepBacklogPages the pages beyond the space factor
+   * @param repairBacklogExtents the data extents that lack a copy
+   * @param backupBacklogExtents the extents of the directory backup that lack a copy
+   */
+  public record LeaderStatus(
+      Outcome.@Nullable RefusalCause refusalCause,
+      List<Integer> unreachableProviders,
+      int padPoolSize,
+      int relocationPoolSize,
+      long sweepBacklogPages,
+      int repairBacklogExtents,
+      int backupBacklogExtents,
+      List<NodeStatus> nodes) {}
+
+  /**
+   * One storage node as the leader sees it.
+   *
+   * @param reachable whether it replies, and its extents were checked since it last started
+   * @param extentCount this shard's extents on it
+   */
+  public record NodeStatus(String name, boolean reachable, boolean lowSpace, int extentCount) {}
+}

@@ -1,0 +1,50 @@
+package com.vadelma.vault.shard.api;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.vadelma.vault.directory.RecordTag;
+import org.jspecify.annotations.Nullable;
+
+/** A W-TinyLFU cache that the shards of one gateway share. Thread-safe. */
+public final class TinyLfuCache implements RecordCache {
+  /** One record may take this fraction of the capacity, so that it cannot flush the others. */
+  private static final int MAX_RECORD_DIVISOR = 16;
+
+  private final Cache<RecordTag, Outcome.Found> cache;
+  private final long maxRecordBytes;
+
+  /** Holds at most {@code capacityBytes} of ids and bodies. */
+  public TinyLfuCache(long capacityBytes) {
+    maxRecordBytes = capacityBytes / MAX_RECORD_DIVISOR;
+    cache =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(capacityBytes)
+            .weigher((RecordTag _, Outcome.Found record) -> computeWeight(record))
+            .build();
+  }
+
+  /** Tiny records weigh as much as their bookkeeping, which bounds their number. */
+  private static int computeWeight(Outcome.Found record) {
+    return Math.max(128, record.id().length + record.body().length);
+  }
+
+  @Override
+  public Outcome.@Nullable Found get(RecordTag tag) {
+    return cache.getIfPresent(tag);
+  }
+
+  @Override
+  public void put(RecordTag tag, Outcome.Found record) {
+    if (computeWeight(record) <= maxRecordBytes) {
+      cache.put(tag, record);
+    } else {
+      cache.invalidate(tag);
+    }
+  }
+
+  @Override
+  public void remove(RecordTag tag) {
+    cache.invalidate(tag);
+  }
+}

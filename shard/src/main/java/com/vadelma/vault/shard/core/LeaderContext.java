@@ -1,0 +1,116 @@
+package com.vadelma.vault.shard.core;
+
+import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.KeystreamRandom;
+import com.vadelma.vault.crypto.PageCodec;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardObserver;
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** What all parts of one leader share. Everything that uses it runs on the shard thread. */
+public final class LeaderContext {
+  public final int shard;
+  public final ShardSettings settings;
+  public final PageTable pages;
+  public final RandomGenerator random;
+  public final long epoch;
+  public final int pageCapacity;
+  public final RoundDelay roundDelay;
+  public final Barrier barrier = new Barrier();
+  public final ShardMetrics metrics;
+  public final ShardObserver observer;
+  private final Scheduler scheduler;
+  private final Directory directory;
+  private Runnable afterEvent = () -> {};
+  private boolean active = true;
+
+  public LeaderContext(
+      int shard,
+      ShardSettings settings,
+      Directory directory,
+      Scheduler scheduler,
+      SecureRandom secureRandom,
+      ShardMetrics metrics,
+      ShardObserver observer) {
+    this.shard = shard;
+    this.settings = settings;
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.metrics = metrics;
+    this.observer = observer;
+    roundDelay = new RoundDelay(TimeUnit.MICROSECONDS.toNanos(settings.roundDelayMicros()));
+    pages = directory.getPages();
+    random = new KeystreamRandom(secureRandom);
+    epoch = random.nextLong(1, 1L << ItemId.EPOCH_BITS);
+    pageCapacity = PageCodec.getCapacity(settings.pageBytes());
+  }
+
+  /** Sets the action that starts whatever work an event has made possible. */
+  public void setAfterEvent(Runnable action) {
+    afterEvent = action;
+  }
+
+  public boolean isActive() {
+    return active;
+  }
+
+  /** Drops all later events of this leader. */
+  public void deactivate() {
+    active = false;
+  }
+
+  public long nanoTime() {
+    return scheduler.nanoTime();
+  }
+
+  /** Returns the directory's clock, which runs only while the shard has a leader. */
+  public long getClockMillis() {
+    return directory.getClockMillis();
+  }
+
+  /** Returns a lower bound on the pages that the records need. */
+  public long estimateLivePages() {
+    return directory.getRecords().estimateLivePages();
+  }
+
+  /** Returns the entries that the relocation pool retains. */
+  public int computeMinRelocationPoolSize() {
+    return settings.computeRelocationFloor(directory.getRecordCount());
+  }
+
+  public void addCount(ShardMetrics.Counter counter, long amount) {
+    metrics.addCount(counter, amount);
+  }
+
+  /** Runs {@code event} on the shard thread while this leader is active. Any thread may call it. */
+  public void execute(Runnable event) {
+    scheduler.execute(() -> runEvent(event));
+  }
+
+  /** Runs {@code event} after {@code delayNanos} if this leader is still active. */
+  public void schedule(long delayNanos, Runnable event) {
+    scheduler.schedule(delayNanos, () -> runEvent(event));
+  }
+
+  /** Runs {@code event} now and every {@code periodNanos} while this leader is active. */
+  public void runPeriodically(long periodNanos, Runnable event) {
+    event.run();
+    schedule(periodNanos, () -> runPeriodically(periodNanos, event));
+  }
+
+  /** Runs {@code event}, then whatever work it has made possible. */
+  public void runEvent(Runnable event) {
+    if (active) {
+      event.run();
+    }
+    if (active) {
+      afterEvent.run();
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package com.vadelma.vault.shard.core;
+
+/**
+ * An exponential moving average. Until it has enough samples it is their plain mean: one that rose
+ * from zero would make a new leader hedge all of its first requests.
+ */
+public final class MovingAverage {
+  private static final int SMOOTHING = 32;
+
+  private double mean;
+  private int sampleCount;
+
+  /** Returns an average whose earlier samples were all {@code initialMean}. */
+  static MovingAverage createWithMean(double initialMean) {
+    var average = new MovingAverage();
+    average.mean = initialMean;
+    average.sampleCount = SMOOTHING;
+    return average;
+  }
+
+  public void addSample(double sample) {
+    sampleCount = Math.min(sampleCount + 1, SMOOTHING);
+    mean += (sample - mean) / sampleCount;
+  }
+
+  /** Returns 0 before the first sample. */
+  public double getMean() {
+    return mean;
+  }
+}

@@ -1,0 +1,128 @@
+package com.vadelma.vault.shard.core;
+
+import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.LogEntryCodec;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Batches a leader's commands into log entries and hands each command its result. */
+public final class Proposer {
+  /** Commands that arrive while this many entries are uncommitted share the next entry. */
+  private static final int MAX_UNCOMMITTED_ENTRIES = 2;
+
+  /**
+   * An entry ends once its commands may take this many bytes, but only after the placements of its
+   * last page. {@link StoreQueue} and the page size keep those under 1 MiB, so the sum stays below
+   * {@link ReplicatedLog#MAX_ENTRY_BYTES}. The smallest pad reserve of {@link BackupHedger} covers
+   * an entry of this size at the default page size.
+   */
+  private static final int TARGET_ENTRY_BYTES = 144 << 10;
+
+  /** An idle leader still advances the directory's clock this often. */
+  private static final long IDLE_ENTRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final LeaderContext context;
+  private final ReplicatedLog log;
+  private final long term;
+  private final Runnable onFailure;
+  private final ArrayDeque<QueuedCommand> queue = new ArrayDeque<>();
+  private final ArrayDeque<Proposal> uncommitted = new ArrayDeque<>();
+  private long nextSequence;
+  private long proposedTicket;
+  private long clockNanos;
+  private boolean hasAwaitedCommand;
+  private boolean entryRequired;
+
+  private record QueuedCommand(Command command, Consumer<Result> callback) {}
+
+  private record Proposal(List<Consumer<Result>> callbacks, long ticket, long sentNanos) {}
+
+  /** {@code onFailure} runs when an entry may be lost, after which this leader must stop. */
+  public Proposer(LeaderContext context, ReplicatedLog log, long term, Runnable onFailure) {
+    this.context = context;
+    this.log = log;
+    this.term = term;
+    this.onFailure = onFailure;
+    clockNanos = context.nanoTime();
+  }
+
+  public void enqueue(Command command) {
+    enqueue(command, _ -> {});
+  }
+
+  /** The command shares the entry that the barrier is about to need, or else causes one. */
+  public void enqueue(Command command, Consumer<Result> callback) {
+    hasAwaitedCommand = true;
+    enqueueForNextEntry(command, callback);
+  }
+
+  /** Makes the next call of {@link #proposeEntries} propose the queued commands without delay. */
+  public void requireEntry() {
+    entryRequired = true;
+  }
+
+  /** Enqueues a command that no request waits for, so it causes no entry of its own. */
+  public void enqueueForNextEntry(Command command, Consumer<Result> callback) {
+    queue.add(new QueuedCommand(command, callback));
+  }
+
+  /** Proposes an entry if commands or the barrier wait for one. The first begins the epoch. */
+  public void proposeEntries() {
+    while (uncommitted.size() < MAX_UNCOMMITTED_ENTRIES && needsEntry()) {
+      var commands = new ArrayList<Command>();
+      var callbacks = new ArrayList<Consumer<Result>>();
+      int entryBytes = 0;
+      // A page becomes readable when its entry is applied, so its placements must not come later.
+      while (!queue.isEmpty()
+          && (entryBytes < TARGET_ENTRY_BYTES
+              || queue.element().command() instanceof Command.Placement)) {
+        QueuedCommand queued = queue.remove();
+        entryBytes += LogEntryCodec.computeMaxBytes(queued.command());
+        commands.add(queued.command());
+        callbacks.add(queued.callback());
+      }
+      entryRequired = !queue.isEmpty();
+      hasAwaitedCommand = false;
+      long now = context.nanoTime();
+      int elapsedMillis =
+          (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(now - clockNanos));
+      clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
+      proposedTicket = context.barrier.getLastTicket();
+      uncommitted.add(new Proposal(callbacks, proposedTicket, now));
+      var entry = new LogEntry(term, context.epoch, nextSequence++, elapsedMillis, commands);
+      context.addCount(ShardMetrics.Counter.LOG_ENTRIES, 1);
+      log.propose(term, LogEntryCodec.encodeEntry(entry), () -> context.execute(onFailure));
+    }
+  }
+
+  private boolean needsEntry() {
+    return nextSequence == 0
+        || entryRequired
+        || (hasAwaitedCommand && proposedTicket == context.barrier.getLastTicket())
+        || proposedTicket < context.barrier.getCommitDueTicket()
+        || context.nanoTime() - clockNanos > IDLE_ENTRY_NANOS;
+  }
+
+  /** Delivers the results of this leader's oldest uncommitted entry. */
+  public void onEntryApplied(List<Result> results) {
+    Proposal proposal = uncommitted.remove();
+    Invariants.checkEqual(
+        "the result count of a log entry", results.size(), proposal.callbacks().size());
+    context.barrier.onEntryCommitted(proposal.ticket());
+    for (int index = 0; index < results.size(); index++) {
+      proposal.callbacks().get(index).accept(results.get(index));
+    }
+  }
+
+  /** Returns whether an entry has been uncommitted for more than {@code nanos}. */
+  public boolean isStalledFor(long nanos) {
+    return !uncommitted.isEmpty() && context.nanoTime() - uncommitted.element().sentNanos() > nanos;
+  }
+}

@@ -1,0 +1,18 @@
+package com.vadelma.vault.shard.core;
+
+import java.util.List;
+
+/** The state of the four providers as a whole, for code that may not name a storage node. */
+public interface ProviderHealth {
+  /** Returns the providers of which no node replies. */
+  List<Integer> getUnreachableProviders();
+
+  /** Returns whether each provider has enough nodes to make a share durable. */
+  boolean isWritable();
+
+  /** Returns whether some provider has only its reserve for relocation left. */
+  boolean isSpaceLow();
+
+  /** Sends each provider a request that moves no data, so that the barrier gets its replies. */
+  void probeProviders();
+}

@@ -1,0 +1,21 @@
+package com.vadelma.vault.shard.core;
+
+/** The sizes of a round, in pages. Extents and the pad pool are dimensioned by them too. */
+public final class RoundSizes {
+  /**
+   * The floor of a round, and the size of a page group. One record supplies one page in so many.
+   */
+  public static final int GROUP_PAGES = 8;
+
+  public static final int MAX_FRAGMENTS_PER_ROUND = 4;
+
+  /** The floor while a large record moves. Its cover per fragment is the same, in fewer rounds. */
+  public static final int BULK_FLOOR_PAGES = GROUP_PAGES * MAX_FRAGMENTS_PER_ROUND;
+
+  /** A round that has this many pages to move leaves without delay. */
+  public static final int FULL_ROUND_PAGES = 64;
+
+  public static final int MAX_ROUND_PAGES = 128;
+
+  private RoundSizes() {}
+}

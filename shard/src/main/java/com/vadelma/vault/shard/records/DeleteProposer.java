@@ -1,0 +1,59 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.core.Barrier;
+import com.vadelma.vault.shard.core.DirectoryBackup;
+
+/**
+ * Proposes and answers deletes. A delete writes no page. It waits for the barrier, which shows that
+ * all four providers reply, is then proposed, and is answered once the backup holds it, so that a
+ * recovery cannot undo it.
+ */
+final class DeleteProposer {
+  private final Barrier barrier;
+  private final OperationTracker tracker;
+  private final WriteProposer writes;
+  private final FetchTable fetches;
+  private final DirectoryBackup backup;
+
+  DeleteProposer(
+      Barrier barrier,
+      OperationTracker tracker,
+      WriteProposer writes,
+      FetchTable fetches,
+      DirectoryBackup backup) {
+    this.barrier = barrier;
+    this.tracker = tracker;
+    this.writes = writes;
+    this.fetches = fetches;
+    this.backup = backup;
+  }
+
+  void addDelete(PendingOperation pending, Operation.Delete delete) {
+    barrier.await(() -> backup.admitDelete(() -> proposeDelete(pending, delete)));
+  }
+
+  private void proposeDelete(PendingOperation pending, Operation.Delete delete) {
+    if (!pending.isFinished()) {
+      writes.proposeWrite(
+          pending,
+          Precondition.ABSENT,
+          new Command.Delete(delete.tag(), delete.precondition(), delete.idempotencyKey()),
+          result -> answerDelete(pending, delete, result));
+    }
+  }
+
+  private void answerDelete(PendingOperation pending, Operation.Delete delete, Result result) {
+    if (result.status() != Result.Status.DELETED) {
+      tracker.finishOperation(pending, result);
+      return;
+    }
+    if (!result.repeated()) {
+      fetches.onRecordChanged(delete.tag(), null);
+    }
+    backup.awaitBackup(() -> tracker.finishOperation(pending, result));
+  }
+}

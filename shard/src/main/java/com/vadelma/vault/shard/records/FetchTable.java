@@ -1,0 +1,330 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.crypto.PageCodec;
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.RecordLocation;
+import com.vadelma.vault.directory.RecordTable;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Outcome.Found;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.RecordCache;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.records.WriteCauses.Cause;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers fetches from the directory, the cache, the relocation pool or pages, in that order.
+ *
+ * <p>A fetch returns a version that was current in applied state at some time between its arrival
+ * and its answer, and the barrier shows that this state was not stale. Fetches of one record share
+ * one read. A write that is applied meanwhile answers them at once, so a busy record cannot starve
+ * them.
+ */
+public final class FetchTable {
+  private static final int MAX_QUEUED_READS = 2048;
+
+  private final LeaderContext context;
+  private final RecordTable records;
+  private final RecordCache cache;
+  private final WriteCauses writeCauses;
+  private final OperationTracker tracker;
+  private final RelocationPool pool;
+  private final Map<RecordTag, RecordRead> reads = new LinkedHashMap<>();
+  private final ArrayDeque<RecordRead> queue = new ArrayDeque<>();
+  private final LargeTransfers largeTransfers = new LargeTransfers();
+  private final QueueDelayLimit delayLimit = new QueueDelayLimit();
+
+  /** Receives the pages that fetches need. */
+  public interface PageRequester {
+    boolean hasRoom();
+
+    void requestPage(long slot, RecordTag tag, int fragmentCount);
+  }
+
+  FetchTable(
+      LeaderContext context,
+      RecordTable records,
+      RecordCache cache,
+      WriteCauses writeCauses,
+      OperationTracker tracker,
+      RelocationPool pool) {
+    this.context = context;
+    this.records = records;
+    this.cache = cache;
+    this.writeCauses = writeCauses;
+    this.tracker = tracker;
+    this.pool = pool;
+  }
+
+  /** Returns the number of records that wait for a round. */
+  public int size() {
+    while (!queue.isEmpty() && queue.element().finished) {
+      queue.remove();
+    }
+    return queue.size();
+  }
+
+  /** Returns the most fragments that any waiting read has left to request. */
+  public int getMaxRemainingFragments() {
+    return largeTransfers.getMaxRemainingFragments();
+  }
+
+  void addFetch(PendingOperation pending, Operation.Fetch fetch) {
+    context.barrier.await(
+        () -> {
+          pending.passedBarrier = true;
+          answerIfReady(pending);
+        });
+    RecordLocation location = records.findRecord(fetch.tag());
+    if (location == null) {
+      pending.outcome = new Outcome.NotFound();
+      return;
+    }
+    pending.outcome = answerFromMetadata(fetch, location.version(), location.size());
+    if (pending.outcome != null) {
+      return;
+    }
+    Found cached = cache.get(fetch.tag());
+    if (cached != null && cached.version() == location.version()) {
+      context.addCount(Counter.CACHE_HITS, 1);
+      pending.outcome = cached;
+    } else {
+      joinRead(pending, fetch.tag(), location);
+    }
+  }
+
+  private static @Nullable Outcome answerFromMetadata(
+      Operation.Fetch fetch, long version, int size) {
+    if (!fetch.precondition().passesIfMatch(version)) {
+      return new Outcome.PreconditionFailed();
+    }
+    if (!fetch.precondition().passesIfNoneMatch(version)) {
+      return new Outcome.NotModified(version);
+    }
+    return fetch.metadataOnly() ? new Outcome.Metadata(version, size) : null;
+  }
+
+  private void joinRead(PendingOperation pending, RecordTag tag, RecordLocation location) {
+    RecordRead read = reads.get(tag);
+    if (read != null) {
+      context.addCount(Counter.CACHE_MISSES, 1);
+      read.addWaiter(pending);
+      return;
+    }
+    read = new RecordRead(tag, location);
+    if (queue.size() >= MAX_QUEUED_READS || !largeTransfers.tryAddTransfer(read)) {
+      tracker.abandonOperation(pending, RefusalCause.OVERLOADED);
+      return;
+    }
+    reads.put(tag, read);
+    read.addWaiter(pending);
+    read.skipAvailableEntries();
+    context.addCount(read.finished ? Counter.POOL_HITS : Counter.CACHE_MISSES, 1);
+    if (!read.finished) {
+      queue.add(read);
+    }
+  }
+
+  /**
+   * Requests the next pages of waiting records, in turns.
+   *
+   * @param fragmentQuota the most pages that one record may request
+   * @return the number of records served
+   */
+  public int requestPages(int fragmentQuota, PageRequester requester) {
+    var served = new ArrayList<RecordRead>();
+    while (requester.hasRoom() && size() > 0) {
+      RecordRead read = queue.remove();
+      if (read.nextIndex == 0
+          && delayLimit.shouldDrop(read.waiters.getFirst().arrivalNanos, context.nanoTime())) {
+        read.refuseWaiters(RefusalCause.OVERLOADED);
+        continue;
+      }
+      served.add(read);
+      read.skipAvailableEntries();
+      for (int count = 0; count < fragmentQuota && read.hasUnrequestedEntries(); count++) {
+        requester.requestPage(
+            read.findSlot(read.nextIndex++), read.tag, read.location.getEntryCount());
+        read.skipAvailableEntries();
+      }
+    }
+    served.stream()
+        .filter(RecordRead::hasUnrequestedEntries)
+        .forEach(read -> largeTransfers.enqueueTurn(queue, read, read));
+    return served.size();
+  }
+
+  /** Takes a live entry of a page that has just been read. */
+  void onEntryRead(RecordTag tag, PageEntry entry) {
+    RecordRead read = reads.get(tag);
+    writeCauses.ensureCapacity(records.getRecordCount());
+    writeCauses.setCause(tag, read == null ? Cause.UNRELATED_READ : Cause.MISS);
+    if (read != null && read.location.version() == entry.version()) {
+      read.addEntry(entry);
+    }
+  }
+
+  /** A store has made {@code record} current, or with null a delete has been applied. */
+  void onRecordChanged(RecordTag tag, @Nullable Found record) {
+    writeCauses.setCause(tag, Cause.STORE);
+    RecordRead read = reads.get(tag);
+    if (read != null) {
+      read.answerWaiters(record);
+    }
+    updateCache(tag, record);
+  }
+
+  /** Restarts the timeout of the fetches whose next entry is in a page that is on its way. */
+  void recordProgressOf(LongPredicate isPending) {
+    reads.values().stream()
+        .filter(read -> isPending.test(read.findAwaitedSlot()))
+        .forEach(RecordRead::recordProgress);
+  }
+
+  /** Refuses the fetches whose next entry is in an unreadable page. */
+  void refuseFetchesOf(LongPredicate isUnreadable) {
+    for (RecordRead read : List.copyOf(reads.values())) {
+      if (isUnreadable.test(read.findAwaitedSlot())) {
+        read.refuseWaiters(RefusalCause.PAGE_UNREADABLE);
+      }
+    }
+  }
+
+  private void updateCache(RecordTag tag, @Nullable Found record) {
+    if (record == null) {
+      cache.remove(tag);
+    } else {
+      cache.put(tag, record);
+    }
+  }
+
+  private void answerIfReady(PendingOperation pending) {
+    if (pending.passedBarrier && pending.outcome != null) {
+      tracker.finishOperation(pending, pending.outcome);
+    }
+  }
+
+  /** The assembly of the current version of one record. */
+  private final class RecordRead implements LargeTransfers.Transfer {
+    private final RecordTag tag;
+    private final RecordLocation location;
+    private final List<PendingOperation> waiters = new ArrayList<>(1);
+    private final BitSet received = new BitSet();
+    private byte @Nullable [] body;
+    private int abandonedCount;
+    private int nextIndex;
+    private boolean finished;
+
+    RecordRead(RecordTag tag, RecordLocation location) {
+      this.tag = tag;
+      this.location = location;
+    }
+
+    @Override
+    public int getRecordSize() {
+      return location.size();
+    }
+
+    @Override
+    public int countRemainingFragments() {
+      return location.getEntryCount() - nextIndex;
+    }
+
+    void addWaiter(PendingOperation pending) {
+      waiters.add(pending);
+      pending.onAbandoned =
+          () -> {
+            if (++abandonedCount == waiters.size()) {
+              finishRead();
+            }
+          };
+    }
+
+    void refuseWaiters(RefusalCause cause) {
+      List.copyOf(waiters).forEach(waiter -> tracker.abandonOperation(waiter, cause));
+    }
+
+    boolean hasUnrequestedEntries() {
+      return !finished && nextIndex < location.getEntryCount();
+    }
+
+    void recordProgress() {
+      long now = context.nanoTime();
+      waiters.forEach(waiter -> waiter.lastProgressNanos = now);
+    }
+
+    long findAwaitedSlot() {
+      return findSlot(received.nextClearBit(0));
+    }
+
+    long findSlot(int index) {
+      return records.findEntrySlot(tag, location.version(), toFragmentIndex(index));
+    }
+
+    private int toFragmentIndex(int index) {
+      return location.isFragmented() ? index : RecordLocation.WHOLE_RECORD;
+    }
+
+    /** Advances to the next entry that needs a page, taking entries from the pool on the way. */
+    void skipAvailableEntries() {
+      for (; hasUnrequestedEntries(); nextIndex++) {
+        PageEntry pooled = pool.findEntry(tag, location.version(), toFragmentIndex(nextIndex));
+        if (pooled != null) {
+          addEntry(pooled);
+        } else if (!received.get(nextIndex)) {
+          return;
+        }
+      }
+    }
+
+    void addEntry(PageEntry entry) {
+      if (location.isFragmented()) {
+        body = body == null ? new byte[location.size()] : body;
+        int capacity =
+            PageCodec.getFragmentCapacity(context.settings.pageBytes(), entry.id().length);
+        System.arraycopy(
+            entry.data(), 0, body, entry.fragmentIndex() * capacity, entry.data().length);
+        recordProgress();
+      } else {
+        body = entry.data();
+      }
+      received.set(Math.max(0, entry.fragmentIndex()));
+      if (received.nextClearBit(0) == location.getEntryCount()) {
+        var record = new Found(location.version(), entry.id(), body);
+        answerWaiters(record);
+        updateCache(tag, record);
+      }
+    }
+
+    void answerWaiters(@Nullable Found record) {
+      finishRead();
+      for (PendingOperation waiter : waiters) {
+        Outcome outcome =
+            record == null
+                ? new Outcome.NotFound()
+                : answerFromMetadata(
+                    (Operation.Fetch) waiter.operation, record.version(), record.body().length);
+        waiter.outcome = outcome == null ? record : outcome;
+        answerIfReady(waiter);
+      }
+    }
+
+    private void finishRead() {
+      if (!finished) {
+        finished = true;
+        reads.remove(tag);
+        largeTransfers.removeTransfer(this);
+      }
+    }
+  }
+}

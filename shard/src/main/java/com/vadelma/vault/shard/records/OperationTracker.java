@@ -1,0 +1,98 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.core.LeaderContext;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Answers each operation exactly once: with its result, a refusal or "outcome unknown". */
+public class OperationTracker {
+  public static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private final LeaderContext context;
+  private final ReferenceLinkedOpenHashSet<PendingOperation> pending =
+      new ReferenceLinkedOpenHashSet<>();
+  private long lastArrivalNanos;
+
+  public OperationTracker(LeaderContext context) {
+    this.context = context;
+    lastArrivalNanos = context.nanoTime() - TIMEOUT_NANOS;
+  }
+
+  public int size() {
+    return pending.size();
+  }
+
+  /** Returns whether an operation of any type arrived within the timeout. */
+  public boolean hasRecentArrival() {
+    return context.nanoTime() - lastArrivalNanos < TIMEOUT_NANOS;
+  }
+
+  public PendingOperation trackOperation(Operation operation, Consumer<Outcome> callback) {
+    var tracked = new PendingOperation(operation, callback, context.nanoTime());
+    pending.add(tracked);
+    lastArrivalNanos = tracked.arrivalNanos;
+    return tracked;
+  }
+
+  void finishOperation(PendingOperation operation, Outcome outcome) {
+    if (!operation.isFinished()) {
+      pending.remove(operation);
+      operation.sendAnswer(outcome);
+    }
+  }
+
+  /** Answers a store or delete with the directory's result. */
+  void finishOperation(PendingOperation operation, Result result) {
+    finishOperation(
+        operation,
+        switch (result.status()) {
+          case CREATED -> new Outcome.Stored(result.version(), true);
+          case REPLACED -> new Outcome.Stored(result.version(), false);
+          case DELETED -> new Outcome.Deleted();
+          case PRECONDITION_FAILED -> new Outcome.PreconditionFailed();
+          case IDEMPOTENCY_CONFLICT -> new Outcome.IdempotencyConflict();
+          case APPLIED, REJECTED ->
+              throw new IllegalStateException("status " + result.status() + " answers no request");
+        });
+  }
+
+  /** Refuses the operation, unless it was proposed and may still take effect. */
+  void abandonOperation(PendingOperation operation, RefusalCause cause) {
+    if (operation.isFinished()) {
+      return;
+    }
+    finishOperation(
+        operation, operation.isProposed() ? new Outcome.Unknown() : new Outcome.Refused(cause));
+    if (operation.onAbandoned != null) {
+      operation.onAbandoned.run();
+    }
+  }
+
+  public void abandonAll(RefusalCause cause) {
+    List.copyOf(pending).forEach(operation -> abandonOperation(operation, cause));
+  }
+
+  /** Refuses the operations that have not reached the log. The others may still get a result. */
+  public void abandonUnproposed(RefusalCause cause) {
+    pending.stream()
+        .filter(operation -> !operation.isProposed())
+        .toList()
+        .forEach(operation -> abandonOperation(operation, cause));
+  }
+
+  /** Abandons the operations that have made no progress within the timeout. */
+  public void abandonStalled(RefusalCause cause) {
+    long limit = context.nanoTime() - TIMEOUT_NANOS;
+    pending.stream()
+        .takeWhile(operation -> operation.arrivalNanos - limit < 0)
+        .filter(operation -> operation.lastProgressNanos - limit < 0)
+        .toList()
+        .forEach(operation -> abandonOperation(operation, cause));
+  }
+}

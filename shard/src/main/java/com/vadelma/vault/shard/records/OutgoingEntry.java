@@ -1,0 +1,22 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.RecordTag;
+
+/** An entry that a round writes. It receives exactly one of the two outcome calls per round. */
+interface OutgoingEntry {
+  RecordTag getTag();
+
+  PageEntry getEntry();
+
+  /** Returns the number of entries of its record. */
+  int getFragmentCount();
+
+  boolean isRelocation();
+
+  /** All four shares of page {@code slot} are durable; the entry proposes its placement. */
+  void onPageDurable(long slot);
+
+  /** The page will never be committed; the entry must go into another. */
+  void onPageFailed();
+}

@@ -1,0 +1,343 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.crypto.PageCodec;
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.RecordLocation;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.directory.Result.Status;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.core.DirectoryBackup;
+import com.vadelma.vault.shard.core.Invariants;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One accepted store, which passes through the states of {@link StoreState}. It supplies its
+ * entries to pages, and is proposed when those are durable. The fragments of a large record are
+ * staged over several rounds, and one final command publishes them.
+ *
+ * <p>A store that needs no page is attached to one that has sent nothing yet, and is proposed with
+ * it as a {@link Command.UnwrittenStore}, so all providers have replied since it arrived. Only the
+ * directory decides its result. If by then it needs a page after all, or the other store is
+ * abandoned, it is queued instead of proposed, and so can still be refused.
+ */
+final class PendingStore implements LargeTransfers.Transfer {
+  /** The parts of a leader that all its stores use. */
+  record Dependencies(
+      LeaderContext context,
+      OperationTracker tracker,
+      Proposer proposer,
+      WriteProposer writes,
+      FetchTable fetches,
+      DirectoryBackup backup) {}
+
+  /** Keeps the order and the limits of all stores. It changes no store's state. */
+  interface Queue {
+    /** Appends {@code store}, which has entered {@link StoreState#QUEUED}. */
+    void appendStore(PendingStore store);
+
+    void onStoresDetached(int storeCount);
+
+    /** Called once, when {@code store} is decided or abandoned. */
+    void releaseStore(PendingStore store);
+  }
+
+  final Operation.Store request;
+  final long version;
+  final int fragmentCount;
+
+  /** The bytes that the store's first entry takes in a page. */
+  final int headBytes;
+
+  private final Dependencies leader;
+  private final Queue queue;
+  private final PendingOperation pending;
+  private final int fragmentCapacity;
+  private final ArrayDeque<StoreEntry> failedEntries = new ArrayDeque<>(0);
+
+  /** The unwritten stores that are proposed just before this one, in order of arrival. */
+  private List<PendingStore> storesBefore = new ArrayList<>();
+
+  /** The unwritten stores that are proposed just after this one. */
+  private final List<PendingStore> storesAfter = new ArrayList<>();
+
+  private StoreState state = StoreState.ACCEPTED;
+  private int nextIndex;
+  private int stagedCount;
+
+  PendingStore(
+      Dependencies leader,
+      Queue queue,
+      PendingOperation pending,
+      Operation.Store request,
+      long version) {
+    this.leader = leader;
+    this.queue = queue;
+    this.pending = pending;
+    this.request = request;
+    this.version = version;
+    int size = request.body().length;
+    fragmentCapacity =
+        PageCodec.getFragmentCapacity(leader.context().settings.pageBytes(), request.id().length);
+    fragmentCount = Math.max(1, Math.ceilDiv(size, fragmentCapacity));
+    headBytes = leader.context().pageCapacity - Math.max(0, fragmentCapacity - size);
+  }
+
+  private void enterState(StoreState next) {
+    state = Invariants.checkTransition("a store", state, next);
+  }
+
+  @Override
+  public int getRecordSize() {
+    return request.body().length;
+  }
+
+  @Override
+  public int countRemainingFragments() {
+    return fragmentCount - nextIndex;
+  }
+
+  boolean isFinished() {
+    return pending.isFinished();
+  }
+
+  /** Returns whether the store waits for its first round. */
+  boolean isUnsent() {
+    return state == StoreState.QUEUED && nextIndex == 0 && !pending.isProposed();
+  }
+
+  boolean hasUnsentEntries() {
+    return nextIndex < fragmentCount || !failedEntries.isEmpty();
+  }
+
+  /** Requests a round for the unsent entries, unless the store has its turn or is abandoned. */
+  void requestRound() {
+    if (state != StoreState.QUEUED && !isFinished()) {
+      enterState(StoreState.QUEUED);
+      queue.appendStore(this);
+    }
+  }
+
+  /** Makes {@code failing} follow this store into the log, without a page. */
+  void attachFailingStore(PendingStore failing) {
+    failing.enterState(StoreState.ATTACHED);
+    storesAfter.add(failing);
+  }
+
+  /** Takes the turn of {@code previous}, which then precedes this store, without a page. */
+  void supersedeStore(PendingStore previous) {
+    enterState(StoreState.QUEUED);
+    previous.enterState(StoreState.ATTACHED);
+    storesBefore = previous.storesBefore;
+    storesBefore.add(previous);
+    storesBefore.addAll(previous.storesAfter);
+    previous.storesBefore = new ArrayList<>();
+    previous.storesAfter.clear();
+  }
+
+  /** Returns whether the store, at the head of its queue, was refused for its delay. */
+  boolean refuseIfDelayed(QueueDelayLimit limit) {
+    if (isUnsent() && limit.shouldDrop(pending.arrivalNanos, leader.context().nanoTime())) {
+      leader.tracker().abandonOperation(pending, RefusalCause.OVERLOADED);
+    }
+    return isFinished();
+  }
+
+  /** Returns how many entries fitted, at most {@code quota}. If any did, the turn is over. */
+  int addEntries(StorePacker packer, int quota) {
+    int addedCount = 0;
+    while (addedCount < quota && hasUnsentEntries()) {
+      StoreEntry entry =
+          failedEntries.isEmpty() ? createEntry(nextIndex++) : failedEntries.remove();
+      if (!packer.tryAddEntry(entry)) {
+        failedEntries.addFirst(entry);
+        break;
+      }
+      addedCount++;
+    }
+    if (addedCount > 0) {
+      enterState(StoreState.WRITING);
+    }
+    return addedCount;
+  }
+
+  /** Queues the attached stores and frees the staged fragments. */
+  void onAbandoned() {
+    endState(StoreState.ABANDONED);
+    detachStores(storesBefore, PendingStore::requestRound);
+    detachStores(storesAfter, PendingStore::requestRound);
+    if (stagedCount > 0) {
+      leader.proposer().enqueue(new Command.AbortStore(version));
+    }
+  }
+
+  private void endState(StoreState next) {
+    if (state != StoreState.DECIDED) {
+      queue.releaseStore(this);
+    }
+    enterState(next);
+  }
+
+  private StoreEntry createEntry(int index) {
+    byte[] body = request.body();
+    if (fragmentCount == 1) {
+      return new StoreEntry(
+          new PageEntry(request.id(), version, RecordLocation.WHOLE_RECORD, body));
+    }
+    int start = index * fragmentCapacity;
+    byte[] data = Arrays.copyOfRange(body, start, Math.min(body.length, start + fragmentCapacity));
+    return new StoreEntry(new PageEntry(request.id(), version, index, data));
+  }
+
+  private void stageFragment(StoreEntry entry, long slot) {
+    pending.lastProgressNanos = leader.context().nanoTime();
+    leader
+        .proposer()
+        .enqueue(
+            new Command.StageFragment(request.tag(), version, entry.entry.fragmentIndex(), slot),
+            result -> {
+              if (result.status() == Status.REJECTED) {
+                stagedCount--;
+                entry.onPageFailed();
+              }
+            });
+    if (++stagedCount == fragmentCount) {
+      // A rejection means that a fragment was rejected too, and that one is written again.
+      proposeWrittenStore(-fragmentCount, () -> {});
+    }
+  }
+
+  private void proposeWrittenStore(long address, Runnable onRejected) {
+    var location =
+        new RecordLocation(
+            version,
+            request.body().length,
+            RecordLocation.countWords(PageEntry.HEADER_BYTES + request.id().length),
+            address);
+    detachStores(storesBefore, store -> store.proposeOrQueue(canFollowUnwritten(store.request)));
+    proposeCommand(
+        new Command.Store(
+            request.tag(), location, request.precondition(), request.idempotencyKey()),
+        onRejected);
+    detachStores(
+        storesAfter,
+        store -> store.proposeOrQueue(!leader.writes().wouldTakeEffect(store.request)));
+  }
+
+  /** Returns whether {@code earlier} needs no page when it is proposed just before this store. */
+  private boolean canFollowUnwritten(Operation.Store earlier) {
+    IdempotencyKey key = request.idempotencyKey();
+    if (key != null && key.hasSameHash(earlier.idempotencyKey())) {
+      return false;
+    }
+    return (earlier.tag().equals(request.tag()) && leader.writes().wouldTakeEffect(request))
+        || !leader.writes().wouldTakeEffect(earlier);
+  }
+
+  private void detachStores(List<PendingStore> stores, Consumer<PendingStore> action) {
+    for (PendingStore store : stores) {
+      if (!store.isFinished()) {
+        action.accept(store);
+      }
+    }
+    queue.onStoresDetached(stores.size());
+    stores.clear();
+  }
+
+  private void proposeOrQueue(boolean needsNoPage) {
+    if (needsNoPage) {
+      proposeCommand(
+          new Command.UnwrittenStore(
+              request.tag(), version, request.precondition(), request.idempotencyKey()),
+          this::requestRound);
+    } else {
+      requestRound();
+    }
+  }
+
+  private void proposeCommand(Command command, Runnable onRejected) {
+    enterState(StoreState.PROPOSED);
+    leader
+        .writes()
+        .proposeWrite(
+            pending,
+            version,
+            command,
+            result -> {
+              if (result.status() == Status.REJECTED) {
+                onRejected.run();
+              } else {
+                finishStore(result, command instanceof Command.Store);
+              }
+            });
+  }
+
+  /** A store whose outcome was reported as unknown still takes effect. */
+  private void finishStore(Result result, boolean isWritten) {
+    if (state != StoreState.ABANDONED) {
+      endState(StoreState.DECIDED);
+    }
+    if (isWritten && result.changesRecord()) {
+      leader
+          .fetches()
+          .onRecordChanged(request.tag(), new Outcome.Found(version, request.id(), request.body()));
+    }
+    leader.backup().awaitRecentBackup(() -> leader.tracker().finishOperation(pending, result));
+  }
+
+  private final class StoreEntry implements OutgoingEntry {
+    private final PageEntry entry;
+
+    StoreEntry(PageEntry entry) {
+      this.entry = entry;
+    }
+
+    @Override
+    public RecordTag getTag() {
+      return request.tag();
+    }
+
+    @Override
+    public PageEntry getEntry() {
+      return entry;
+    }
+
+    @Override
+    public int getFragmentCount() {
+      return fragmentCount;
+    }
+
+    @Override
+    public boolean isRelocation() {
+      return false;
+    }
+
+    @Override
+    public void onPageDurable(long slot) {
+      if (isFinished()) {
+        return;
+      }
+      if (fragmentCount == 1) {
+        proposeWrittenStore(slot, this::onPageFailed);
+      } else {
+        stageFragment(this, slot);
+      }
+    }
+
+    @Override
+    public void onPageFailed() {
+      failedEntries.add(this);
+      requestRound();
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.RecordTable;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.RecordCache;
+import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.core.DirectoryBackup;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+
+/** Connects the parts of one leader that know records, and hands each operation to its part. */
+public final class RecordService {
+  /** Creates the parts that hide when a record changes or moves. */
+  public interface Factory {
+    default OperationTracker createTracker(LeaderContext context, RecordTable records) {
+      return new OperationTracker(context);
+    }
+
+    default RelocationPool createRelocationPool(
+        LeaderContext context, RecordTable records, Proposer proposer) {
+      return new RelocationPool(context, records, proposer);
+    }
+  }
+
+  private final WriteCauses writeCauses = new WriteCauses();
+  private final OperationTracker tracker;
+  private final RelocationPool pool;
+  private final FetchTable fetches;
+  private final StoreQueue stores;
+  private final DeleteProposer deletes;
+  private final RetiredPages retiredPages;
+
+  public RecordService(
+      LeaderContext context,
+      Factory factory,
+      Directory directory,
+      RecordCache cache,
+      RecordLocator locator,
+      Proposer proposer,
+      DirectoryBackup backup) {
+    RecordTable records = directory.getRecords();
+    var writes = new WriteProposer(context, directory, proposer);
+    tracker = factory.createTracker(context, records);
+    pool = factory.createRelocationPool(context, records, proposer);
+    fetches = new FetchTable(context, records, cache, writeCauses, tracker, pool);
+    stores =
+        new StoreQueue(
+            new PendingStore.Dependencies(context, tracker, proposer, writes, fetches, backup));
+    deletes = new DeleteProposer(context.barrier, tracker, writes, fetches, backup);
+    retiredPages = new RetiredPages(context, records, locator, proposer, pool, fetches);
+  }
+
+  public void dispatchOperation(PendingOperation pending) {
+    switch (pending.operation) {
+      case Operation.Fetch fetch -> fetches.addFetch(pending, fetch);
+      case Operation.Store store -> stores.addStore(pending, store);
+      case Operation.Delete delete -> deletes.addDelete(pending, delete);
+    }
+  }
+
+  public OperationTracker getTracker() {
+    return tracker;
+  }
+
+  public FetchTable getFetches() {
+    return fetches;
+  }
+
+  public StoreQueue getStores() {
+    return stores;
+  }
+
+  public RelocationPool getPool() {
+    return pool;
+  }
+
+  public RetiredPages getRetiredPages() {
+    return retiredPages;
+  }
+
+  public WriteCauses getWriteCauses() {
+    return writeCauses;
+  }
+}

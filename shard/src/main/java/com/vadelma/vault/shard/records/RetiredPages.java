@@ -1,0 +1,198 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.crypto.PageCodec;
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.RecordTable;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.store.pages.PageReader;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the live entries of each page that has been read to the relocation pool, and retries failed
+ * reads.
+ *
+ * <p>Each live entry of a retired page is therefore in the pool, or its page is being read or
+ * queued here to be read again. Pages are read again only after a change of leader or a fault, and
+ * then without regard to whether a client wanted them.
+ */
+public final class RetiredPages implements PageReader.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(RetiredPages.class);
+  private static final int QUARANTINE_RETRY_PAGES = 256;
+
+  /** The unanswered reads after which a page is quarantined. An outage causes no retries. */
+  private static final int MAX_UNANSWERED_READS = 8;
+
+  private final LeaderContext context;
+  private final RecordTable records;
+  private final Proposer proposer;
+  private final RelocationPool pool;
+  private final FetchTable fetches;
+  private final RecordLocator locator;
+
+  private final LongLinkedOpenHashSet rereadQueue = new LongLinkedOpenHashSet();
+  private final LongLinkedOpenHashSet unansweredPages = new LongLinkedOpenHashSet();
+  private final LongLinkedOpenHashSet quarantinedPages = new LongLinkedOpenHashSet();
+  private final LongSet rereadsInProgress = new LongOpenHashSet();
+  private final Long2IntOpenHashMap unansweredReadCounts = new Long2IntOpenHashMap();
+  private PoolRefill refill;
+
+  RetiredPages(
+      LeaderContext context,
+      RecordTable records,
+      RecordLocator locator,
+      Proposer proposer,
+      RelocationPool pool,
+      FetchTable fetches) {
+    this.context = context;
+    this.records = records;
+    this.locator = locator;
+    this.proposer = proposer;
+    this.pool = pool;
+    this.fetches = fetches;
+    refill = new PoolRefill(new long[0], context.random);
+  }
+
+  /** Queues the pages whose entries the previous leader held in its pool. */
+  public void beginRefill() {
+    refill = new PoolRefill(context.pages.getRecentlyRetiredPages(), context.random);
+    for (long slot : context.pages.getQuarantinedPages()) {
+      quarantinedPages.add(slot);
+    }
+  }
+
+  public boolean isRefillDue() {
+    return refill.isBatchDue();
+  }
+
+  public boolean hasRereads() {
+    return !rereadQueue.isEmpty();
+  }
+
+  boolean isQuarantined(long slot) {
+    return quarantinedPages.contains(slot);
+  }
+
+  /** Adds the refill's next pages to {@code batch}, and then retries up to {@code maxPages}. */
+  public void takeRereads(LongCollection batch, int maxPages) {
+    if (refill.isBatchDue()) {
+      fetches.recordProgressOf(refill::isPending);
+    }
+    for (long slot : refill.takeBatch()) {
+      beginReread(slot, batch);
+    }
+    while (batch.size() < maxPages && !rereadQueue.isEmpty()) {
+      beginReread(rereadQueue.removeFirstLong(), batch);
+    }
+  }
+
+  private void beginReread(long slot, LongCollection batch) {
+    if (context.pages.isStoredPage(slot)) {
+      rereadsInProgress.add(slot);
+      batch.add(slot);
+    } else {
+      unansweredReadCounts.remove(slot);
+      quarantinedPages.remove(slot);
+      endRead(slot);
+    }
+  }
+
+  /** Queues the pages whose nodes did not answer, and the next part of the quarantine. */
+  public void scheduleRetries() {
+    rereadQueue.addAll(unansweredPages);
+    unansweredPages.clear();
+    queueQuarantinedPages(QUARANTINE_RETRY_PAGES - rereadQueue.size() - rereadsInProgress.size());
+  }
+
+  /** Dead pages are retried too: a read that is not retried would be known as cover. */
+  private void queueQuarantinedPages(int maxPages) {
+    for (int count = Math.min(maxPages, quarantinedPages.size()); count > 0; count--) {
+      long slot = quarantinedPages.firstLong();
+      quarantinedPages.addAndMoveToLast(slot);
+      if (!rereadsInProgress.contains(slot)) {
+        rereadQueue.add(slot);
+      }
+    }
+  }
+
+  /** Refuses the fetches that wait for a quarantined page. */
+  public void refuseBlockedFetches() {
+    if (!quarantinedPages.isEmpty()) {
+      fetches.refuseFetchesOf(this::isQuarantined);
+    }
+  }
+
+  @Override
+  public void onPageOpened(long slot, byte[] plaintext) {
+    endRead(slot);
+    unansweredReadCounts.remove(slot);
+    unansweredPages.remove(slot);
+    rereadQueue.remove(slot);
+    if (quarantinedPages.remove(slot)) {
+      proposer.enqueue(new Command.RetirePage(slot));
+      // Each success starts another retry, so the quarantine drains at the speed of the link.
+      queueQuarantinedPages(1);
+    }
+    if (!context.pages.hasLiveEntry(slot)) {
+      return;
+    }
+    for (PageEntry entry : PageCodec.decodeEntries(plaintext)) {
+      RecordTag tag = locator.computeTag(entry.id());
+      if (records.findEntrySlot(tag, entry.version(), entry.fragmentIndex()) == slot) {
+        pool.addEntry(tag, entry, slot);
+        fetches.onEntryRead(tag, entry);
+      }
+    }
+  }
+
+  @Override
+  public void onPageFailed(long slot, boolean damaged) {
+    endRead(slot);
+    if (damaged) {
+      unansweredReadCounts.remove(slot);
+      if (context.pages.isStoredPage(slot)) {
+        quarantinePage(slot);
+      }
+    } else if (!unansweredPages.contains(slot)) {
+      countUnansweredRead(slot);
+    }
+  }
+
+  private void countUnansweredRead(long slot) {
+    if (unansweredReadCounts.addTo(slot, 1) + 1 >= MAX_UNANSWERED_READS) {
+      quarantinePage(slot);
+    } else if (!isQuarantined(slot)) {
+      unansweredPages.add(slot);
+    }
+  }
+
+  private void quarantinePage(long slot) {
+    if (!quarantinedPages.add(slot)) {
+      return;
+    }
+    if (Integer.bitCount(quarantinedPages.size()) == 1) {
+      LOG.error(
+          "Shard {}: {} pages are unreadable and quarantined. Restore the provider's nodes or"
+              + " disks; see `vadelma status`.",
+          context.shard,
+          quarantinedPages.size());
+    }
+    if (context.pages.hasLiveEntry(slot)) {
+      proposer.enqueue(new Command.QuarantinePage(slot));
+    }
+  }
+
+  private void endRead(long slot) {
+    rereadsInProgress.remove(slot);
+    refill.onReadEnded(slot);
+  }
+}

@@ -1,0 +1,217 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.core.Invariants;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits stores within the shard's limits, and feeds them into rounds in turns.
+ *
+ * <p>Two kinds of store get no turn, and are attached to another {@link PendingStore}: one that an
+ * unconditional store of the same record supersedes before its round leaves, and one whose
+ * precondition is expected to fail.
+ */
+public final class StoreQueue {
+  private static final int MAX_QUEUED_STORES = 2048;
+
+  /**
+   * The ETags in the conditions of all stores in progress, at up to 10 bytes each. Any of those
+   * stores may depend on one page, and must then share a log entry.
+   */
+  private static final int MAX_CONDITION_VERSIONS = 32_768;
+
+  /** A store of more fragments takes several rounds, so no other store waits for it. */
+  private static final int MAX_SUPERSEDING_FRAGMENTS = 4;
+
+  private final PendingStore.Dependencies leader;
+  private final PendingStore.Queue accounting = new Accounting();
+  private final ArrayDeque<Turn> turns = new ArrayDeque<>();
+
+  /** For each record, the last store in progress that is expected to take effect soon. */
+  private final Map<RecordTag, LatestStore> latestStores = new HashMap<>();
+
+  private final LargeTransfers largeTransfers = new LargeTransfers();
+  private final QueueDelayLimit delayLimit = new QueueDelayLimit();
+  private long nextVersion;
+  private long queuedHeadBytes;
+  private int attachedCount;
+  private int conditionVersionCount;
+  private int maxSuppliedFragments;
+
+  /** A superseding store inherits the turn, so a busy record is not moved back again and again. */
+  private static final class Turn {
+    private PendingStore store;
+
+    Turn(PendingStore store) {
+      this.store = store;
+    }
+  }
+
+  private static final class LatestStore {
+    private final PendingStore store;
+
+    /** The store's most recent turn. */
+    private @Nullable Turn turn;
+
+    LatestStore(PendingStore store) {
+      this.store = store;
+    }
+  }
+
+  StoreQueue(PendingStore.Dependencies leader) {
+    this.leader = leader;
+    // Counting from a random origin keeps versions apart across leaders and recoveries.
+    nextVersion = leader.context().random.nextLong();
+  }
+
+  /** Returns the number of stores that wait for a round. */
+  public int size() {
+    while (!turns.isEmpty() && turns.element().store.isFinished()) {
+      removeFirst();
+    }
+    return turns.size();
+  }
+
+  /** Returns the pages that one entry of each waiting store would fill. */
+  public int estimatePages() {
+    return (int) Math.ceilDiv(queuedHeadBytes, leader.context().pageCapacity);
+  }
+
+  /** Returns the most fragments that any waiting store has left to send. */
+  public int getMaxRemainingFragments() {
+    return largeTransfers.getMaxRemainingFragments();
+  }
+
+  void addStore(PendingOperation pending, Operation.Store request) {
+    nextVersion += nextVersion == Precondition.ABSENT ? 1 : 0;
+    var store = new PendingStore(leader, accounting, pending, request, nextVersion++);
+    int versionCount = request.precondition().countVersions();
+    if (turns.size() + attachedCount >= MAX_QUEUED_STORES
+        || conditionVersionCount + versionCount > MAX_CONDITION_VERSIONS
+        || !largeTransfers.tryAddTransfer(store)) {
+      leader.tracker().abandonOperation(pending, RefusalCause.OVERLOADED);
+      return;
+    }
+    conditionVersionCount += versionCount;
+    pending.onAbandoned = store::onAbandoned;
+    LatestStore previous = latestStores.get(request.tag());
+    if (isExpectedToFail(request, previous)) {
+      attachFailingStore(store);
+    } else if (store.fragmentCount > MAX_SUPERSEDING_FRAGMENTS) {
+      store.requestRound();
+    } else {
+      var latest = new LatestStore(store);
+      latestStores.put(request.tag(), latest);
+      Turn turn = previous != null && previous.store.isUnsent() ? previous.turn : null;
+      if (turn != null && request.precondition().isUnconditional()) {
+        takeOverTurn(turn, latest);
+      } else {
+        store.requestRound();
+      }
+    }
+  }
+
+  private boolean isExpectedToFail(Operation.Store request, @Nullable LatestStore previous) {
+    return !request.precondition().isUnconditional()
+        && !request
+            .precondition()
+            .allowsWrite(
+                previous == null
+                    ? leader.writes().predictVersion(request.tag())
+                    : previous.store.version);
+  }
+
+  /** Without a waiting store it is written: the round's floor has room for it. */
+  private void attachFailingStore(PendingStore store) {
+    PendingStore last = turns.isEmpty() ? null : turns.getLast().store;
+    if (last != null && last.isUnsent() && last.fragmentCount <= MAX_SUPERSEDING_FRAGMENTS) {
+      last.attachFailingStore(store);
+      attachedCount++;
+    } else {
+      store.requestRound();
+    }
+  }
+
+  private void takeOverTurn(Turn turn, LatestStore successor) {
+    successor.store.supersedeStore(turn.store);
+    queuedHeadBytes += successor.store.headBytes - turn.store.headBytes;
+    attachedCount++;
+    turn.store = successor.store;
+    successor.turn = turn;
+  }
+
+  /**
+   * Gives {@code packer} the entries of waiting stores until it is full.
+   *
+   * @param fragmentQuota the most entries that one record may supply
+   * @return the number of records that supplied entries
+   */
+  public int fillPages(StorePacker packer, int fragmentQuota) {
+    maxSuppliedFragments = 0;
+    var served = new ArrayList<PendingStore>();
+    while (size() > 0) {
+      if (turns.element().store.refuseIfDelayed(delayLimit)) {
+        continue;
+      }
+      int entryCount = turns.element().store.addEntries(packer, fragmentQuota);
+      if (entryCount == 0) {
+        break;
+      }
+      maxSuppliedFragments = Math.max(maxSuppliedFragments, entryCount);
+      served.add(removeFirst());
+    }
+    served.stream().filter(PendingStore::hasUnsentEntries).forEach(PendingStore::requestRound);
+    return served.size();
+  }
+
+  /** Returns the most entries that one record supplied in the last call of {@link #fillPages}. */
+  public int getMaxSuppliedFragments() {
+    return maxSuppliedFragments;
+  }
+
+  private PendingStore removeFirst() {
+    PendingStore store = turns.remove().store;
+    queuedHeadBytes -= store.headBytes;
+    return store;
+  }
+
+  private @Nullable LatestStore findIfLatest(PendingStore store) {
+    LatestStore latest = latestStores.get(store.request.tag());
+    return latest != null && latest.store.equals(store) ? latest : null;
+  }
+
+  private final class Accounting implements PendingStore.Queue {
+    @Override
+    public void appendStore(PendingStore store) {
+      var turn = new Turn(store);
+      LatestStore latest = findIfLatest(store);
+      if (latest != null) {
+        latest.turn = turn;
+      }
+      queuedHeadBytes += store.headBytes;
+      largeTransfers.enqueueTurn(turns, turn, store);
+    }
+
+    @Override
+    public void onStoresDetached(int storeCount) {
+      Invariants.checkAtMost("detached stores", storeCount, "attachedCount", attachedCount);
+      attachedCount -= storeCount;
+    }
+
+    @Override
+    public void releaseStore(PendingStore store) {
+      if (findIfLatest(store) != null) {
+        latestStores.remove(store.request.tag());
+      }
+      largeTransfers.removeTransfer(store);
+      conditionVersionCount -= store.request.precondition().countVersions();
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proposes clients' stores and deletes, and predicts their effect. Only the leader proposes, so the
+ * applied state and the unapplied writes determine what the directory will decide for the next one.
+ * A prediction selects which command to propose, and never answers a request.
+ */
+final class WriteProposer {
+  private final LeaderContext context;
+  private final Directory directory;
+  private final Proposer proposer;
+  private final Map<RecordTag, UnappliedChange> lastChanges = new HashMap<>();
+  private final Set<IdempotencyKey> unappliedKeys = new HashSet<>();
+
+  /** Includes the operation because all deletes have the same version. */
+  private record UnappliedChange(PendingOperation operation, long version) {}
+
+  WriteProposer(LeaderContext context, Directory directory, Proposer proposer) {
+    this.directory = directory;
+    this.context = context;
+    this.proposer = proposer;
+  }
+
+  /** Returns the version that the record has once all proposed writes are applied. */
+  long predictVersion(RecordTag tag) {
+    UnappliedChange change = lastChanges.get(tag);
+    return change == null ? directory.getRecords().findVersion(tag) : change.version();
+  }
+
+  /** Returns whether {@code write} would change its record if it were proposed now. */
+  boolean wouldTakeEffect(Operation.Write write) {
+    return !isUsed(write.idempotencyKey())
+        && (write.precondition().isUnconditional()
+            || write.precondition().allowsWrite(predictVersion(write.tag())));
+  }
+
+  private boolean isUsed(@Nullable IdempotencyKey key) {
+    return key != null
+        && (unappliedKeys.contains(key.withoutFingerprint()) || directory.hasResultFor(key));
+  }
+
+  /**
+   * Proposes {@code command} for {@code pending}, which can then no longer be refused.
+   *
+   * @param version the version of the record if the write takes effect
+   */
+  void proposeWrite(
+      PendingOperation pending, long version, Command command, Consumer<Result> callback) {
+    var write = (Operation.Write) pending.operation;
+    var change = new UnappliedChange(pending, version);
+    if (wouldTakeEffect(write)) {
+      lastChanges.put(write.tag(), change);
+    }
+    IdempotencyKey key = write.idempotencyKey();
+    if (key != null) {
+      unappliedKeys.add(key.withoutFingerprint());
+    }
+    pending.markProposed(context.nanoTime());
+    proposer.enqueue(
+        command,
+        result -> {
+          lastChanges.remove(write.tag(), change);
+          if (key != null) {
+            unappliedKeys.remove(key.withoutFingerprint());
+          }
+          callback.accept(result);
+        });
+  }
+}

@@ -1,0 +1,24 @@
+package com.vadelma.vault.shard.store.backup;
+
+import com.vadelma.vault.directory.Snapshot;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * What all parts of one leader's backup share.
+ *
+ * @param snapshots freezes the directory
+ * @param backgroundExecutor serializes those snapshots
+ * @param padPools creates the pad pool of each backup extent
+ */
+public record BackupContext(
+    LeaderContext leader,
+    StorageNodes nodes,
+    ShardKeys keys,
+    BackupTail tail,
+    Supplier<Snapshot> snapshots,
+    Executor backgroundExecutor,
+    BackupPadPool.Factory padPools) {}

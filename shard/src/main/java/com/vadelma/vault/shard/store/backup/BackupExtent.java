@@ -1,0 +1,240 @@
+package com.vadelma.vault.shard.store.backup;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.store.backup.BackupSplitter.Share;
+import com.vadelma.vault.shard.store.extents.Inventory;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.nodes.QuorumWrite;
+import com.vadelma.vault.shard.store.nodes.StorageNode;
+import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A backup extent that this leader writes, one batch at a time, and the health of its copies. */
+final class BackupExtent {
+  final BackupName name;
+  final int keyGeneration;
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final ShardKeys keys;
+  private final BackupFormat format;
+  private final BackupSplitter splitter;
+  private final List<List<StorageNode>> replicas = new ArrayList<>();
+
+  /** For each node that may lack shares, the index of the first such batch. */
+  private final Map<StorageNode, Long> firstMissingBatches = new HashMap<>();
+
+  /** The pages that were durable at each node's previous listing, which its next must show. */
+  private final Map<StorageNode, Integer> expectedPageCounts = new HashMap<>();
+
+  /** The providers that have not made the latest batch durable. */
+  private final BitSet missingProviders = new BitSet();
+
+  private final List<QuorumWrite> latestWrites = new ArrayList<>();
+  private final long creationNanos;
+  private long nextBatchIndex;
+  private int durablePageCount;
+  private int pendingProviderCount;
+  private boolean hasFailed;
+
+  /** Chooses the replicas. */
+  BackupExtent(BackupContext backup, long position, BackupName.Kind kind) {
+    context = backup.leader();
+    nodes = backup.nodes();
+    keys = backup.keys();
+    creationNanos = context.nanoTime();
+    Keyring keyring = keys.getKeyring();
+    keyGeneration = keyring.getCurrentGeneration();
+    name =
+        new BackupName(
+            context.shard, context.random.nextLong(1L << ItemId.EPOCH_BITS), position, kind);
+    format = new BackupFormat(keyring, keys, name, keyGeneration, context.settings.pageBytes());
+    splitter = new BackupSplitter(context, format, backup.padPools().createBackupPadPool());
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      replicas.add(nodes.chooseReplicas(provider));
+    }
+  }
+
+  int getDurablePageCount() {
+    return durablePageCount;
+  }
+
+  /** Returns whether a batch failed. The extent then takes no more, so no nonce is used twice. */
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
+  boolean lacksLatestBatchAt(int provider) {
+    return missingProviders.get(provider);
+  }
+
+  boolean hasOldKey() {
+    return keyGeneration < keys.getKeyring().getCurrentGeneration();
+  }
+
+  /** Returns whether the erasure deadline requires a replacement. */
+  boolean isExpired() {
+    return getAgeNanos() > TimeUnit.SECONDS.toNanos(context.settings.erasureDeadlineSeconds()) / 4;
+  }
+
+  /** Returns whether each provider has a quorum of copies that are not known to lack shares. */
+  boolean hasCompleteQuorums() {
+    return firstMissingBatches.isEmpty()
+        || replicas.stream()
+            .allMatch(
+                set ->
+                    set.stream().filter(node -> !isIncomplete(node)).count()
+                        >= nodes.computeQuorum(set.size()));
+  }
+
+  /** Nothing relies on a failed batch, so the loss of only that one needs no new checkpoint. */
+  private boolean isIncomplete(StorageNode node) {
+    return firstMissingBatches.getOrDefault(node, Long.MAX_VALUE)
+        < nextBatchIndex - (hasFailed ? 1 : 0);
+  }
+
+  long getAgeNanos() {
+    return context.nanoTime() - creationNanos;
+  }
+
+  /** Marks the nodes that hold up the latest batch, sent at {@code sentNanos}, as slow. */
+  void markStalled(long sentNanos) {
+    latestWrites.forEach(write -> write.markStalled(context, sentNanos));
+  }
+
+  boolean hasBetterPlacement() {
+    return IntStream.range(0, replicas.size())
+        .anyMatch(
+            provider ->
+                nodes.hasHealthierReplicas(provider, replicas.get(provider))
+                    || nodes.hasFasterReplicas(provider, replicas.get(provider)));
+  }
+
+  boolean isStoredOn(StorageNode node) {
+    return replicas.get(node.getProvider()).contains(node);
+  }
+
+  /** Appends {@code batch}, and tells {@code onComplete} whether every provider made it durable. */
+  void writeBatch(byte[] batch, BooleanConsumer onComplete) {
+    writeShares(splitter.splitBatch(nextBatchIndex, sealNextBatch(batch)), onComplete);
+  }
+
+  /**
+   * Writes the only batch of a hedge to {@code provider}, with one of {@code padSlots} per page.
+   */
+  void writeHedge(
+      byte[] batch, int provider, List<List<Share>> padSlots, BooleanConsumer onComplete) {
+    writeShares(splitter.splitHedge(sealNextBatch(batch), provider, padSlots), onComplete);
+  }
+
+  /** Writes only pads, and gives {@code onComplete} their slots, or none if the write failed. */
+  void writePads(Consumer<List<List<Share>>> onComplete) {
+    List<SortedMap<Label, byte[]>> shares = BackupSplitter.createOutput();
+    List<List<Share>> slots = splitter.addPadSlots(shares);
+    writeShares(shares, isDurable -> onComplete.accept(isDurable ? slots : List.of()));
+  }
+
+  private List<byte[]> sealNextBatch(byte[] batch) {
+    // The wall clock only labels the batch for the report of a recovery; it decides nothing.
+    return format.sealBatch(nextBatchIndex, batch, System.currentTimeMillis());
+  }
+
+  private void writeShares(List<SortedMap<Label, byte[]>> shares, BooleanConsumer onComplete) {
+    long batchIndex = nextBatchIndex++;
+    int pageCount = shares.stream().mapToInt(Map::size).max().orElseThrow();
+    context.addCount(ShardMetrics.Counter.BACKUP_PAGES, pageCount);
+    for (int provider = 0; provider < shares.size(); provider++) {
+      missingProviders.set(provider, !shares.get(provider).isEmpty());
+    }
+    pendingProviderCount = missingProviders.cardinality();
+    latestWrites.clear();
+    for (int provider : missingProviders.stream().toArray()) {
+      int[] replicaIds = replicas.get(provider).stream().mapToInt(StorageNode::getId).toArray();
+      latestWrites.add(
+          QuorumWrite.send(
+              nodes,
+              replicaIds,
+              createPut(provider, shares.get(provider)),
+              isDurable -> {
+                hasFailed |= !isDurable;
+                missingProviders.set(provider, !isDurable);
+                if (--pendingProviderCount == 0) {
+                  durablePageCount += hasFailed ? 0 : pageCount;
+                  onComplete.accept(!hasFailed);
+                }
+              },
+              node -> firstMissingBatches.merge(node, batchIndex, Math::min)));
+    }
+  }
+
+  private Request.Put createPut(int provider, SortedMap<Label, byte[]> shares) {
+    var bytes = ByteBuffer.allocate(shares.size() * context.settings.pageBytes());
+    shares.values().forEach(bytes::put);
+    return new Request.Put(
+        keys.getOwner(provider),
+        keys.computeExtentLabel(provider, name.toItemId()),
+        List.copyOf(shares.keySet()),
+        bytes.array());
+  }
+
+  void checkListing(StorageNode node, Inventory.Listing listing) {
+    if (isStoredOn(node)) {
+      if (listing.shareCounts().getOrDefault(name.toItemId(), 0)
+          < expectedPageCounts.getOrDefault(node, 0)) {
+        firstMissingBatches.put(node, 0L);
+      }
+      expectedPageCounts.put(node, durablePageCount);
+    }
+  }
+
+  boolean lacksCopy() {
+    return durablePageCount > 0
+        && replicas.stream()
+            .flatMap(List::stream)
+            .anyMatch(
+                node ->
+                    isLeaving(node)
+                        || !node.isReachable()
+                        || !node.isVerified()
+                        || isIncomplete(node));
+  }
+
+  private boolean isLeaving(StorageNode node) {
+    return node.getMember().draining() || nodes.findNode(node.getId()) == null;
+  }
+
+  /** Returns whether a copy is incomplete or leaving, and a new extent would be stored better. */
+  boolean needsRewrite() {
+    return replicas.stream()
+        .flatMap(List::stream)
+        .anyMatch(
+            node ->
+                isLeaving(node)
+                    || (node.acceptsWrites() ? isIncomplete(node) : isReplaceable(node)));
+  }
+
+  private boolean isReplaceable(StorageNode node) {
+    long awayNanos = context.nanoTime() - node.getLastReplyNanos();
+    return awayNanos > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds())
+        && nodes.getNodes(node.getProvider()).stream()
+            .anyMatch(
+                spare ->
+                    spare.acceptsWrites() && !spare.getMember().draining() && !isStoredOn(spare));
+  }
+}

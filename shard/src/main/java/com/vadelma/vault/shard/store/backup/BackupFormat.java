@@ -1,0 +1,146 @@
+package com.vadelma.vault.shard.store.backup;
+
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.PageCodec;
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.crypto.XorShares;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the batches of one backup extent into pages and back.
+ *
+ * <p>An extent is a sequence of batches, each sent only after the one before it is durable. A batch
+ * is a byte string, cut into ordinary pages of one entry each. A checkpoint's batches concatenate
+ * to the directory's snapshot, and an empty batch ends it. Pages and entries carry the format
+ * versions.
+ *
+ * <p>Each page adds one slot, named by the page id, with one share at each provider. The first
+ * batch also has the slots that fill the {@link BackupPadPool}.
+ *
+ * <p>An extent of hedge pads has only those slots. A hedge has only batch 0, at one provider, and
+ * each of its pages takes its other three shares from any one slot of hedge pads.
+ *
+ * <pre>
+ * page id (nonce, and share sequence): batch index (32 bits) | page index (16 bits)
+ * page entry: version = wall clock in ms | fragment index = the batch's page count | data
+ * batch of a log segment: [length (4) | log entry]...
+ * </pre>
+ */
+final class BackupFormat {
+  private static final int PAGE_INDEX_BITS = 16;
+  private static final int PAD_SLOT_COUNT = 32;
+
+  /** The slots that hold only pads. They have the last page indexes of batch 0. */
+  static final List<Long> PAD_SLOT_IDS =
+      LongStream.range(toPageId(1, 0) - PAD_SLOT_COUNT, toPageId(1, 0)).boxed().toList();
+
+  /** No page id has this bit, so no provider receives the label of a sequence that has it. */
+  private static final long SELECTOR_BIT = 1L << 47;
+
+  private static final byte[] NO_ID = new byte[0];
+
+  private final ShardKeys keys;
+  private final BackupName name;
+  private final int keyGeneration;
+  private final int pageBytes;
+  private final PageCipher cipher;
+
+  /** One page of a batch. */
+  record Page(long timeMillis, int batchPageCount, byte[] data) {}
+
+  BackupFormat(Keyring keyring, ShardKeys keys, BackupName name, int keyGeneration, int pageBytes) {
+    this.keys = keys;
+    this.name = name;
+    this.keyGeneration = keyGeneration;
+    this.pageBytes = pageBytes;
+    cipher = new PageCipher(keyring, keyGeneration, ItemId.KIND_BACKUP, name.shard(), name.epoch());
+  }
+
+  /** Returns the bytes of a batch that one page holds. */
+  static int getPageCapacity(int pageBytes) {
+    return PageCodec.getFragmentCapacity(pageBytes, 0);
+  }
+
+  static int countPages(int batchBytes, int pageBytes) {
+    return Math.max(1, Math.ceilDiv(batchBytes, getPageCapacity(pageBytes)));
+  }
+
+  static long toPageId(long batchIndex, int pageIndex) {
+    return batchIndex << PAGE_INDEX_BITS | pageIndex;
+  }
+
+  static byte[] encodeLogBatch(List<byte[]> entries) {
+    var batch =
+        ByteBuffer.allocate(entries.stream().mapToInt(entry -> Integer.BYTES + entry.length).sum());
+    entries.forEach(entry -> batch.putInt(entry.length).put(entry));
+    return batch.array();
+  }
+
+  static List<byte[]> decodeLogBatch(byte[] batch) {
+    var entries = new ArrayList<byte[]>();
+    for (var input = ByteBuffer.wrap(batch); input.hasRemaining(); ) {
+      entries.add(new byte[input.getInt()]);
+      input.get(entries.getLast());
+    }
+    return entries;
+  }
+
+  Label computeLabel(int provider, long pageId) {
+    return keys.computeShareLabel(
+        provider,
+        keyGeneration,
+        new ItemId(ItemId.KIND_BACKUP, name.shard(), name.epoch(), pageId));
+  }
+
+  /** Returns the secret pseudorandom value that chooses a page's closing provider and pads. */
+  long computeSelector(long pageId) {
+    return computeLabel(0, SELECTOR_BIT | pageId).high();
+  }
+
+  /** Returns the sealed pages of {@code batch}. Seal each {@code batchIndex} at most once. */
+  List<byte[]> sealBatch(long batchIndex, byte[] batch, long timeMillis) {
+    int capacity = getPageCapacity(pageBytes);
+    int pageCount = countPages(batch.length, pageBytes);
+    var pages = new ArrayList<byte[]>(pageCount);
+    for (int index = 0; index < pageCount; index++) {
+      byte[] data =
+          Arrays.copyOfRange(
+              batch, index * capacity, Math.min(batch.length, (index + 1) * capacity));
+      var entry = new PageEntry(NO_ID, timeMillis, pageCount, data);
+      pages.add(
+          cipher.sealPage(
+              toPageId(batchIndex, index), PageCodec.encodeEntries(List.of(entry), pageBytes)));
+    }
+    return pages;
+  }
+
+  /**
+   * Returns the page that one of each provider's {@code candidates} XOR to, if any authenticates.
+   */
+  @Nullable Page openPage(long pageId, List<List<byte[]>> candidates) {
+    for (byte[] first : candidates.get(0)) {
+      for (byte[] second : candidates.get(1)) {
+        for (byte[] third : candidates.get(2)) {
+          for (byte[] fourth : candidates.get(3)) {
+            byte[] plaintext =
+                cipher.openPage(pageId, XorShares.combineShares(first, second, third, fourth));
+            if (plaintext != null) {
+              PageEntry entry = PageCodec.decodeEntries(plaintext).getFirst();
+              return new Page(entry.version(), entry.fragmentIndex(), entry.data());
+            }
+          }
+        }
+      }
+    }
+    return null;
+  }
+}

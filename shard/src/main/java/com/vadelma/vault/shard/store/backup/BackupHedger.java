@@ -1,0 +1,205 @@
+package com.vadelma.vault.shard.store.backup;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.MovingAverage;
+import com.vadelma.vault.shard.store.backup.BackupName.Kind;
+import com.vadelma.vault.shard.store.backup.BackupSplitter.Share;
+import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Backs up log entries through a single provider while the log segment waits for another, so that
+ * committed writes are answered even if that provider never replies.
+ *
+ * <p>It keeps pads durable at all four providers. Each page of a hedge takes three of them, and
+ * only its closing share is sent. No pad joins two pages, even if the hedge fails. The segment
+ * later writes the same entries, so a hedge is needed only until then and is never repaired.
+ */
+final class BackupHedger {
+  private static final int PROVIDERS = Membership.PROVIDER_COUNT;
+  private static final int MIN_PAD_COUNT = 64;
+  private static final int MAX_PAD_COUNT = 512;
+
+  /** The pads suffice for this many batches of the recent size. */
+  private static final int RESERVED_BATCH_COUNT = 8;
+
+  /** Bounds the rate of replacement while some node fails every write. */
+  private static final long MIN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final BackupContext backup;
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final List<PadExtent> padExtents = new ArrayList<>();
+  private final MovingAverage batchPageCount = new MovingAverage();
+  private int lastProvider;
+  private int lastDurableProvider = -1;
+
+  private static final class PadExtent {
+    final BackupExtent extent;
+
+    /** Empty until the extent is durable. */
+    final ArrayDeque<List<Share>> unusedSlots = new ArrayDeque<>();
+
+    boolean isBeingWritten = true;
+
+    /** The last position of the hedges that took pads from here. */
+    long hedgedPosition;
+
+    PadExtent(BackupExtent extent) {
+      this.extent = extent;
+    }
+  }
+
+  BackupHedger(BackupContext backup) {
+    this.backup = backup;
+    context = backup.leader();
+    nodes = backup.nodes();
+  }
+
+  /** Returns the extents of pads that must not be deleted. */
+  Stream<BackupExtent> streamExtents() {
+    return padExtents.stream().map(pads -> pads.extent);
+  }
+
+  void recordBatchSize(int batchBytes) {
+    batchPageCount.addSample(countPages(batchBytes));
+  }
+
+  /** Returns whether the pads would cover the entries in progress and a few more batches. */
+  boolean hasEnoughPads() {
+    return countUnusedPads() >= getTargetPadCount() / 2;
+  }
+
+  /** Returns whether a later hedge may take pads whose labels need an old key generation. */
+  boolean hasPadsOfOldKey() {
+    return padExtents.stream()
+        .anyMatch(
+            pads ->
+                pads.extent.hasOldKey() && (pads.isBeingWritten || !pads.unusedSlots.isEmpty()));
+  }
+
+  /** Discards the pads that nothing after {@code durablePosition} needs, and writes new ones. */
+  void renewPads(long durablePosition) {
+    int intactCount =
+        padExtents.stream()
+            .filter(pads -> !isOutdated(pads))
+            .mapToInt(pads -> pads.unusedSlots.size())
+            .sum();
+    for (PadExtent pads : padExtents) {
+      if (isOutdated(pads) && intactCount >= getTargetPadCount()) {
+        pads.unusedSlots.clear();
+      }
+    }
+    padExtents.removeIf(
+        pads ->
+            !pads.isBeingWritten
+                && pads.unusedSlots.isEmpty()
+                && pads.hedgedPosition <= durablePosition);
+    long pendingCount = padExtents.stream().filter(pads -> pads.isBeingWritten).count();
+    if (nodes.isWritable()
+        && intactCount + pendingCount * BackupFormat.PAD_SLOT_IDS.size() < getTargetPadCount()) {
+      writePads();
+    }
+  }
+
+  private static boolean isOutdated(PadExtent pads) {
+    return pads.extent.hasOldKey()
+        || (pads.extent.getAgeNanos() > MIN_LIFETIME_NANOS
+            && (pads.extent.isExpired() || pads.extent.needsRewrite()));
+  }
+
+  private void writePads() {
+    var pads = new PadExtent(new BackupExtent(backup, 0, Kind.HEDGE_PADS));
+    padExtents.add(pads);
+    pads.extent.writePads(
+        durableSlots -> {
+          pads.isBeingWritten = false;
+          pads.unusedSlots.addAll(durableSlots);
+        });
+  }
+
+  /**
+   * Writes as many of {@code entries} as there are pads for.
+   *
+   * @param afterPosition the position before the first entry; it must be backed up
+   * @param onDurable receives the position of the last entry written, unless the hedge fails
+   */
+  void writeHedge(
+      long afterPosition,
+      List<byte[]> entries,
+      IntPredicate isProviderLate,
+      LongConsumer onDurable) {
+    byte[] batch = BackupFormat.encodeLogBatch(entries);
+    int pageCount = countPages(batch.length);
+    if (pageCount > countUnusedPads()) {
+      if (entries.size() > 1) {
+        writeHedge(
+            afterPosition, entries.subList(0, entries.size() / 2), isProviderLate, onDurable);
+      }
+      return;
+    }
+    long lastPosition = afterPosition + entries.size();
+    context.addCount(ShardMetrics.Counter.BACKUP_HEDGES, 1);
+    int provider = chooseProvider(isProviderLate);
+    new BackupExtent(backup, afterPosition + 1, Kind.HEDGE)
+        .writeHedge(
+            batch,
+            provider,
+            takePads(pageCount, lastPosition),
+            isDurable -> {
+              if (isDurable) {
+                lastDurableProvider = provider;
+                onDurable.accept(lastPosition);
+              }
+            });
+  }
+
+  /** Consecutive hedges are at different providers, so one that drops its own leaves a gap. */
+  private int chooseProvider(IntPredicate isProviderLate) {
+    lastProvider =
+        IntStream.rangeClosed(lastProvider + 1, lastProvider + PROVIDERS)
+            .mapToObj(index -> index % PROVIDERS)
+            .filter(provider -> provider != lastDurableProvider)
+            .min(Comparator.comparing(isProviderLate::test))
+            .orElseThrow();
+    return lastProvider;
+  }
+
+  private List<List<Share>> takePads(int slotCount, long lastPosition) {
+    var slots = new ArrayList<List<Share>>();
+    for (PadExtent pads : streamUsablePads().toList()) {
+      while (slots.size() < slotCount && !pads.unusedSlots.isEmpty()) {
+        slots.add(pads.unusedSlots.remove());
+        pads.hedgedPosition = Math.max(pads.hedgedPosition, lastPosition);
+      }
+    }
+    return slots;
+  }
+
+  private Stream<PadExtent> streamUsablePads() {
+    return padExtents.stream().filter(pads -> pads.extent.hasCompleteQuorums());
+  }
+
+  private int countUnusedPads() {
+    return streamUsablePads().mapToInt(pads -> pads.unusedSlots.size()).sum();
+  }
+
+  private int getTargetPadCount() {
+    return Math.clamp(
+        (long) (RESERVED_BATCH_COUNT * batchPageCount.getMean()), MIN_PAD_COUNT, MAX_PAD_COUNT);
+  }
+
+  private int countPages(int batchBytes) {
+    return BackupFormat.countPages(batchBytes, context.settings.pageBytes());
+  }
+}

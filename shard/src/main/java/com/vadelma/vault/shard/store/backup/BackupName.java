@@ -1,0 +1,46 @@
+package com.vadelma.vault.shard.store.backup;
+
+import com.vadelma.vault.crypto.ItemId;
+
+/**
+ * The name of a backup extent, which a listing reveals to whoever has the keys.
+ *
+ * <pre>
+ * ItemId.sequence: high bit of the kind | position (46 bits) | low bit of the kind
+ * </pre>
+ *
+ * @param epoch random for each extent; it selects the page key and the share labels
+ * @param position that of a checkpoint's last entry, of the first entry of a log segment or hedge,
+ *     or 0 for pads
+ */
+public record BackupName(int shard, long epoch, long position, Kind kind) {
+  private static final int POSITION_BITS = 46;
+
+  /** What an extent holds. The ordinals are stored. */
+  public enum Kind {
+    SEGMENT,
+    CHECKPOINT,
+
+    /** The closing shares of one batch of the log, all at one provider. */
+    HEDGE,
+
+    /** The pads of hedges. */
+    HEDGE_PADS
+  }
+
+  public static BackupName fromItemId(ItemId id) {
+    long sequence = id.sequence();
+    Kind kind = Kind.values()[(int) (sequence >>> (POSITION_BITS + 1) << 1 | (sequence & 1))];
+    return new BackupName(id.shard(), id.epoch(), (sequence >>> 1) % (1L << POSITION_BITS), kind);
+  }
+
+  ItemId toItemId() {
+    long code = kind.ordinal();
+    long sequence = (code >>> 1) << (POSITION_BITS + 1) | position << 1 | (code & 1);
+    return new ItemId(ItemId.KIND_BACKUP, shard, epoch, sequence);
+  }
+
+  public boolean isCheckpoint() {
+    return kind == Kind.CHECKPOINT;
+  }
+}

@@ -1,0 +1,296 @@
+package com.vadelma.vault.shard.store.backup;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.PageCodec;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.LogEntryCodec;
+import com.vadelma.vault.protocol.ShareCode;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.store.backup.BackupName.Kind;
+import com.vadelma.vault.shard.store.backup.BackupReader.Batch;
+import com.vadelma.vault.shard.store.backup.BackupReader.Contents;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.SequenceInputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds one shard's directory from the keys and the providers. Blocks, and only reads. */
+public final class BackupRestorer {
+  /** Exceeds the entries and extents that the old cluster can have used without leaving a trace. */
+  private static final long POSITION_MARGIN = 1L << 32;
+
+  private static final long EXTENT_NUMBER_MARGIN = 1024;
+
+  /**
+   * A rebuilt shard.
+   *
+   * @param checkpoint the state to start the shard's group from
+   * @param backupTime when the last restored batch was written, or null if none was
+   * @param keyGeneration the newest generation that the restored state uses, or 0
+   * @param damage why acknowledged deletes or older stores may be missing; empty if none are
+   */
+  public record RestoredShard(
+      Checkpoint checkpoint,
+      long recordCount,
+      @Nullable Instant backupTime,
+      int keyGeneration,
+      List<String> damage) {}
+
+  private final int shard;
+  private final int pageBytes;
+  private final ShareCode code;
+  private final Keyring keyring;
+  private final ShardKeys keys;
+  private final BackupSource source;
+
+  /** The listed extents that a gateway provably wrote. */
+  private final NavigableSet<BackupName> extents =
+      new TreeSet<>(
+          Comparator.comparingLong(BackupName::position)
+              .thenComparing(BackupName::kind)
+              .thenComparingLong(BackupName::epoch));
+
+  private final List<String> damage = new ArrayList<>();
+  private final List<List<List<byte[]>>> hedgePadSlots = new ArrayList<>();
+
+  /** The other listed extents: invented ones, and those of one provider under an unknown key. */
+  private final List<BackupName> unprovenExtents = new ArrayList<>();
+
+  /** The extents whose shares have labels of no generation in the keyring. */
+  private final Set<BackupName> unknownKeyExtents = new HashSet<>();
+
+  private Directory directory;
+  private long checkpointPosition;
+  private long confirmedPosition;
+  private int keyGeneration;
+  private long position;
+  private long lastDataExtent = -1;
+  private @Nullable Instant backupTime;
+
+  private BackupRestorer(
+      int shard, ShardSettings settings, Keyring keyring, StorageTransport transport) {
+    this.shard = shard;
+    pageBytes = settings.pageBytes();
+    code = ShareCode.of(settings.dataPieces());
+    this.keyring = keyring;
+    keys = new ShardKeys(shard, () -> keyring);
+    source = new BackupSource(shard, keyring, keys, transport);
+    directory = new Directory(PageCodec.getCapacity(pageBytes));
+  }
+
+  /** Returns the latest state of {@code shard} that the providers' backups give. */
+  public static RestoredShard restoreShard(
+      int shard,
+      ShardSettings settings,
+      Keyring keyring,
+      Membership membership,
+      StorageTransport transport)
+      throws IOException {
+    var restorer = new BackupRestorer(shard, settings, keyring, transport);
+    restorer.listExtents(membership);
+    restorer.loadCheckpoint();
+    restorer.replayLog();
+    restorer.reportUnknownKeys();
+    return restorer.prepareShard();
+  }
+
+  private void listExtents(Membership membership) throws IOException {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      String listingDamage = source.listProvider(provider, membership);
+      if (listingDamage != null) {
+        damage.add(listingDamage);
+      }
+    }
+    for (ItemId id : source.getListedExtents(ItemId.KIND_BACKUP)) {
+      (source.isAuthentic(id) ? extents : unprovenExtents).add(BackupName.fromItemId(id));
+    }
+    for (ItemId id : source.getListedExtents(ItemId.KIND_DATA)) {
+      if (id.sequence() > lastDataExtent && source.isAuthentic(id)) {
+        lastDataExtent = id.sequence();
+      }
+    }
+  }
+
+  /** Loads the newest complete checkpoint. Without one, the log must begin at position 1. */
+  private void loadCheckpoint() throws IOException {
+    for (BackupName name : extents.descendingSet()) {
+      List<Batch> batches = name.isCheckpoint() ? readExtent(name).batches() : List.of();
+      if (!batches.isEmpty() && batches.getLast().data().length == 0) {
+        var streams =
+            batches.stream().map(batch -> new ByteArrayInputStream(batch.data())).toList();
+        directory =
+            new Directory(
+                new DataInputStream(new SequenceInputStream(Collections.enumeration(streams))));
+        position = name.position();
+        checkpointPosition = position;
+        backupTime = Instant.ofEpochMilli(batches.getFirst().timeMillis());
+        return;
+      }
+    }
+  }
+
+  private void replayLog() throws IOException {
+    // The position that a damaged segment ends at; harmless if another segment goes beyond it.
+    long damagedPosition = -1;
+    for (BackupName name : extents) {
+      if (name.isCheckpoint()) {
+        continue;
+      } else if (name.kind() == Kind.HEDGE_PADS) {
+        // Their position is 0, so they precede every hedge.
+        readHedgePads(name);
+        continue;
+      } else if (name.position() > position + 1) {
+        damage.add(
+            "entries "
+                + (position + 1)
+                + " to "
+                + (name.position() - 1)
+                + " of the backup are unreadable");
+        return;
+      }
+      Contents contents = readExtent(name);
+      long entryPosition = name.position();
+      for (Batch batch : contents.batches()) {
+        for (byte[] bytes : BackupFormat.decodeLogBatch(batch.data())) {
+          if (entryPosition++ > position) {
+            LogEntry entry = LogEntryCodec.decodeEntry(bytes);
+            if (!checkKeysOf(entry)) {
+              return;
+            }
+            applyEntry(entry);
+            backupTime = Instant.ofEpochMilli(batch.timeMillis());
+          }
+        }
+      }
+      damagedPosition =
+          contents.isDamaged() ? Math.max(damagedPosition, entryPosition - 1) : damagedPosition;
+    }
+    if (damagedPosition >= position) {
+      damage.add("the backup is unreadable after entry " + position + ", but continues");
+    } else if (position == 0) {
+      // Every leader starts with a backup, so the keyring may belong to another cluster.
+      damage.add("the providers hold no backup that the keyring opens");
+    }
+  }
+
+  /** Reports damage and returns false if {@code entry} needs a generation after the keyring's. */
+  private boolean checkKeysOf(LogEntry entry) {
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.OpenExtent open) {
+        if (open.keyGeneration() > keyring.getNewestGeneration()) {
+          damage.add("the keyring lacks key generation " + open.keyGeneration());
+          return false;
+        }
+        keyGeneration = Math.max(keyGeneration, open.keyGeneration());
+      } else if (command instanceof Command.ConfirmBackup confirmation) {
+        confirmedPosition = Math.max(confirmedPosition, confirmation.position());
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Reports the extents under unknown keys, except garbage under a retired key. No later leader
+   * starts an extent at or before a confirmed checkpoint, so those extents are garbage.
+   */
+  private void reportUnknownKeys() {
+    long garbagePosition = Math.min(checkpointPosition, confirmedPosition);
+    // An invented position is random, so it practically never lies among those of the replay.
+    unprovenExtents.stream()
+        .filter(name -> name.position() <= position + 1)
+        .forEach(unknownKeyExtents::add);
+    if (unknownKeyExtents.stream()
+        .anyMatch(
+            name -> name.position() > garbagePosition && source.mayHoldAcknowledgedShares(name))) {
+      damage.add(
+          "a part of the backup is under a key that is not among the keyring's generations "
+              + new TreeSet<>(keyring.getGenerations()));
+    }
+  }
+
+  private void applyEntry(LogEntry entry) throws IOException {
+    if (directory.applyEntry(entry.term(), entry) == null) {
+      throw new IOException(
+          "entry "
+              + (position + 1)
+              + " of the backup of shard "
+              + shard
+              + " does not continue its checkpoint");
+    }
+    position++;
+  }
+
+  /** Makes the directory safe against whatever the old cluster did after its last backup. */
+  private RestoredShard prepareShard() throws IOException {
+    // An unused pad may have joined a page since, and a pad must never join two.
+    var commands = new ArrayList<Command>();
+    for (Extent extent : directory.getPages().getExtents()) {
+      IntStream.range(0, Membership.PROVIDER_COUNT)
+          .forEach(provider -> commands.add(new Command.DropPads(extent.getNumber(), provider)));
+    }
+    // No leader draws a negative epoch.
+    applyEntry(new LogEntry(0, -1 - position, 0, 0, commands));
+    directory.getPages().skipExtentNumbersBelow(lastDataExtent + EXTENT_NUMBER_MARGIN);
+    var tail =
+        new BackupTail(
+            Math.max(position, extents.isEmpty() ? 0 : extents.getLast().position())
+                + POSITION_MARGIN);
+    return new RestoredShard(
+        tail.createCheckpoint(directory),
+        directory.getRecordCount(),
+        backupTime,
+        keyGeneration,
+        List.copyOf(damage));
+  }
+
+  /**
+   * Tries each key generation, since only the right one gives the labels of the extent's shares.
+   */
+  private Contents readExtent(BackupName name) throws IOException {
+    boolean hasFoundShare = false;
+    for (int generation : keyring.getGenerations()) {
+      BackupReader reader = createReader(name, generation);
+      Contents contents =
+          name.kind() == Kind.HEDGE ? reader.readHedge(hedgePadSlots) : reader.readExtent();
+      if (contents.isDamaged() || !contents.batches().isEmpty()) {
+        keyGeneration = Math.max(keyGeneration, generation);
+        return contents;
+      }
+      hasFoundShare |= reader.hasFoundShare();
+    }
+    if (!hasFoundShare) {
+      unknownKeyExtents.add(name);
+    }
+    return new Contents(List.of(), false);
+  }
+
+  private void readHedgePads(BackupName name) throws IOException {
+    for (int generation : keyring.getGenerations()) {
+      hedgePadSlots.addAll(createReader(name, generation).readPadSlots());
+    }
+  }
+
+  private BackupReader createReader(BackupName name, int generation) {
+    var format = new BackupFormat(keyring, keys, name, generation, pageBytes);
+    return new BackupReader(name, format, pageBytes, code, source);
+  }
+}

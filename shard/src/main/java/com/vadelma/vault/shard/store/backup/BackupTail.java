@@ -1,0 +1,149 @@
+package com.vadelma.vault.shard.store.backup;
+
+import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.Snapshot;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The applied log entries that are not yet known to be backed up. Every replica keeps them, so a
+ * new leader continues the backup without waiting for a checkpoint. Confined to the shard thread.
+ *
+ * <p>An entry's <em>position</em> counts the entries that the directory has applied, from 1.
+ *
+ * <pre>
+ * version (1) | position (8) | confirmed position (8) | key generation (4) | count (4)
+ * | count x [length (4) | entry]
+ * </pre>
+ */
+public final class BackupTail {
+  private static final byte FORMAT_VERSION = 1;
+
+  /** Beyond this the oldest entries are dropped, and only a checkpoint can continue the backup. */
+  private static final int MAX_BYTES = 32 << 20;
+
+  private final ArrayDeque<byte[]> entries = new ArrayDeque<>();
+  private long byteCount;
+  private long position;
+  private long confirmedPosition;
+  private int keyGeneration = Integer.MAX_VALUE;
+
+  /** Creates the tail of a directory at {@code position}, of which nothing is backed up. */
+  public BackupTail(long position) {
+    this.position = position;
+  }
+
+  public static BackupTail readFrom(DataInputStream input) throws IOException {
+    byte formatVersion = input.readByte();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "backup tail format version " + formatVersion + " is unsupported; upgrade this gateway");
+    }
+    var tail = new BackupTail(input.readLong());
+    tail.confirmedPosition = input.readLong();
+    tail.keyGeneration = input.readInt();
+    for (int count = input.readInt(); count > 0; count--) {
+      tail.entries.add(input.readNBytes(input.readInt()));
+      tail.byteCount += tail.entries.getLast().length;
+    }
+    return tail;
+  }
+
+  /**
+   * Freezes the replicated state: the snapshot of {@code directory}, followed by that of this tail.
+   */
+  public Checkpoint createCheckpoint(Directory directory) {
+    List<Snapshot> snapshots = List.of(directory.createSnapshot(), createSnapshot());
+    return output -> {
+      for (Snapshot snapshot : snapshots) {
+        snapshot.writeTo(new DataOutputStream(output));
+      }
+    };
+  }
+
+  private Snapshot createSnapshot() {
+    List<byte[]> frozenEntries = List.copyOf(entries);
+    long frozenPosition = position;
+    long frozenConfirmedPosition = confirmedPosition;
+    int frozenGeneration = keyGeneration;
+    return output -> {
+      output.writeByte(FORMAT_VERSION);
+      output.writeLong(frozenPosition);
+      output.writeLong(frozenConfirmedPosition);
+      output.writeInt(frozenGeneration);
+      output.writeInt(frozenEntries.size());
+      for (byte[] entry : frozenEntries) {
+        output.writeInt(entry.length);
+        output.write(entry);
+      }
+    };
+  }
+
+  /** Returns the position of the last applied entry. */
+  long getPosition() {
+    return position;
+  }
+
+  /** Returns whether the backup extent {@code id} starts after the last applied entry. */
+  public boolean isBeyondPosition(ItemId id) {
+    return BackupName.fromItemId(id).position() > position;
+  }
+
+  /** Returns a position up to which the backup is known to be complete. */
+  long getConfirmedPosition() {
+    return confirmedPosition;
+  }
+
+  /** Returns the oldest key generation that the backup needs, or the maximum if it has none. */
+  public int getKeyGeneration() {
+    return keyGeneration;
+  }
+
+  /** Returns whether every entry after {@code afterPosition} is still here. */
+  boolean hasEntriesAfter(long afterPosition) {
+    return position - entries.size() <= afterPosition;
+  }
+
+  /** Adds an entry that the directory has applied, given both decoded and as {@code bytes}. */
+  public void addEntry(LogEntry entry, byte[] bytes) {
+    position++;
+    entries.add(bytes);
+    byteCount += bytes.length;
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.ConfirmBackup confirmation) {
+        confirmedPosition = confirmation.position();
+        keyGeneration = confirmation.keyGeneration();
+      }
+    }
+    while (byteCount > MAX_BYTES || position - entries.size() < confirmedPosition) {
+      byteCount -= entries.remove().length;
+    }
+  }
+
+  /**
+   * Returns the entries after {@code afterPosition} through {@code lastPosition}, until they reach
+   * {@code targetBytes}.
+   */
+  List<byte[]> getEntries(long afterPosition, long lastPosition, int targetBytes) {
+    var selected = new ArrayList<byte[]>();
+    long entryPosition = position - entries.size();
+    int selectedBytes = 0;
+    for (byte[] entry : entries) {
+      if (++entryPosition > lastPosition || selectedBytes >= targetBytes) {
+        break;
+      } else if (entryPosition > afterPosition) {
+        selected.add(entry);
+        selectedBytes += entry.length;
+      }
+    }
+    return selected;
+  }
+}

@@ -1,0 +1,430 @@
+package com.vadelma.vault.shard.store.backup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.core.DirectoryBackup;
+import com.vadelma.vault.shard.core.HedgeDelay;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.store.backup.BackupName.Kind;
+import com.vadelma.vault.shard.store.extents.Inventory;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.nodes.StorageNode;
+import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Backs up the directory to the providers: the log continuously, and now and then a checkpoint that
+ * makes everything before it garbage. journal/directory-backup.md gives the reasons.
+ *
+ * <p>A batch of the log leaves at a fixed period while the shard answers requests of any type, so
+ * its timing does not show that a delete waits for it. A log segment is opened only when all
+ * earlier positions are durable, so recovery can tell a damaged backup from the end of one. While a
+ * batch is late or has failed, {@link BackupHedger} writes the entries too, at the same period.
+ *
+ * <p>Backup extents are not repaired. A new checkpoint replaces them when a copy is incomplete, a
+ * node drains or the key changes, and each leader begins with one, so it tracks only its own.
+ */
+public final class BackupWriter implements DirectoryBackup {
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(50);
+  private static final long CONFIRMATION_PERIOD_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Stores wait for a backup that is older than this, which bounds the loss window. */
+  private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(900);
+
+  /** The time that is allowed for a log entry to commit. */
+  private static final long COMMIT_MARGIN_NANOS = MILLISECONDS.toNanos(300);
+
+  private static final int TARGET_BATCH_BYTES = 512 << 10;
+  private static final int MAX_IDLE_ENTRY_COUNT = 256;
+
+  /** A checkpoint is due after this many pages of log, and twice the pages of the last one. */
+  private static final int MIN_LOG_PAGE_COUNT = 256;
+
+  private static final long MIN_SEGMENT_LIFETIME_NANOS = MILLISECONDS.toNanos(500);
+
+  private record Waiter(long position, Runnable action) {}
+
+  private final BackupContext backup;
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final ShardKeys keys;
+  private final Inventory inventory;
+  private final Proposer proposer;
+  private final BackupTail tail;
+  private final BackupHedger hedger;
+  private final CheckpointPacer pacer;
+  private final InheritedBackup inheritedBackup;
+  private final HedgeDelay hedgeDelay = new HedgeDelay();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> deleteProposals = new ArrayDeque<>();
+
+  /** This leader's last complete checkpoint, and its log segments that are not garbage. */
+  private final List<BackupExtent> liveExtents = new ArrayList<>();
+
+  private @Nullable BackupExtent segment;
+  private @Nullable BackupExtent checkpoint;
+
+  /** The last position in a log segment or checkpoint. */
+  private long durablePosition;
+
+  /** The last position that a recovery would restore, hedges included. */
+  private long recoverablePosition;
+
+  private long batchNanos;
+  private boolean isWritingBatch;
+
+  /** The position of the last checkpoint that was started. No log segment continues past it. */
+  private long boundaryPosition = -1;
+
+  /** The position that must be backed up soon; later entries change nothing but the clock. */
+  private long requiredPosition;
+
+  /** The required position at the last tick at which every provider had replied recently. */
+  private long contactPosition;
+
+  private long sentTicket;
+
+  /** The last time at which the backup held every change. */
+  private long completeNanos;
+
+  private long confirmationNanos;
+
+  public BackupWriter(BackupContext backup, Inventory inventory, Proposer proposer) {
+    this.backup = backup;
+    context = backup.leader();
+    nodes = backup.nodes();
+    keys = backup.keys();
+    this.inventory = inventory;
+    this.proposer = proposer;
+    tail = backup.tail();
+    hedger = new BackupHedger(backup);
+    pacer = new CheckpointPacer(context.nanoTime());
+    inheritedBackup =
+        new InheritedBackup(tail.getConfirmedPosition(), context.settings.dataPieces());
+    inventory.addListener(this::onNodeListed);
+  }
+
+  /** Call once the epoch's first entry is applied and the providers are checked. */
+  public void start() {
+    durablePosition = tail.getConfirmedPosition();
+    recoverablePosition = durablePosition;
+    requiredPosition = tail.getPosition();
+    completeNanos = context.nanoTime() - MAX_LAG_NANOS;
+    confirmationNanos = context.nanoTime() - CONFIRMATION_PERIOD_NANOS;
+    context.runPeriodically(PERIOD_NANOS, this::runTick);
+  }
+
+  public void onEntryApplied(LogEntry entry) {
+    if (entry.commands().stream()
+        .anyMatch(command -> !(command instanceof Command.ConfirmBackup))) {
+      requiredPosition = tail.getPosition();
+    }
+  }
+
+  @Override
+  public void awaitBackup(Runnable action) {
+    requiredPosition = tail.getPosition();
+    if (requiredPosition <= recoverablePosition) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(requiredPosition, action));
+    }
+  }
+
+  @Override
+  public void awaitRecentBackup(Runnable action) {
+    if (context.nanoTime() - completeNanos < MAX_LAG_NANOS) {
+      action.run();
+    } else {
+      awaitBackup(action);
+    }
+  }
+
+  @Override
+  public void admitDelete(Runnable proposal) {
+    deleteProposals.add(proposal);
+    admitWaitingDeletes();
+  }
+
+  private void admitWaitingDeletes() {
+    while (!deleteProposals.isEmpty()
+        && !isInterrupted()
+        && (!isSegmentLate() || hedger.hasEnoughPads())) {
+      deleteProposals.remove().run();
+    }
+  }
+
+  @Override
+  public boolean canAnswerNewStore() {
+    return context.nanoTime() - completeNanos < MAX_LAG_NANOS - COMMIT_MARGIN_NANOS;
+  }
+
+  /** Returns whether the backup can continue only with a checkpoint, as after a recovery. */
+  public boolean isInterrupted() {
+    return !tail.hasEntriesAfter(durablePosition);
+  }
+
+  /** Returns how many backup extents need {@code node}; those of earlier leaders count as one. */
+  public int countExtentsOn(StorageNode node) {
+    return (checkpoint == null ? 1 : 0)
+        + (int) streamNeededExtents().filter(extent -> extent.isStoredOn(node)).count();
+  }
+
+  /** Returns the number of log segments and checkpoints that lack a copy. */
+  public int countBacklog() {
+    long inheritedCount = checkpoint == null ? inheritedBackup.countBacklog() : 0;
+    return (int) (inheritedCount + liveExtents.stream().filter(BackupExtent::lacksCopy).count());
+  }
+
+  private Stream<BackupExtent> streamNeededExtents() {
+    return Stream.concat(liveExtents.stream(), hedger.streamExtents());
+  }
+
+  private void runTick() {
+    if (inventory.hasFoundUnknownExtent()) {
+      return;
+    }
+    if (sentTicket < context.barrier.getLastTicket()
+        || tail.getPosition() - durablePosition > MAX_IDLE_ENTRY_COUNT) {
+      sentTicket = context.barrier.getLastTicket();
+      requiredPosition = tail.getPosition();
+    }
+    if (IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::hasRepliedRecently)) {
+      contactPosition = requiredPosition;
+    }
+    if (requiredPosition <= recoverablePosition) {
+      completeNanos = context.nanoTime();
+    } else if (isHedgeDue()) {
+      hedger.writeHedge(
+          recoverablePosition,
+          getEntriesAfter(recoverablePosition),
+          this::isProviderLate,
+          createBatchCallback());
+    }
+    hedger.renewPads(durablePosition);
+    admitWaitingDeletes();
+    if (nodes.isWritable()) {
+      closeBadlyPlacedSegment();
+      writeLogBatch();
+      if (pacer.canStartCheckpoint(context.nanoTime()) && isCheckpointDue()) {
+        writeCheckpoint();
+      }
+    }
+  }
+
+  /** The next segment repeats the entries of a batch that is still being written. */
+  private void closeBadlyPlacedSegment() {
+    BackupExtent current = segment;
+    if (current == null || isGatewayLate()) {
+      return;
+    }
+    if (isWritingBatch && context.nanoTime() - batchNanos > HedgeDelay.MAX_NANOS) {
+      current.markStalled(batchNanos);
+    }
+    if (current.getAgeNanos() > MIN_SEGMENT_LIFETIME_NANOS && current.hasBetterPlacement()) {
+      segment = null;
+      isWritingBatch = false;
+    }
+  }
+
+  /** If every provider is late, the gateway or its link is the cause. */
+  private boolean isGatewayLate() {
+    return IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::isProviderLate);
+  }
+
+  private boolean isSegmentLate() {
+    return !nodes.isWritable()
+        || durablePosition < recoverablePosition
+        || (segment != null && segment.hasFailed())
+        || (isWritingBatch && context.nanoTime() - batchNanos > hedgeDelay.getNanos());
+  }
+
+  private boolean isProviderLate(int provider) {
+    return (segment != null && segment.lacksLatestBatchAt(provider))
+        || nodes.getUnreachableProviders().contains(provider);
+  }
+
+  private boolean isHedgeDue() {
+    if (!isSegmentLate() || isInterrupted() || isGatewayLate()) {
+      return false;
+    }
+    // No write is proposed while a provider is silent, so the pads are kept for its return.
+    // Earlier entries are hedged whatever they hold, or a hedge would show that a write waits.
+    return recoverablePosition < contactPosition || !waiters.isEmpty();
+  }
+
+  private boolean hasRepliedRecently(int provider) {
+    return nodes.getNodes(provider).stream()
+        .anyMatch(node -> context.nanoTime() - node.getLastReplyNanos() < COMMIT_MARGIN_NANOS);
+  }
+
+  private List<byte[]> getEntriesAfter(long position) {
+    long lastPosition = position < boundaryPosition ? boundaryPosition : tail.getPosition();
+    return tail.getEntries(position, lastPosition, TARGET_BATCH_BYTES);
+  }
+
+  /** Returns what to call with the last position of a batch that leaves now, once it is durable. */
+  private LongConsumer createBatchCallback() {
+    long sentNanos = context.nanoTime();
+    long tailPosition = tail.getPosition();
+    return position -> {
+      if (position == tailPosition && sentNanos - completeNanos > 0) {
+        completeNanos = sentNanos;
+      }
+      advanceRecoverablePosition(position);
+    };
+  }
+
+  private void writeLogBatch() {
+    if (isWritingBatch || requiredPosition <= durablePosition || isInterrupted()) {
+      return;
+    }
+    BackupExtent extent = findOrOpenSegment();
+    List<byte[]> entries = getEntriesAfter(durablePosition);
+    long batchPosition = durablePosition + entries.size();
+    boolean isWholeTail = batchPosition == tail.getPosition();
+    byte[] batch = BackupFormat.encodeLogBatch(entries);
+    hedger.recordBatchSize(batch.length);
+    LongConsumer onDurable = createBatchCallback();
+    batchNanos = context.nanoTime();
+    isWritingBatch = true;
+    extent.writeBatch(
+        batch,
+        isDurable -> {
+          if (!extent.equals(segment)) {
+            return;
+          }
+          isWritingBatch = false;
+          if (isDurable) {
+            hedgeDelay.recordLatency(
+                Math.min(context.nanoTime() - batchNanos, hedgeDelay.getNanos()));
+            onDurable.accept(batchPosition);
+            advanceDurablePosition(batchPosition);
+            if (!isWholeTail && nodes.isWritable()) {
+              writeLogBatch();
+            }
+          }
+        });
+  }
+
+  private BackupExtent findOrOpenSegment() {
+    BackupExtent current = segment;
+    if (current != null
+        && !current.hasFailed()
+        && (current.name.position() > boundaryPosition || durablePosition < boundaryPosition)) {
+      return current;
+    }
+    liveExtents.removeIf(extent -> extent.getDurablePageCount() == 0);
+    current = new BackupExtent(backup, durablePosition + 1, Kind.SEGMENT);
+    segment = current;
+    liveExtents.add(current);
+    return current;
+  }
+
+  private void advanceDurablePosition(long position) {
+    durablePosition = Math.max(durablePosition, position);
+    if (context.nanoTime() - confirmationNanos >= CONFIRMATION_PERIOD_NANOS) {
+      confirmationNanos = context.nanoTime();
+      int inheritedGeneration = checkpoint == null ? tail.getKeyGeneration() : Integer.MAX_VALUE;
+      int keyGeneration =
+          liveExtents.stream()
+              .mapToInt(extent -> extent.keyGeneration)
+              .reduce(inheritedGeneration, Math::min);
+      proposer.enqueue(new Command.ConfirmBackup(durablePosition, keyGeneration));
+    }
+    advanceRecoverablePosition(position);
+  }
+
+  private void advanceRecoverablePosition(long position) {
+    recoverablePosition = Math.max(recoverablePosition, position);
+    while (!waiters.isEmpty() && waiters.element().position() <= recoverablePosition) {
+      waiters.remove().action().run();
+    }
+  }
+
+  private boolean isCheckpointDue() {
+    // A checkpoint lets older keys be retired, so no hedge after it may need them.
+    if (hedger.hasPadsOfOldKey()) {
+      return false;
+    }
+    if (checkpoint == null || isInterrupted()) {
+      return true;
+    }
+    long pageCount = liveExtents.stream().mapToLong(BackupExtent::getDurablePageCount).sum();
+    long logPageCount = pageCount - checkpoint.getDurablePageCount();
+    return tail.getPosition() > boundaryPosition
+        && (logPageCount > Math.max(MIN_LOG_PAGE_COUNT, 2L * checkpoint.getDurablePageCount())
+            || checkpoint.isExpired()
+            || checkpoint.hasOldKey()
+            || liveExtents.stream().anyMatch(BackupExtent::needsRewrite));
+  }
+
+  private void writeCheckpoint() {
+    context.addCount(ShardMetrics.Counter.BACKUP_CHECKPOINTS, 1);
+    boundaryPosition = tail.getPosition();
+    var extent = new BackupExtent(backup, boundaryPosition, Kind.CHECKPOINT);
+    pacer.onCheckpointStarted(extent.name, context.nanoTime());
+    BackupCheckpoint.start(
+        backup,
+        extent,
+        pacer,
+        isDurable -> {
+          long now = context.nanoTime();
+          if (!isDurable) {
+            pacer.onCheckpointFailed(now);
+            return;
+          }
+          pacer.onCheckpointCompleted(extent.name, now);
+          checkpoint = extent;
+
+          liveExtents.removeIf(live -> live.name.position() <= extent.name.position());
+          liveExtents.add(extent);
+          confirmationNanos = now;
+          advanceDurablePosition(extent.name.position());
+          // Garbage is deleted only once a segment follows the checkpoint, so one is written now.
+          proposer.enqueue(
+              new Command.ConfirmBackup(durablePosition, extent.keyGeneration),
+              _ -> awaitBackup(() -> {}));
+        });
+  }
+
+  private void onNodeListed(StorageNode node, Inventory.Listing listing) {
+    pacer.onNodeListed(listing);
+    inheritedBackup.onNodeListed(node, listing);
+    streamNeededExtents().forEach(extent -> extent.checkListing(node, listing));
+    BackupExtent current = checkpoint;
+    if (current == null
+        || liveExtents.stream()
+            .noneMatch(live -> !live.name.isCheckpoint() && live.getDurablePageCount() > 0)) {
+      return;
+    }
+    List<Label> garbage =
+        listing.shareCounts().keySet().stream()
+            .filter(id -> id.kind() == ItemId.KIND_BACKUP)
+            .filter(id -> BackupName.fromItemId(id).position() <= current.name.position())
+            .filter(id -> streamNeededExtents().noneMatch(live -> live.name.toItemId().equals(id)))
+            .sorted(Comparator.comparingLong(ItemId::sequence))
+            .map(id -> keys.computeExtentLabel(node.getProvider(), id))
+            .toList();
+    if (!garbage.isEmpty()) {
+      // The barrier shows that no later leader wrote any of them; its first segment may start
+      // early.
+      context.barrier.await(() -> nodes.send(node, new Request.Delete(garbage), _ -> {}));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package com.vadelma.vault.shard.store.backup;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.shard.store.backup.BackupName.Kind;
+import com.vadelma.vault.shard.store.extents.Inventory;
+import com.vadelma.vault.shard.store.nodes.StorageNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Counts, from listings, the copies of the log segments and checkpoints that earlier leaders wrote.
+ * A recovery needs them until this leader's first checkpoint. Garbage that was partly deleted also
+ * counts as lacking a copy.
+ */
+final class InheritedBackup {
+  private final long lastPosition;
+  private final int dataPieceCount;
+  private final Map<ItemId, Map<StorageNode, Integer>> shareCountsByExtent = new HashMap<>();
+
+  /** This leader's own extents have positions after {@code lastPosition}. */
+  InheritedBackup(long lastPosition, int dataPieceCount) {
+    this.lastPosition = lastPosition;
+    this.dataPieceCount = dataPieceCount;
+  }
+
+  void onNodeListed(StorageNode node, Inventory.Listing listing) {
+    shareCountsByExtent.values().forEach(shareCounts -> shareCounts.remove(node));
+    listing
+        .shareCounts()
+        .forEach(
+            (id, shareCount) -> {
+              if (isInherited(id)) {
+                shareCountsByExtent.computeIfAbsent(id, _ -> new HashMap<>()).put(node, shareCount);
+              }
+            });
+  }
+
+  private boolean isInherited(ItemId id) {
+    if (id.kind() != ItemId.KIND_BACKUP) {
+      return false;
+    }
+    BackupName name = BackupName.fromItemId(id);
+    return name.position() <= lastPosition && (name.isCheckpoint() || name.kind() == Kind.SEGMENT);
+  }
+
+  /** Returns the number of extents that lack a copy at some provider. */
+  long countBacklog() {
+    return shareCountsByExtent.values().stream()
+        .filter(
+            shareCounts ->
+                IntStream.range(0, Membership.PROVIDER_COUNT)
+                    .anyMatch(provider -> lacksCopy(shareCounts, provider)))
+        .count();
+  }
+
+  private boolean lacksCopy(Map<StorageNode, Integer> shareCounts, int provider) {
+    List<StorageNode> replicas =
+        shareCounts.keySet().stream()
+            .filter(
+                node -> node.getProvider() == provider && node.isReachable() && node.isVerified())
+            .toList();
+    return replicas.stream().map(shareCounts::get).distinct().count() != 1
+        || replicas.size() < replicas.getFirst().getMember().kind().getReplicaCount(dataPieceCount);
+  }
+}

@@ -1,0 +1,47 @@
+package com.vadelma.vault.shard.store.extents;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.LabelCipher;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Response;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+
+/**
+ * Proves that a gateway wrote a listed extent.
+ *
+ * <p>The label alone does not: one in 2^23 random labels decodes to a given shard and a valid kind.
+ * A proof is a second label, under another key, that decodes to the same shard, kind and random
+ * epoch. A guess matches those 80 bits with probability 2^-80.
+ */
+public final class ExtentProofs {
+  private ExtentProofs() {}
+
+  /** Checks the nodes that list one {@link ItemId}. This proof needs no key generation. */
+  public static boolean isListedByTwoProviders(Collection<StorageMember> holders) {
+    return holders.stream().mapToInt(StorageMember::provider).distinct().count() > 1;
+  }
+
+  /**
+   * Returns whether {@code response} to a listing of labels begins with a share of {@code extent}.
+   * This proof needs only one node.
+   */
+  public static boolean listsShareOf(
+      ItemId extent, int provider, Response response, Keyring keyring) {
+    if (!(response instanceof Response.Labels listing) || listing.labels().isEmpty()) {
+      return false;
+    }
+    Label label = listing.labels().getFirst();
+    byte[] bytes =
+        ByteBuffer.allocate(Label.BYTES).putLong(label.high()).putLong(label.low()).array();
+    return keyring.getGenerations().stream()
+        .map(generation -> LabelCipher.forShares(keyring, generation, provider).decodeLabel(bytes))
+        .anyMatch(
+            share ->
+                share.kind() == extent.kind()
+                    && share.shard() == extent.shard()
+                    && share.epoch() == extent.epoch());
+  }
+}

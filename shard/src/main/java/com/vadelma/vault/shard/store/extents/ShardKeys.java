@@ -1,0 +1,176 @@
+package com.vadelma.vault.shard.store.extents;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.LabelCipher;
+import com.vadelma.vault.crypto.PadGenerator;
+import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.ShareAuthenticator;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.protocol.Label;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Derives and caches the ciphers of one shard, and names its shares and extents. */
+public final class ShardKeys {
+  private final int shard;
+  private final Supplier<Keyring> keyringSource;
+  private final List<LabelCipher> extentCiphers;
+  private final long[] owners = new long[Membership.PROVIDER_COUNT];
+  private final Map<Integer, List<LabelCipher>> shareCiphers = new HashMap<>();
+  private final Map<PageKeyId, PageCipher> pageCiphers = new HashMap<>();
+  private final Map<MacKeyId, ShareAuthenticator> authenticators = new HashMap<>();
+  private final Map<Long, PadGenerator> padGenerators = new HashMap<>();
+
+  private final PadGenerator seededPads = PadGenerator.forSeededPads();
+
+  private record PageKeyId(int generation, long epoch) {}
+
+  private record MacKeyId(int generation, long epoch, int provider) {}
+
+  public ShardKeys(int shard, Supplier<Keyring> keyringSource) {
+    this.shard = shard;
+    this.keyringSource = keyringSource;
+    Keyring keyring = keyringSource.get();
+    extentCiphers =
+        IntStream.range(0, owners.length)
+            .mapToObj(provider -> LabelCipher.forExtents(keyring, provider))
+            .toList();
+    for (int provider = 0; provider < owners.length; provider++) {
+      owners[provider] =
+          computeExtentLabel(provider, new ItemId(ItemId.KIND_OWNER, shard, 0, 0)).high();
+    }
+  }
+
+  public Keyring getKeyring() {
+    return keyringSource.get();
+  }
+
+  /** Returns whether the keyring is at least as new as the keys of {@code extents}. */
+  public boolean canOpenAll(Collection<Extent> extents) {
+    int generation = getKeyring().getNewestGeneration();
+    return extents.stream().allMatch(extent -> extent.getKeyGeneration() <= generation);
+  }
+
+  public long getOwner(int provider) {
+    return owners[provider];
+  }
+
+  public Label computeExtentLabel(int provider, ItemId id) {
+    return toLabel(extentCiphers.get(provider).computeLabel(id));
+  }
+
+  public Label computeExtentLabel(int provider, Extent extent) {
+    return computeExtentLabel(
+        provider, new ItemId(ItemId.KIND_DATA, shard, extent.getEpoch(), extent.getNumber()));
+  }
+
+  public ItemId decodeExtentLabel(int provider, Label label) {
+    byte[] bytes =
+        ByteBuffer.allocate(Label.BYTES).putLong(label.high()).putLong(label.low()).array();
+    return extentCiphers.get(provider).decodeLabel(bytes);
+  }
+
+  public Label computeShareLabel(int provider, int generation, ItemId id) {
+    List<LabelCipher> ciphers = shareCiphers.computeIfAbsent(generation, this::createShareCiphers);
+    return toLabel(ciphers.get(provider).computeLabel(id));
+  }
+
+  public Label computeShareLabel(int provider, Extent extent, long slot) {
+    return computeShareLabel(
+        provider,
+        extent.getKeyGeneration(),
+        new ItemId(ItemId.KIND_DATA, shard, extent.getEpoch(), slot));
+  }
+
+  public PageCipher getPageCipher(Extent extent) {
+    return pageCiphers.computeIfAbsent(
+        new PageKeyId(extent.getKeyGeneration(), extent.getEpoch()),
+        id -> new PageCipher(getKeyring(), id.generation(), ItemId.KIND_DATA, shard, id.epoch()));
+  }
+
+  public ShareAuthenticator getAuthenticator(int provider, Extent extent) {
+    return authenticators.computeIfAbsent(
+        new MacKeyId(extent.getKeyGeneration(), extent.getEpoch(), provider),
+        id ->
+            new ShareAuthenticator(
+                getKeyring(), id.generation(), shard, id.epoch(), id.provider()));
+  }
+
+  /** Returns the generator of an extent that is open or has unused pads. */
+  public PadGenerator getPadGenerator(Extent extent) {
+    return padGenerators.computeIfAbsent(
+        extent.getNumber(),
+        _ ->
+            PadGenerator.unwrapSeed(
+                getKeyring(),
+                extent.getKeyGeneration(),
+                Objects.requireNonNull(extent.getWrappedSeed(), "pad seed")));
+  }
+
+  /** Writes {@code input} XOR the full-length pad of a slot in {@code extent} to {@code output}. */
+  public void applyPad(
+      Extent extent, int provider, long slot, int seedBytes, byte[] input, byte[] output) {
+    if (seedBytes == 0) {
+      getPadGenerator(extent).applyPad(provider, slot, input, output, 0);
+    } else {
+      byte[] seed = new byte[seedBytes];
+      getPadGenerator(extent).applyPad(provider, slot, new byte[seedBytes], seed, 0);
+      seededPads.applySeededPad(seed, input, output);
+    }
+  }
+
+  /** Returns an array that starts with the share in {@code stored}, which may hold a pad's seed. */
+  public byte[] expandShare(byte[] stored, int pageBytes) {
+    if (stored.length == pageBytes) {
+      return stored;
+    }
+    byte[] pad = new byte[pageBytes];
+    seededPads.applySeededPad(
+        Arrays.copyOf(stored, stored.length - ShareAuthenticator.MAC_BYTES),
+        new byte[pageBytes],
+        pad);
+    return pad;
+  }
+
+  /** Forgets the seeds that the directory has erased. */
+  public void forgetSpentSeeds(PageTable pages) {
+    padGenerators
+        .keySet()
+        .removeIf(
+            number -> {
+              Extent extent = pages.findExtent(number);
+              return extent == null || extent.getWrappedSeed() == null;
+            });
+  }
+
+  /** Forgets the ciphers of the generations that the keyring no longer has. */
+  public void forgetRetiredKeys() {
+    Set<Integer> generations = getKeyring().getGenerations();
+    shareCiphers.keySet().retainAll(generations);
+    pageCiphers.keySet().removeIf(id -> !generations.contains(id.generation()));
+    authenticators.keySet().removeIf(id -> !generations.contains(id.generation()));
+  }
+
+  private List<LabelCipher> createShareCiphers(int generation) {
+    Keyring keyring = keyringSource.get();
+    return IntStream.range(0, owners.length)
+        .mapToObj(provider -> LabelCipher.forShares(keyring, generation, provider))
+        .toList();
+  }
+
+  private static Label toLabel(byte[] bytes) {
+    var buffer = ByteBuffer.wrap(bytes);
+    return new Label(buffer.getLong(), buffer.getLong());
+  }
+}

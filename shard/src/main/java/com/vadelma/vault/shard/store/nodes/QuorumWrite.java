@@ -1,0 +1,106 @@
+package com.vadelma.vault.shard.store.nodes;
+
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.shard.core.LeaderContext;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one batch of shares to a replica set, and reports when a quorum has made it durable. */
+public final class QuorumWrite {
+  /** A node that stalled a write is avoided for this multiple of its latency after it answers. */
+  private static final int AVOIDANCE_MULTIPLE = 4;
+
+  private final int quorum;
+  private final List<StorageNode> unansweredNodes;
+  private final BooleanConsumer onComplete;
+  private final Consumer<StorageNode> onNodeFailed;
+  private int acknowledgementCount;
+  private int toleratedFailures;
+  private @Nullable Consumer<StorageNode> onStalledNodeAnswered;
+
+  private QuorumWrite(
+      int quorum,
+      List<StorageNode> replicas,
+      BooleanConsumer onComplete,
+      Consumer<StorageNode> onNodeFailed) {
+    this.quorum = quorum;
+    this.onComplete = onComplete;
+    this.onNodeFailed = onNodeFailed;
+    unansweredNodes = new ArrayList<>(replicas);
+    toleratedFailures = replicas.size() - quorum;
+  }
+
+  /**
+   * Sends {@code put} to each of {@code replicaIds}.
+   *
+   * @param onComplete called once, with whether the shares are durable
+   * @param onNodeFailed called for each node that may lack the shares, even after completion
+   */
+  public static QuorumWrite send(
+      StorageNodes nodes,
+      int[] replicaIds,
+      Request.Put put,
+      BooleanConsumer onComplete,
+      Consumer<StorageNode> onNodeFailed) {
+    List<StorageNode> replicas = nodes.findNodes(replicaIds);
+    int quorum = nodes.computeQuorum(replicaIds.length);
+    var write = new QuorumWrite(quorum, replicas, onComplete, onNodeFailed);
+    if (replicas.size() < quorum) {
+      onComplete.accept(false);
+      return write;
+    }
+    Label extent = put.extent();
+    replicas.forEach(node -> node.extentsBeingWritten.add(extent));
+    nodes.sendPut(
+        replicaIds,
+        put,
+        (node, response) -> {
+          node.extentsBeingWritten.remove(extent);
+          write.handleResponse(node, response);
+        });
+    return write;
+  }
+
+  /** Unless the write, sent at {@code sentNanos}, is durable, marks the awaited nodes as slow. */
+  public void markStalled(LeaderContext context, long sentNanos) {
+    if (acknowledgementCount < quorum && toleratedFailures >= 0 && onStalledNodeAnswered == null) {
+      unansweredNodes.forEach(node -> node.stalledPutCount++);
+      onStalledNodeAnswered =
+          node ->
+              context.schedule(
+                  AVOIDANCE_MULTIPLE * (context.nanoTime() - sentNanos),
+                  () -> node.stalledPutCount--);
+    }
+  }
+
+  private void handleResponse(StorageNode node, Response response) {
+    unansweredNodes.remove(node);
+    if (onStalledNodeAnswered != null) {
+      onStalledNodeAnswered.accept(node);
+    }
+    boolean done = response instanceof Response.Done;
+    if (done && !node.verified) {
+      node.deferredAcknowledgements.add(() -> countAnswer(node, node.verified));
+    } else {
+      countAnswer(node, done);
+    }
+  }
+
+  private void countAnswer(StorageNode node, boolean durable) {
+    if (durable) {
+      if (++acknowledgementCount == quorum) {
+        onComplete.accept(true);
+      }
+      return;
+    }
+    onNodeFailed.accept(node);
+    if (toleratedFailures-- == 0) {
+      onComplete.accept(false);
+    }
+  }
+}

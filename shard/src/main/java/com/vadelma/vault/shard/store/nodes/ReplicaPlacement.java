@@ -1,0 +1,129 @@
+package com.vadelma.vault.shard.store.nodes;
+
+import com.vadelma.vault.protocol.ShareCode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the nodes of an extent: different machines first, then healthy nodes.
+ *
+ * <p>A provider's nodes form a ring, and each shard takes consecutive nodes in its own arc. A round
+ * then reads from a few nodes however large the provider is, while all shards together load the
+ * nodes evenly. A copy that its node on the ring cannot take goes to a spare anywhere in the
+ * provider, as in repair, so that the node's neighbors do not fill up in turn.
+ */
+public final class ReplicaPlacement {
+  private ReplicaPlacement() {}
+
+  /**
+   * Returns a replica set from one operator's nodes, or an empty list if all nodes drain.
+   *
+   * @param ringPosition where on the ring the set starts, from 0 to 1
+   */
+  static List<StorageNode> chooseReplicas(
+      List<StorageNode> providerNodes,
+      double ringPosition,
+      ShareCode code,
+      RandomGenerator random) {
+    List<StorageNode> ring = createRing(providerNodes);
+    Collections.rotate(ring, -(int) (ringPosition * ring.size()));
+    if (ring.isEmpty()) {
+      return List.of();
+    }
+    StorageNode firstHealthy =
+        Collections.min(ring, Comparator.comparingInt(StorageNode::getWritePenalty));
+    ring.removeIf(node -> !node.member.operator().equals(firstHealthy.member.operator()));
+    int replicaCount = firstHealthy.member.kind().getReplicaCount(code.getDataPieceCount());
+    var replicas = new ArrayList<StorageNode>();
+    for (int count = 0; count < replicaCount; count++) {
+      streamEligibleNodes(ring, replicas, code)
+          .min(Comparator.comparing(node -> sharesMachine(node, replicas)))
+          .ifPresent(replicas::add);
+    }
+    for (int index = 0; index < replicas.size(); index++) {
+      // One healthy copy stays near the arc, where rounds read it together with other extents.
+      replaceIfUnhealthy(
+          replicas,
+          index,
+          replicas.contains(firstHealthy) ? List.of() : List.of(firstHealthy),
+          code,
+          random);
+      replaceIfUnhealthy(replicas, index, ring, code, random);
+    }
+    return replicas;
+  }
+
+  private static void replaceIfUnhealthy(
+      List<StorageNode> replicas,
+      int index,
+      List<StorageNode> candidates,
+      ShareCode code,
+      RandomGenerator random) {
+    if (replicas.get(index).getWritePenalty() > 0) {
+      StorageNode current = replicas.remove(index);
+      replicas.add(
+          index,
+          chooseSpare(candidates, replicas, code, random)
+              .filter(spare -> createPreference(replicas).compare(spare, current) < 0)
+              .orElse(current));
+    }
+  }
+
+  /** Orders the nodes that do not drain: the first of each machine, then the second, and so on. */
+  private static List<StorageNode> createRing(List<StorageNode> providerNodes) {
+    var nodeCountsByMachine = new HashMap<String, Integer>();
+    var ranks = new HashMap<StorageNode, Integer>();
+    var ring = new ArrayList<>(providerNodes);
+    ring.removeIf(node -> node.member.draining());
+    for (StorageNode node : ring) {
+      ranks.put(node, nodeCountsByMachine.merge(node.member.machine(), 1, Integer::sum));
+    }
+    ring.sort(Comparator.comparing(ranks::get));
+    return ring;
+  }
+
+  /**
+   * Draws two of the best {@code candidates} to join {@code replicas}, and returns the one with
+   * more spare bytes. Always taking the emptiest node would send every shard to the same one.
+   */
+  public static Optional<StorageNode> chooseSpare(
+      List<StorageNode> candidates,
+      List<StorageNode> replicas,
+      ShareCode code,
+      RandomGenerator random) {
+    var ranked = new ArrayList<>(streamEligibleNodes(candidates, replicas, code).toList());
+    Collections.shuffle(ranked, random);
+    Comparator<StorageNode> preference = createPreference(replicas);
+    ranked.sort(preference);
+    return ranked.stream()
+        .limit(2)
+        .filter(node -> preference.compare(node, ranked.getFirst()) == 0)
+        .max(Comparator.comparingLong(StorageNode::getSpareBytes));
+  }
+
+  private static Stream<StorageNode> streamEligibleNodes(
+      List<StorageNode> candidates, List<StorageNode> replicas, ShareCode code) {
+    return candidates.stream()
+        .filter(node -> !node.member.draining())
+        .filter(
+            node ->
+                replicas.stream()
+                    .allMatch(replica -> code.canShareExtent(replica.getId(), node.getId())));
+  }
+
+  private static Comparator<StorageNode> createPreference(List<StorageNode> replicas) {
+    return Comparator.comparing((StorageNode node) -> sharesMachine(node, replicas))
+        .thenComparingInt(StorageNode::getWritePenalty);
+  }
+
+  private static boolean sharesMachine(StorageNode node, List<StorageNode> replicas) {
+    return replicas.stream()
+        .anyMatch(replica -> replica.member.machine().equals(node.member.machine()));
+  }
+}

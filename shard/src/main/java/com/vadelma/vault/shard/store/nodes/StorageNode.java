@@ -1,0 +1,171 @@
+package com.vadelma.vault.shard.store.nodes;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Response;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one leader has observed of one storage node. {@link StorageNodes} keeps it up to date. */
+public final class StorageNode {
+  StorageMember member;
+
+  /** All nodes of the provider, this one included. */
+  List<StorageNode> providerNodes = List.of();
+
+  boolean reachable = true;
+  boolean probing;
+  int outstandingRequests;
+  long lastReplyNanos;
+  long lastProbeNanos;
+
+  /** Whether the node rejected a recent write. It is tried again after a delay. */
+  boolean rejectingWrites;
+
+  /** When the first of the puts was sent that have all failed without a reply; null if none. */
+  @Nullable Long putsLostSinceNanos;
+
+  /**
+   * Whether puts were lost for seconds, and the node has not shown since that its write queue
+   * moves. Each round that fails at its provider leaves useless shares at the other three.
+   */
+  boolean hasHungWrites;
+
+  /** Whether the node returned a forged share or listing. Reads then prefer its peers. */
+  boolean suspect;
+
+  /** Since when the node has not replied; meaningless while no request is outstanding. */
+  long awaitedSinceNanos;
+
+  /** What the node reported with its latest reply; null before the first. */
+  Response.@Nullable NodeState state;
+
+  /** Whether the leader has compared this incarnation's extents with the directory. */
+  boolean verified;
+
+  /** The write acknowledgements that count only once the node is verified. */
+  final List<Runnable> deferredAcknowledgements = new ArrayList<>();
+
+  /** The puts for which the node holds up a quorum, or did so recently. */
+  int stalledPutCount;
+
+  /** The extent of each unanswered put. */
+  final List<Label> extentsBeingWritten = new ArrayList<>();
+
+  StorageNode(StorageMember member, long nowNanos) {
+    this.member = member;
+    lastReplyNanos = nowNanos;
+    lastProbeNanos = nowNanos;
+  }
+
+  public StorageMember getMember() {
+    return member;
+  }
+
+  public boolean isReachable() {
+    return reachable;
+  }
+
+  public long getLastReplyNanos() {
+    return lastReplyNanos;
+  }
+
+  public boolean isVerified() {
+    return verified;
+  }
+
+  /** Records that this incarnation's extents have been compared with the directory. */
+  public void markVerified() {
+    verified = true;
+  }
+
+  public boolean isSuspect() {
+    return suspect;
+  }
+
+  public void markSuspect() {
+    suspect = true;
+  }
+
+  /** Returns the extent of each unanswered put. */
+  public List<Label> getExtentsBeingWritten() {
+    return Collections.unmodifiableList(extentsBeingWritten);
+  }
+
+  /**
+   * Counts the acknowledgements that waited for a listing; as failures unless it verified the node.
+   */
+  public void countDeferredAcknowledgements() {
+    var deferred = List.copyOf(deferredAcknowledgements);
+    deferredAcknowledgements.clear();
+    deferred.forEach(Runnable::run);
+  }
+
+  public int getId() {
+    return member.id();
+  }
+
+  public int getProvider() {
+    return member.provider();
+  }
+
+  public boolean isLowOnSpace() {
+    return state != null && state.lowSpace();
+  }
+
+  /**
+   * Returns the reported size, at most that of all peers together: they hold a copy of each share.
+   */
+  public long getUsedBytes() {
+    long reportedBytes = getReportedUsedBytes();
+    long boundedBytes = 0;
+    for (int index = 0; index < providerNodes.size() && boundedBytes < reportedBytes; index++) {
+      StorageNode peer = providerNodes.get(index);
+      if (!peer.equals(this)) {
+        boundedBytes += Math.min(reportedBytes - boundedBytes, peer.getReportedUsedBytes());
+      }
+    }
+    return boundedBytes;
+  }
+
+  private long getReportedUsedBytes() {
+    return state == null ? 0 : Math.max(0, state.usedBytes());
+  }
+
+  public long getSpareBytes() {
+    return state == null ? 0 : Math.max(0, state.spareBytes());
+  }
+
+  /** Returns whether requests have been outstanding, without any reply, since {@code nanos}. */
+  boolean isSilentSince(long nanos) {
+    return outstandingRequests > 0 && awaitedSinceNanos - nanos <= 0;
+  }
+
+  public boolean acceptsWrites() {
+    return reachable && !rejectingWrites && !hasHungWrites;
+  }
+
+  boolean isSlow() {
+    return stalledPutCount > 0;
+  }
+
+  /** Ranks the node as a target for new shares; lower is better. */
+  public int getWritePenalty() {
+    return 2 * getLastingWritePenalty() + (isSlow() ? 1 : 0);
+  }
+
+  /** Like {@link #getWritePenalty}, without slowness, which may end at any moment. */
+  int getLastingWritePenalty() {
+    if (!acceptsWrites()) {
+      return 2;
+    }
+    return isLowOnSpace() ? 1 : 0;
+  }
+
+  /** Ranks the node as a source of shares; lower is better. A paused node's requests pile up. */
+  int getReadPenalty() {
+    return outstandingRequests + (suspect ? 1 << 16 : 0) + (reachable ? 0 : 1 << 24);
+  }
+}

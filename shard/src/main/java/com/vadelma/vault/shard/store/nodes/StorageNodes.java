@@ -1,0 +1,367 @@
+package com.vadelma.vault.shard.store.nodes;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.crypto.ShareAuthenticator;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.ShareCode;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.ProviderHealth;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a leader's requests to storage nodes, and derives their health from the answers. */
+public final class StorageNodes implements ProviderHealth {
+  public static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(1200);
+  private static final long IDLE_PROBE_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long UNREACHABLE_PROBE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long REJECTION_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  private static final long HUNG_WRITES_NANOS = MILLISECONDS.toNanos(3000);
+  private static final int MAX_IDLE_PROBES_PER_TICK = 2;
+  private static final int BARRIER_PROBE_NODES = 2;
+
+  /** Unlike a probe, a listing is answered only after the puts that arrived before it. */
+  private static final Request WRITE_QUEUE_PROBE = new Request.ListLabels(new Label(0, 0));
+
+  private final LeaderContext context;
+  private final int shardCount;
+  private final Supplier<Membership> membershipSource;
+  private final StorageTransport transport;
+  private final ShareCode code;
+  private final PutForwarder forwarder;
+  private final Int2ObjectMap<StorageNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
+  private List<List<StorageNode>> nodesByProvider = List.of();
+  private @Nullable Membership membership;
+  private Consumer<StorageNode> restartListener = _ -> {};
+  private long overdueTicket;
+
+  // Summaries of the nodes' health, recomputed when it changes.
+  private List<Integer> unreachableProviders = List.of();
+  private boolean writable;
+  private boolean spaceLow;
+
+  public StorageNodes(
+      LeaderContext context,
+      int shardCount,
+      Supplier<Membership> membershipSource,
+      StorageTransport transport) {
+    this.context = context;
+    this.shardCount = shardCount;
+    this.membershipSource = membershipSource;
+    this.transport = transport;
+    code = ShareCode.of(context.settings.dataPieces());
+    forwarder = new PutForwarder(context, this);
+    refreshMembership();
+  }
+
+  /** Returns the code that spreads a share over the nodes of its provider. */
+  public ShareCode getCode() {
+    return code;
+  }
+
+  /** Returns whether {@code stored} has the length of a piece of a share or of a pad's seed. */
+  boolean hasShareLength(byte[] stored) {
+    return stored.length == code.getPieceBytes(context.settings.pageBytes())
+        || stored.length == code.getPieceBytes(getPadItemBytes());
+  }
+
+  /** Returns the size of what a provider stores of a pad, with its MAC. */
+  public int getPadItemBytes() {
+    return context.settings.padSeedBytes() > 0
+        ? context.settings.padSeedBytes() + ShareAuthenticator.MAC_BYTES
+        : context.settings.pageBytes();
+  }
+
+  /** Returns how many of {@code replicaCount} nodes make a share durable. */
+  public int computeQuorum(int replicaCount) {
+    int dataPieceCount = code.getDataPieceCount();
+    return dataPieceCount > 1 ? dataPieceCount + 1 : replicaCount / 2 + 1;
+  }
+
+  /** Sets who is told when a node replies with an incarnation that is new to this leader. */
+  public void setRestartListener(Consumer<StorageNode> listener) {
+    restartListener = listener;
+  }
+
+  /** Returns the node, or null if it has left the cluster. */
+  public @Nullable StorageNode findNode(int id) {
+    return nodes.get(id);
+  }
+
+  /** Returns those of {@code ids} that are still members. */
+  public List<StorageNode> findNodes(int[] ids) {
+    var found = new ArrayList<StorageNode>(ids.length);
+    for (int id : ids) {
+      StorageNode node = nodes.get(id);
+      if (node != null) {
+        found.add(node);
+      }
+    }
+    return found;
+  }
+
+  public Collection<StorageNode> getNodes() {
+    return nodes.values();
+  }
+
+  public List<StorageNode> getNodes(int provider) {
+    return nodesByProvider.get(provider);
+  }
+
+  /** Returns the nodes of {@code provider} for a new extent of this shard. */
+  public List<StorageNode> chooseReplicas(int provider) {
+    double ringPosition = (context.shard + context.random.nextDouble()) / shardCount;
+    return ReplicaPlacement.chooseReplicas(getNodes(provider), ringPosition, code, context.random);
+  }
+
+  /**
+   * Returns whether a new extent would have fewer unreachable or full nodes than {@code replicas}.
+   */
+  public boolean hasHealthierReplicas(int provider, List<StorageNode> replicas) {
+    int penalty = sumLastingPenalties(replicas);
+    return penalty > 0 && sumLastingPenalties(chooseReplicas(provider)) < penalty;
+  }
+
+  private static int sumLastingPenalties(List<StorageNode> replicas) {
+    return replicas.stream().mapToInt(StorageNode::getLastingWritePenalty).sum();
+  }
+
+  /**
+   * Returns whether writes to {@code replicas} wait for a slow node, and a new extent's would not.
+   */
+  public boolean hasFasterReplicas(int provider, List<StorageNode> replicas) {
+    return !hasFastQuorum(replicas) && hasFastQuorum(chooseReplicas(provider));
+  }
+
+  /** Returns whether the membership gives {@code provider} more nodes than a replica set takes. */
+  public boolean hasSpareNode(int provider) {
+    List<StorageNode> eligible =
+        getNodes(provider).stream().filter(node -> !node.member.draining()).toList();
+    return !eligible.isEmpty() && eligible.size() > getReplicaCount(eligible.getFirst());
+  }
+
+  private int getReplicaCount(StorageNode node) {
+    return node.member.kind().getReplicaCount(context.settings.dataPieces());
+  }
+
+  public boolean hasFastQuorum(List<StorageNode> replicas) {
+    return replicas.stream().filter(node -> node.acceptsWrites() && !node.isSlow()).count()
+        >= computeQuorum(replicas.size());
+  }
+
+  @Override
+  public List<Integer> getUnreachableProviders() {
+    return unreachableProviders;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return writable;
+  }
+
+  @Override
+  public boolean isSpaceLow() {
+    return spaceLow;
+  }
+
+  /** Calls {@code callback} once with the answer of each member among {@code replicaIds}. */
+  void sendPut(int[] replicaIds, Request.Put put, BiConsumer<StorageNode, Response> callback) {
+    if (context.settings.forwardWrites() == 1 && replicaIds.length > 1) {
+      forwarder.sendPut(findNodes(replicaIds), put, computeQuorum(replicaIds.length), callback);
+      return;
+    }
+    for (int row = 0; row < replicaIds.length; row++) {
+      StorageNode node = findNode(replicaIds[row]);
+      if (node != null) {
+        byte[] pieces = code.encodePieces(put.shares(), put.labels().size(), row);
+        send(
+            node,
+            new Request.Put(put.owner(), put.extent(), put.labels(), pieces),
+            response -> callback.accept(node, response));
+      }
+    }
+  }
+
+  public void send(StorageNode node, Request request, Consumer<Response> callback) {
+    send(node, request, REQUEST_TIMEOUT_NANOS, callback);
+  }
+
+  public void send(
+      StorageNode node, Request request, long timeoutNanos, Consumer<Response> callback) {
+    long ticket = context.barrier.getLastTicket();
+    long sentNanos = context.nanoTime();
+    if (node.outstandingRequests++ == 0) {
+      node.awaitedSinceNanos = sentNanos;
+    }
+    Consumer<Response> handler =
+        response -> {
+          node.outstandingRequests--;
+          if (response instanceof Response.Reply reply) {
+            context.barrier.onProviderReplied(node.getProvider(), ticket);
+            recordReply(node, request, reply);
+          } else if (node.reachable && node.lastReplyNanos - sentNanos <= 0) {
+            node.reachable = false;
+            summarizeHealth();
+          }
+          if (isPut(request)) {
+            recordPutOutcome(node, response instanceof Response.Reply, sentNanos);
+          }
+          callback.accept(response);
+        };
+    transport.send(
+        node.member,
+        request,
+        timeoutNanos,
+        response -> context.execute(() -> handler.accept(response)));
+  }
+
+  private static boolean isPut(Request request) {
+    return request instanceof Request.Put || request instanceof Request.PutHeader;
+  }
+
+  private void recordPutOutcome(StorageNode node, boolean hasReplied, long sentNanos) {
+    long lostSinceNanos = Objects.requireNonNullElse(node.putsLostSinceNanos, sentNanos);
+    node.putsLostSinceNanos = hasReplied ? null : lostSinceNanos;
+    setHungWrites(node, !hasReplied && context.nanoTime() - lostSinceNanos > HUNG_WRITES_NANOS);
+  }
+
+  private void setHungWrites(StorageNode node, boolean hasHungWrites) {
+    if (node.hasHungWrites != hasHungWrites) {
+      node.hasHungWrites = hasHungWrites;
+      summarizeHealth();
+    }
+  }
+
+  private void recordReply(StorageNode node, Request request, Response.Reply reply) {
+    node.lastReplyNanos = context.nanoTime();
+    node.awaitedSinceNanos = node.lastReplyNanos;
+    boolean hasSpaceChanged = node.isLowOnSpace() != reply.state().lowSpace();
+    boolean isNewIncarnation =
+        node.state == null || node.state.incarnation() != reply.state().incarnation();
+    node.state = reply.state();
+    boolean rejected =
+        reply instanceof Response.Rejected && isPut(request) && !node.rejectingWrites;
+    if (rejected) {
+      node.rejectingWrites = true;
+      context.schedule(
+          REJECTION_BACKOFF_NANOS,
+          () -> {
+            node.rejectingWrites = false;
+            summarizeHealth();
+          });
+    }
+    if (rejected || !node.reachable || hasSpaceChanged) {
+      node.reachable = true;
+      summarizeHealth();
+    }
+    if (isNewIncarnation) {
+      node.verified = false;
+      restartListener.accept(node);
+    }
+  }
+
+  @Override
+  public void probeProviders() {
+    for (List<StorageNode> providerNodes : nodesByProvider) {
+      providerNodes.stream()
+          .sorted(Comparator.comparingInt(StorageNode::getReadPenalty))
+          .limit(BARRIER_PROBE_NODES)
+          .forEach(node -> send(node, new Request.Probe(), _ -> {}));
+    }
+  }
+
+  /** Probes idle and unreachable nodes, and all nodes of a provider that holds up the barrier. */
+  public void probeSilentNodes() {
+    long now = context.nanoTime();
+    for (StorageNode node : nodes.values()) {
+      boolean due =
+          (node.reachable && !node.hasHungWrites)
+              ? !context.barrier.hasContacted(node.getProvider(), overdueTicket)
+              : now - node.lastProbeNanos > UNREACHABLE_PROBE_NANOS;
+      if (due && !node.probing) {
+        probeNode(node);
+      }
+    }
+    nodes.values().stream()
+        .filter(
+            node -> node.reachable && !node.probing && now - node.lastReplyNanos > IDLE_PROBE_NANOS)
+        .sorted(Comparator.comparingLong(node -> node.lastReplyNanos - now))
+        .limit(MAX_IDLE_PROBES_PER_TICK)
+        .forEach(this::probeNode);
+    overdueTicket = context.barrier.getRoundTicket();
+  }
+
+  private void probeNode(StorageNode node) {
+    node.probing = true;
+    node.lastProbeNanos = context.nanoTime();
+    boolean checksWriteQueue = node.hasHungWrites && node.reachable;
+    send(
+        node,
+        checksWriteQueue ? WRITE_QUEUE_PROBE : new Request.Probe(),
+        response -> {
+          node.probing = false;
+          if (checksWriteQueue && response instanceof Response.Reply) {
+            setHungWrites(node, false);
+          }
+        });
+  }
+
+  public void refreshMembership() {
+    Membership current = membershipSource.get();
+    if (current.equals(membership)) {
+      return;
+    }
+    membership = current;
+    for (StorageMember member : current.nodes()) {
+      nodes.computeIfAbsent(member.id(), _ -> new StorageNode(member, context.nanoTime())).member =
+          member;
+    }
+    nodes.values().removeIf(node -> !current.nodes().contains(node.member));
+    nodesByProvider =
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .mapToObj(
+                provider ->
+                    nodes.values().stream().filter(node -> node.getProvider() == provider).toList())
+            .toList();
+    nodes.values().forEach(node -> node.providerNodes = getNodes(node.getProvider()));
+    summarizeHealth();
+  }
+
+  private void summarizeHealth() {
+    unreachableProviders =
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .filter(provider -> getNodes(provider).stream().noneMatch(node -> node.reachable))
+            .boxed()
+            .toList();
+    writable = hasQuorumsOf(StorageNode::acceptsWrites);
+    spaceLow = !hasQuorumsOf(node -> !node.isLowOnSpace() && (node.reachable || !writable));
+  }
+
+  private boolean hasQuorumsOf(Predicate<StorageNode> condition) {
+    for (List<StorageNode> providerNodes : nodesByProvider) {
+      List<StorageNode> eligible =
+          providerNodes.stream().filter(node -> !node.member.draining()).filter(condition).toList();
+      if (eligible.isEmpty()
+          || eligible.size() < computeQuorum(getReplicaCount(eligible.getFirst()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,2 @@
+/** Sends requests to storage nodes, tracks their health and chooses replica sets. */
+package com.vadelma.vault.shard.store.nodes;

@@ -1,0 +1,250 @@
+package com.vadelma.vault.shard.store.pages;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.PageCipher;
+import com.vadelma.vault.crypto.ShareAuthenticator;
+import com.vadelma.vault.crypto.XorShares;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.core.HedgeDelay;
+import com.vadelma.vault.shard.core.Invariants;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.store.extents.Inventory;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.nodes.HedgedRead;
+import com.vadelma.vault.shard.store.nodes.HedgedRead.ShareRead;
+import com.vadelma.vault.shard.store.nodes.StorageNode;
+import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds pages from the shares of all four providers and authenticates them.
+ *
+ * <p>Each share is verified, reported as failed and requested again by itself. If a retry waited
+ * for the page's other shares, or repeated them, it would show which reads were staggered.
+ */
+public final class PageReader {
+  /**
+   * Each holds up to three shares, 28 MB in all at the default page size. Beyond this the oldest is
+   * dropped, and its retry asks all four providers.
+   */
+  private static final int MAX_FAILED_READS = 2048;
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final ShardKeys keys;
+  private final Inventory inventory;
+  private final Comparator<Label> labelOrder;
+  private final List<HedgeDelay> hedgeDelays =
+      Stream.generate(HedgeDelay::new).limit(Membership.PROVIDER_COUNT).toList();
+
+  /** The reads with a share that is deferred or in flight. */
+  private final Long2ObjectMap<PageRead> activeReads = new Long2ObjectOpenHashMap<>();
+
+  /** The reads that lack only failed shares, oldest first. */
+  private final Long2ObjectLinkedOpenHashMap<PageRead> failedReads =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  public interface Listener {
+    void onPageOpened(long slot, byte[] plaintext);
+
+    /**
+     * Called for each share that fails, even while the page's other shares are pending.
+     *
+     * @param damaged tells a missing or forged share from nodes that did not reply
+     */
+    void onPageFailed(long slot, boolean damaged);
+  }
+
+  /** DEFERRED -> REQUESTED -> RECEIVED or FAILED, and FAILED -> REQUESTED on a retry. */
+  private enum ShareState implements Invariants.State<ShareState> {
+    DEFERRED,
+    REQUESTED,
+    RECEIVED,
+    FAILED;
+
+    @Override
+    public boolean canPrecede(ShareState next) {
+      return switch (this) {
+        case DEFERRED, FAILED -> next == REQUESTED;
+        case REQUESTED -> next == RECEIVED || next == FAILED;
+        case RECEIVED -> false;
+      };
+    }
+  }
+
+  PageReader(
+      LeaderContext context,
+      StorageNodes nodes,
+      ShardKeys keys,
+      Inventory inventory,
+      Comparator<Label> labelOrder) {
+    this.labelOrder = labelOrder;
+    this.context = context;
+    this.nodes = nodes;
+    this.keys = keys;
+    this.inventory = inventory;
+  }
+
+  public int getPagesInFlight() {
+    return activeReads.size();
+  }
+
+  /**
+   * Reads the shares of {@code slots} at one provider. Call it once for each provider of a page, in
+   * any rounds.
+   */
+  public void readShares(int provider, LongCollection slots, Listener listener) {
+    var shares = new ArrayList<ShareRead>(slots.size());
+    for (long slot : slots) {
+      PageRead read =
+          activeReads.computeIfAbsent(slot, _ -> new PageRead(slot, listener, ShareState.DEFERRED));
+      if (read.states[provider] == ShareState.DEFERRED) {
+        shares.add(read.requestShare(provider));
+      }
+    }
+    sendShareReads(provider, shares, 0);
+  }
+
+  /**
+   * Reads the failed shares of {@code slots}; all shares of a page without a retained read count as
+   * failed. The batches are so large that the usual delay would hedge them all.
+   */
+  public void rereadPages(LongCollection slots, Listener listener) {
+    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+      rereadShares(provider, slots, listener);
+    }
+  }
+
+  private void rereadShares(int provider, LongCollection slots, Listener listener) {
+    var shares = new ArrayList<ShareRead>(slots.size());
+    for (long slot : slots) {
+      PageRead read = activeReads.computeIfAbsent(slot, _ -> resumeRead(slot, listener));
+      if (read.states[provider] == ShareState.FAILED) {
+        shares.add(read.requestShare(provider));
+      }
+    }
+    sendShareReads(provider, shares, HedgeDelay.MAX_NANOS);
+  }
+
+  private PageRead resumeRead(long slot, Listener listener) {
+    PageRead retained = failedReads.remove(slot);
+    return retained != null ? retained : new PageRead(slot, listener, ShareState.FAILED);
+  }
+
+  private void sendShareReads(int provider, List<ShareRead> shares, long minHedgeNanos) {
+    if (shares.isEmpty()) {
+      return;
+    }
+    long startNanos = context.nanoTime();
+    Runnable recordLatency =
+        () -> {
+          long latencyNanos = context.nanoTime() - startNanos;
+          hedgeDelays.get(provider).recordLatency(latencyNanos);
+          context.metrics.recordProviderLatency(provider, false, latencyNanos);
+        };
+
+    new HedgedRead(context, nodes, shares, recordLatency)
+        .start(labelOrder, Math.max(minHedgeNanos, hedgeDelays.get(provider).getNanos()));
+  }
+
+  private final class PageRead {
+    private final long slot;
+    private final Listener listener;
+
+    /** Taken at the start: a dead page's extent may be released while its shares are in flight. */
+    private final PageCipher cipher;
+
+    private final ShareState[] states = new ShareState[Slots.SHARE_COUNT];
+    private final byte[][] shares = new byte[Slots.SHARE_COUNT][];
+
+    PageRead(long slot, Listener listener, ShareState initialState) {
+      this.slot = slot;
+      this.listener = listener;
+      Arrays.fill(states, initialState);
+      context.addCount(ShardMetrics.Counter.PAGES_READ, 1);
+      cipher = keys.getPageCipher(context.pages.getExtentOf(slot));
+    }
+
+    ShareRead requestShare(int provider) {
+      enterState(provider, ShareState.REQUESTED);
+      long shareSlot = context.pages.getShareSlot(slot, provider);
+      Extent extent = context.pages.getExtentOf(shareSlot);
+      ShareAuthenticator authenticator = keys.getAuthenticator(provider, extent);
+      return new ShareRead(
+          keys.computeShareLabel(provider, extent, shareSlot),
+          nodes.findNodes(extent.getReplicas(provider))) {
+        @Override
+        protected boolean isAuthentic(byte[] share) {
+          return authenticator.isAuthentic(shareSlot, share);
+        }
+
+        @Override
+        protected void onCopyMissing(StorageNode node) {
+          if (extent.getState() != Extent.State.RELEASED
+              && !inventory.isIncomplete(extent.getNumber(), node.getId())) {
+            context.metrics.recordBadShare(node.getMember().name());
+          }
+        }
+
+        @Override
+        protected void onAnswer(byte @Nullable [] share, boolean damaged) {
+          addShare(provider, share, damaged);
+        }
+      };
+    }
+
+    private void addShare(int provider, byte @Nullable [] share, boolean damaged) {
+      if (share == null) {
+        enterState(provider, ShareState.FAILED);
+        listener.onPageFailed(slot, damaged);
+      } else {
+        enterState(provider, ShareState.RECEIVED);
+        shares[provider] = keys.expandShare(share, context.settings.pageBytes());
+      }
+      if (hasShareIn(ShareState.DEFERRED) || hasShareIn(ShareState.REQUESTED)) {
+        return;
+      }
+      activeReads.remove(slot);
+      if (hasShareIn(ShareState.FAILED)) {
+        failedReads.put(slot, this);
+        if (failedReads.size() > MAX_FAILED_READS) {
+          failedReads.removeFirst();
+        }
+      } else {
+        openPage();
+      }
+    }
+
+    private void enterState(int provider, ShareState next) {
+      states[provider] = Invariants.checkTransition("the read of a share", states[provider], next);
+    }
+
+    private boolean hasShareIn(ShareState state) {
+      return Arrays.asList(states).contains(state);
+    }
+
+    private void openPage() {
+      int length = context.settings.pageBytes() - ShareAuthenticator.MAC_BYTES;
+      byte[] plaintext =
+          cipher.openPage(
+              slot, XorShares.combineShares(shares[0], shares[1], shares[2], shares[3], length));
+      if (plaintext == null) {
+        listener.onPageFailed(slot, true);
+      } else {
+        listener.onPageOpened(slot, plaintext);
+      }
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package com.vadelma.vault.shard.store.pages;
+
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.Snapshot;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
+import com.vadelma.vault.shard.api.ShardStatus.NodeStatus;
+import com.vadelma.vault.shard.core.DirectoryBackup;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.core.ProviderHealth;
+import com.vadelma.vault.shard.store.backup.BackupContext;
+import com.vadelma.vault.shard.store.backup.BackupPadPool;
+import com.vadelma.vault.shard.store.backup.BackupTail;
+import com.vadelma.vault.shard.store.backup.BackupWriter;
+import com.vadelma.vault.shard.store.extents.CopyChecker;
+import com.vadelma.vault.shard.store.extents.ExtentAllocator;
+import com.vadelma.vault.shard.store.extents.ExtentDeleter;
+import com.vadelma.vault.shard.store.extents.Inventory;
+import com.vadelma.vault.shard.store.extents.OrphanCollector;
+import com.vadelma.vault.shard.store.extents.PadPool;
+import com.vadelma.vault.shard.store.extents.Repairer;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the parts of one leader that talk to providers, and runs their background work. */
+public final class PageStore {
+  /** Creates the parts that hide which shares form a page, and why a page is read. */
+  public interface Factory extends BackupPadPool.Factory {
+    default PadPool createPadPool(LeaderContext context, Inventory inventory) {
+      return new PadPool(context, inventory);
+    }
+
+    default UnreadPages createUnreadPages(LeaderContext context, Proposer proposer) {
+      return new UnreadPages(context, proposer);
+    }
+
+    /** Returns the order of the labels in each request, which must not depend on their slots. */
+    default Comparator<Label> getLabelOrder() {
+      return Comparator.naturalOrder();
+    }
+  }
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final ShardKeys keys;
+  private final Inventory inventory;
+  private final BackupWriter backup;
+  private final PadPool padPool;
+  private final ExtentAllocator allocator;
+  private final RoundCommitter committer;
+  private final CopyChecker copyChecker;
+  private final Repairer repairer;
+  private final UnreadPages unreadPages;
+  private final PageReader reader;
+  private final PageWriter writer;
+  private final Sweeper sweeper;
+
+  /**
+   * Creates the store of one leader.
+   *
+   * @param snapshots freezes the directory for the backup
+   * @param deferredPages gives the pages of which a later round will read a share
+   */
+  public PageStore(
+      LeaderContext context,
+      StoreEnvironment environment,
+      Factory factory,
+      Proposer proposer,
+      BackupTail backupTail,
+      Supplier<Snapshot> snapshots,
+      Supplier<LongStream> deferredPages) {
+    this.context = context;
+    nodes =
+        new StorageNodes(
+            context, environment.shardCount(), environment.membership(), environment.transport());
+    keys = new ShardKeys(context.shard, environment.keyring());
+    inventory = new Inventory(context, nodes, keys, proposer, backupTail::isBeyondPosition);
+    backup =
+        new BackupWriter(
+            new BackupContext(
+                context,
+                nodes,
+                keys,
+                backupTail,
+                snapshots,
+                environment.backgroundExecutor(),
+                factory),
+            inventory,
+            proposer);
+    padPool = factory.createPadPool(context, inventory);
+    allocator =
+        new ExtentAllocator(context, nodes, keys, inventory, proposer, environment.secureRandom());
+    committer = new RoundCommitter(context, nodes, inventory, padPool, proposer);
+    unreadPages = factory.createUnreadPages(context, proposer);
+    reader = new PageReader(context, nodes, keys, inventory, factory.getLabelOrder());
+    var shareWriter =
+        new ShareWriter(
+            context, nodes, keys, inventory, padPool, committer, factory.getLabelOrder());
+    var deleter = new ExtentDeleter(context, nodes, keys, backup);
+    writer = new PageWriter(context, nodes, allocator, deleter, padPool, committer, shareWriter);
+    sweeper =
+        new Sweeper(
+            context,
+            nodes,
+            keys,
+            proposer,
+            padPool,
+            unreadPages,
+            deferredPages,
+            deleter::onExtentReleased);
+    copyChecker = new CopyChecker(context, nodes, keys, inventory);
+    repairer = new Repairer(context, nodes, keys, copyChecker, proposer, sweeper::markForged);
+    inventory.addListener(copyChecker::onNodeListed);
+    inventory.addListener((node, _) -> repairer.onNodeListed(node));
+    inventory.addListener(
+        new OrphanCollector(context, nodes, keys, repairer, backup)::deleteOrphans);
+    nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));
+  }
+
+  public ProviderHealth getProviders() {
+    return nodes;
+  }
+
+  public DirectoryBackup getBackup() {
+    return backup;
+  }
+
+  public UnreadPages getUnreadPages() {
+    return unreadPages;
+  }
+
+  public PageReader getReader() {
+    return reader;
+  }
+
+  public PageWriter getWriter() {
+    return writer;
+  }
+
+  public Sweeper getSweeper() {
+    return sweeper;
+  }
+
+  /** Lists the unchecked nodes, and returns whether the leader may begin to serve. */
+  public boolean checkProviders() {
+    inventory.listUnverifiedNodes();
+    return inventory.hasCheckedProviders() && keys.canOpenAll(context.pages.getExtents());
+  }
+
+  /** Returns whether a node holds an extent that is newer than the directory. */
+  public boolean hasFoundUnknownExtent() {
+    return inventory.hasFoundUnknownExtent();
+  }
+
+  /** Returns whether such an extent shows that the directory is old, not this leader deposed. */
+  public boolean isRecoveryRequired() {
+    return inventory.isRecoveryRequired();
+  }
+
+  /** Call once {@link #checkProviders} succeeds. */
+  public void loadPads() {
+    padPool.updateTargetSize(sweeper.getAllowedPages());
+    padPool.loadPads();
+  }
+
+  public void startBackup() {
+    backup.start();
+  }
+
+  public void startPeriodicListings() {
+    context.runPeriodically(Inventory.LISTING_PERIOD_NANOS, inventory::listNodes);
+  }
+
+  /** Returns whether rounds can be written and backed up. */
+  public boolean isReady() {
+    return padPool.getAvailablePages() > 0 && !backup.isInterrupted();
+  }
+
+  public void onLogEntryApplied(LogEntry entry) {
+    backup.onEntryApplied(entry);
+  }
+
+  public void refreshMembership() {
+    nodes.refreshMembership();
+  }
+
+  public void probeSilentNodes() {
+    nodes.probeSilentNodes();
+  }
+
+  public void forgetRetiredKeys() {
+    keys.forgetRetiredKeys();
+  }
+
+  /** Handles the rounds that wait for slow nodes, and opens the extents for the next ones. */
+  public void prepareWrites() {
+    committer.bypassStalledRounds(allocator);
+    long allowedPages = sweeper.getAllowedPages();
+    if (nodes.isSpaceLow()) {
+      // The pages written until the leader's next tick could exceed a small node's reserve.
+      sweeper.releaseExtents();
+    }
+    padPool.updateTargetSize(allowedPages);
+    allocator.openExtents(allowedPages);
+    committer.proposePagesOfLateRounds(backup);
+  }
+
+  /** Lists the unchecked nodes, updates the space budget and releases the swept extents. */
+  public void maintainSpace(boolean hasRecentRequest) {
+    inventory.listUnverifiedNodes();
+    sweeper.updateBudget(hasRecentRequest);
+    sweeper.releaseExtents();
+  }
+
+  /** Starts repairs, and closes the extents that must be swept soon or are badly placed. */
+  public void maintainExtents() {
+    keys.forgetSpentSeeds(context.pages);
+    repairer.startRepairs();
+    sweeper.findUrgentExtents();
+    allocator.abandonExtents(sweeper.getLastUrgentExtent());
+  }
+
+  /** Returns the leader's status, given the two values that this store cannot know. */
+  public LeaderStatus getStatus(@Nullable RefusalCause refusalCause, int relocationPoolSize) {
+    Int2IntMap extentCounts = inventory.countExtentsByNode();
+    List<NodeStatus> nodeStatuses =
+        nodes.getNodes().stream()
+            .map(
+                node ->
+                    new NodeStatus(
+                        node.getMember().name(),
+                        node.isReachable() && node.isVerified(),
+                        node.isLowOnSpace(),
+                        extentCounts.get(node.getId()) + backup.countExtentsOn(node)))
+            .toList();
+    return new LeaderStatus(
+        refusalCause,
+        nodes.getUnreachableProviders(),
+        padPool.size(),
+        relocationPoolSize,
+        Math.max(0, sweeper.getBacklog()),
+        copyChecker.countBacklog(),
+        backup.countBacklog(),
+        nodeStatuses);
+  }
+}

@@ -1,0 +1,114 @@
+package com.vadelma.vault.shard.store.pages;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.store.nodes.StorageNode;
+import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides how many slots may lie ahead of the sweep: the space factor times the live pages, or
+ * fewer if the providers' disks would not hold them.
+ *
+ * <p>An extent stays until the sweep has passed the last page that uses its pads, up to the longest
+ * pad delay later. A freshly loaded store has no such extents yet, so it grows even if it is only
+ * read. The budget allows for that growth before it happens. Each shard may grow by the fraction by
+ * which the fullest provider may, so shards need no coordination.
+ */
+final class SpaceBudget {
+  /** A store smaller than this many pad pools would fence its pads before they are used. */
+  private static final int MIN_PAD_POOLS_PER_STORE = 4;
+
+  /** Stores are refused if this factor does not fit, since packing may need 1.7. */
+  private static final double MIN_SPACE_FACTOR = 1.75;
+
+  /**
+   * The floor while stores are refused. Dead bytes at the nodes may still grow by more than their
+   * reserve, and a sweep that never reaches its target is better than a full disk.
+   */
+  private static final double EMERGENCY_SPACE_FACTOR = 1.25;
+
+  /** How far the slots may grow beyond their number when space became low. */
+  private static final double LOW_SPACE_GROWTH = 1.2;
+
+  /** The sweep aims at this fraction of the budget, so that the nodes stay above their reserve. */
+  private static final double TARGET_UTILIZATION = 0.96;
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private double diskSlotLimit = Double.POSITIVE_INFINITY;
+  private long lowSpaceSlotLimit = Long.MAX_VALUE;
+
+  SpaceBudget(LeaderContext context, StorageNodes nodes) {
+    this.context = context;
+    this.nodes = nodes;
+  }
+
+  /** Returns whether stores must be refused, to leave the remaining space to relocation. */
+  boolean isSpaceLow() {
+    return nodes.isSpaceLow() || getMinSlots() > diskSlotLimit;
+  }
+
+  long getAllowedSlots() {
+    double targetSlots =
+        Math.min(
+            context.settings.spaceFactor() * context.estimateLivePages(),
+            TARGET_UTILIZATION * diskSlotLimit);
+    double floorSlots =
+        Math.min(getMinSlots(), EMERGENCY_SPACE_FACTOR * context.estimateLivePages());
+    double slots =
+        isSpaceLow()
+            ? Math.clamp(targetSlots, floorSlots, getMinSlots())
+            : Math.max(getMinSlots(), targetSlots);
+    return Math.max(
+        Math.min(lowSpaceSlotLimit, (long) slots),
+        (long) MIN_PAD_POOLS_PER_STORE * context.settings.minPadPoolSize());
+  }
+
+  /**
+   * {@code storedSlots} counts all extents, and {@code slotsAhead} what the sweep has not passed.
+   */
+  void updateLimits(long storedSlots, long slotsAhead, long maxPadDelaySlots) {
+    long allowedSlots = Math.max(1, getAllowedSlots());
+    // Entries also wait in the relocation pool, and space is freed an extent at a time.
+    double expectedSlotsBehind =
+        maxPadDelaySlots
+            + (double) context.computeMinRelocationPoolSize()
+            + (double) storedSlots / Math.max(1, context.pages.getExtents().size());
+    double slotsBehind = Math.max(expectedSlotsBehind, (double) (storedSlots - slotsAhead));
+    double storedPerAllowedSlot = 1 + slotsBehind / allowedSlots;
+    diskSlotLimit = Math.max(1, storedSlots) * (1 + computeGrowthLimit()) / storedPerAllowedSlot;
+    if (!isSpaceLow()) {
+      lowSpaceSlotLimit = Long.MAX_VALUE;
+    } else if (lowSpaceSlotLimit == Long.MAX_VALUE) {
+      lowSpaceSlotLimit = (long) (LOW_SPACE_GROWTH * slotsAhead);
+    }
+  }
+
+  private double getMinSlots() {
+    return Math.min(context.settings.spaceFactor(), MIN_SPACE_FACTOR) * context.estimateLivePages();
+  }
+
+  /** Returns the lowest ratio of spare to used bytes among the providers that report them. */
+  private double computeGrowthLimit() {
+    double limit = Double.POSITIVE_INFINITY;
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      List<StorageNode> members =
+          nodes.getNodes(provider).stream()
+              .filter(
+                  node -> node.isReachable() && node.isVerified() && !node.getMember().draining())
+              .sorted(Comparator.comparingLong(StorageNode::getSpareBytes))
+              .toList();
+      double usedBytes = members.stream().mapToDouble(StorageNode::getUsedBytes).sum();
+      if (usedBytes > 0 && members.size() > 1) {
+        // Space that only one node has cannot hold a durable share.
+        long usableBytes = members.get(members.size() - 2).getSpareBytes();
+        double spareBytes =
+            members.stream().mapToDouble(node -> Math.min(usableBytes, node.getSpareBytes())).sum();
+        limit = Math.min(limit, spareBytes / usedBytes);
+      }
+    }
+    return limit;
+  }
+}

@@ -1,0 +1,357 @@
+package com.vadelma.vault.shard.store.pages;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Extent.State;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.store.extents.PadPool;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.nodes.StorageNode;
+import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/**
+ * Passes over pages in write order, live or dead, so that the time at which a share is read or
+ * deleted does not show when its record changed.
+ *
+ * <p>The cursor enters an extent only after its fence has committed, so no page can appear behind
+ * the cursor. It advances while stored slots exceed the {@link SpaceBudget}, and through every
+ * <em>urgent</em> extent: one that is half the erasure deadline old, sealed under an old key,
+ * forged, stored with an operator that is being replaced, or far behind the cursor.
+ *
+ * <p>Without requests, the sweep may cause only a bounded number of writes to free space, so they
+ * stop even if packing cannot reach the budget.
+ */
+public final class Sweeper {
+  private static final int MAX_FENCES_PER_ENTRY = 8;
+
+  private static final long NO_EXTENT = -1;
+  private static final long COLD_CACHE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  /** Half of the margin that {@link SpaceBudget} leaves on the disks. */
+  private static final double DEFERRABLE_FRACTION = 0.02;
+
+  /**
+   * Urgent pages are swept at a rate that would clear them in this fraction of the erasure
+   * deadline. The sweep has a quarter of the deadline, but its rate falls with the backlog.
+   */
+  private static final double URGENT_DEADLINE_FRACTION = 1.0 / 32;
+
+  /**
+   * The slots that the sweep may write after the last request, per slot stored at that time. Each
+   * pass shrinks a store that is mostly dead severalfold, so all passes together write fewer.
+   */
+  private static final int IDLE_WRITES_PER_STORED_SLOT = 2;
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final ShardKeys keys;
+  private final Proposer proposer;
+  private final PadPool padPool;
+  private final UnreadPages unreadPages;
+  private final Supplier<LongStream> deferredPages;
+  private final Consumer<Extent> onReleased;
+  private final LongSet forgedExtents = new LongOpenHashSet();
+  private final SpaceBudget budget;
+  private final long startNanos;
+  private final long inheritedPages;
+  private long cursorExtent;
+  private int cursorOffset;
+  private long pagesBehindCursor;
+
+  /** The slots that hold four pads and no page. They take as much space as a page does. */
+  private long padSlotsAhead;
+
+  private long lastUrgentExtent = NO_EXTENT;
+  private long urgentPageCount;
+  private long pagesAheadCeiling = Long.MAX_VALUE;
+
+  /** The count of committed slots at which an idle shard stops freeing space. */
+  private long idleSlotLimit = Long.MAX_VALUE;
+
+  private int uncommittedFences;
+  private int uncommittedReleases;
+
+  Sweeper(
+      LeaderContext context,
+      StorageNodes nodes,
+      ShardKeys keys,
+      Proposer proposer,
+      PadPool padPool,
+      UnreadPages unreadPages,
+      Supplier<LongStream> deferredPages,
+      Consumer<Extent> onReleased) {
+    this.context = context;
+    this.nodes = nodes;
+    this.proposer = proposer;
+    this.padPool = padPool;
+    this.keys = keys;
+    this.unreadPages = unreadPages;
+    this.deferredPages = deferredPages;
+    this.onReleased = onReleased;
+    budget = new SpaceBudget(context, nodes);
+    startNanos = context.nanoTime();
+    inheritedPages = context.pages.getPageCount();
+  }
+
+  /** Returns the number of pages that may lie ahead of the cursor. */
+  long getAllowedPages() {
+    return budget.getAllowedSlots();
+  }
+
+  /** Returns the backlog that a new leader may add while its cold cache congests the link. */
+  public long getDeferrablePages() {
+    return context.nanoTime() - startNanos > COLD_CACHE_NANOS || isSpaceLow()
+        ? 0
+        : (long) (DEFERRABLE_FRACTION * Math.min(inheritedPages, getAllowedPages()));
+  }
+
+  public boolean isSpaceLow() {
+    return budget.isSpaceLow();
+  }
+
+  void updateBudget(boolean hasRecentRequest) {
+    long storedSlots = 0;
+    padSlotsAhead = 0;
+    for (Extent extent : context.pages.getExtents()) {
+      storedSlots += extent.getWrittenSlotCount();
+      padSlotsAhead += extent.getNumber() >= cursorExtent ? countPadSlots(extent) : 0;
+    }
+    if (hasRecentRequest || idleSlotLimit == Long.MAX_VALUE) {
+      idleSlotLimit = padPool.getCommittedSlotCount() + IDLE_WRITES_PER_STORED_SLOT * storedSlots;
+    }
+    long surplusPadCount = Math.max(0, padPool.size() - padPool.getTargetSize());
+    budget.updateLimits(storedSlots, getSlotsAhead(), padPool.getMaxDelaySlots() + surplusPadCount);
+  }
+
+  private static int countPadSlots(Extent extent) {
+    return extent.getWrittenSlotCount() - extent.getPageCount();
+  }
+
+  private long getSlotsAhead() {
+    return context.pages.getPageCount() - pagesBehindCursor + padSlotsAhead;
+  }
+
+  /** Returns the pages ahead of the cursor beyond those allowed; negative if there are fewer. */
+  public long getBacklog() {
+    return getSlotsAhead() - getAllowedPages();
+  }
+
+  /** Returns whether the sweep may cause rounds in order to free space. */
+  public boolean hasWriteCredit() {
+    return padPool.getCommittedSlotCount() < idleSlotLimit;
+  }
+
+  /**
+   * Returns the backlog that must not be exceeded, whatever clients need. A backlog that is already
+   * there, as after many deletes, may stay but not grow, so working it off takes little from
+   * clients.
+   */
+  public long updateBacklogCeiling(long slackPages) {
+    long allowedPages = getAllowedPages();
+    pagesAheadCeiling =
+        Math.max(allowedPages + slackPages, Math.min(pagesAheadCeiling, getSlotsAhead()));
+    return pagesAheadCeiling - allowedPages;
+  }
+
+  long getLastUrgentExtent() {
+    return lastUrgentExtent;
+  }
+
+  /**
+   * Returns the last extent whose entries must leave the relocation pool at once. Besides urgent
+   * extents, these are the ones far behind the cursor, as after an outage in which pages were read
+   * but not written. The pool's own deadline counts written pages, so it never ends on an idle
+   * shard.
+   */
+  public long findLastOverdueExtent() {
+    return Math.max(isUrgent() ? NO_EXTENT : lastUrgentExtent, findLastPinningExtent());
+  }
+
+  /**
+   * Returns the last extent with a page that has a share far behind the cursor, or {@link
+   * #NO_EXTENT}. After a store shrinks, such shares are the old pads of a larger pad pool.
+   */
+  private long findLastPinningExtent() {
+    long lastExtent = NO_EXTENT;
+    long surplusPages = pagesBehindCursor - getAllowedPages();
+    for (Extent extent : context.pages.getExtents()) {
+      surplusPages -= extent.getPageCount();
+      if (surplusPages < 0) {
+        break;
+      }
+      lastExtent = Math.max(lastExtent, extent.getLastReferencingExtent());
+    }
+    return lastExtent;
+  }
+
+  /** Returns how many urgent pages each round must read to meet the erasure deadline. */
+  public long computeUrgentPagesPerRound() {
+    double durationNanos =
+        URGENT_DEADLINE_FRACTION
+            * TimeUnit.SECONDS.toNanos(context.settings.erasureDeadlineSeconds());
+    return (long) (urgentPageCount / durationNanos * context.roundDelay.getNanos());
+  }
+
+  private boolean isUrgent() {
+    return cursorExtent <= lastUrgentExtent;
+  }
+
+  /**
+   * Returns the next page to read, until it is retired, or {@link Slots#NONE} if the backlog is at
+   * most {@code minBacklog} and no urgent extent is included, or the next extent is not fenced yet.
+   */
+  public long findNextPage(long minBacklog, boolean includeUrgent) {
+    while ((includeUrgent && isUrgent()) || getBacklog() > minBacklog) {
+      Extent extent = context.pages.findExtent(cursorExtent);
+      extent = extent != null ? extent : context.pages.findExtentFrom(cursorExtent);
+      if (extent == null) {
+        break;
+      }
+      if (extent.getNumber() != cursorExtent) {
+        cursorExtent = extent.getNumber();
+      } else if (extent.getState() != State.FENCED) {
+        fenceExtents(extent);
+        break;
+      } else if (cursorOffset == extent.getCapacity()) {
+        padSlotsAhead -= countPadSlots(extent);
+        cursorExtent++;
+        cursorOffset = 0;
+      } else if (unreadPages.needsSweepRead(Slots.of(cursorExtent, cursorOffset))) {
+        return Slots.of(cursorExtent, cursorOffset);
+      } else {
+        pagesBehindCursor += extent.isPage(cursorOffset++) ? 1 : 0;
+      }
+    }
+    return Slots.NONE;
+  }
+
+  /** Fences {@code first} and as many more as the backlog covers, since each commit takes time. */
+  private void fenceExtents(Extent first) {
+    if (uncommittedFences > 0) {
+      return;
+    }
+    long remainingPages = getBacklog();
+    Extent extent = first;
+    while (extent != null && extent.getState() == State.CLOSED) {
+      uncommittedFences++;
+      long number = extent.getNumber();
+      padPool.onFenceProposed(extent);
+      proposer.enqueue(
+          new Command.AdvanceExtent(number, State.FENCED),
+          _ -> {
+            uncommittedFences--;
+            padPool.onFenceApplied(number);
+          });
+      remainingPages -= extent.getWrittenSlotCount();
+      extent =
+          remainingPages > 0 && uncommittedFences < MAX_FENCES_PER_ENTRY
+              ? context.pages.findExtent(extent.getNumber() + 1)
+              : null;
+    }
+  }
+
+  /**
+   * Releases the oldest extents behind the cursor, passing over any that a quarantine pins. It
+   * stops at the first that a deferred read needs.
+   */
+  void releaseExtents() {
+    if (uncommittedReleases > 0) {
+      return;
+    }
+    long endExtent =
+        deferredPages.get().map(this::findOldestExtentOf).reduce(cursorExtent, Math::min);
+    for (Extent extent : context.pages.getExtents()) {
+      if (extent.getNumber() >= endExtent || (extent.isReferenced() && !extent.isPinned())) {
+        return;
+      }
+      if (!extent.isReferenced()) {
+        uncommittedReleases++;
+        proposer.enqueue(
+            new Command.AdvanceExtent(extent.getNumber(), State.RELEASED),
+            result -> finishRelease(extent, result));
+      }
+    }
+  }
+
+  private long findOldestExtentOf(long pageSlot) {
+    long oldestSlot = pageSlot;
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      oldestSlot = Math.min(oldestSlot, context.pages.getShareSlot(pageSlot, provider));
+    }
+    return Slots.getExtentNumber(oldestSlot);
+  }
+
+  private void finishRelease(Extent extent, Result result) {
+    uncommittedReleases--;
+    if (result.status() == Result.Status.APPLIED) {
+      pagesBehindCursor -= extent.getPageCount();
+      onReleased.accept(extent);
+    }
+  }
+
+  /** Makes {@code extent} urgent, because repair found a forged share in it. */
+  void markForged(Extent extent) {
+    forgedExtents.removeIf(number -> context.pages.findExtent(number) == null);
+    forgedExtents.add(extent.getNumber());
+  }
+
+  /** Finds how far the cursor must go before every urgent extent can be released. */
+  void findUrgentExtents() {
+    long openedBefore =
+        context.getClockMillis()
+            - TimeUnit.SECONDS.toMillis(context.settings.erasureDeadlineSeconds()) / 2;
+    int keyGeneration = keys.getKeyring().getCurrentGeneration();
+    boolean hasDrainingNode =
+        nodes.getNodes().stream().anyMatch(node -> node.getMember().draining());
+    long lastReferencing = NO_EXTENT;
+    long lastPinningExtent = hasWriteCredit() ? findLastPinningExtent() : NO_EXTENT;
+    lastUrgentExtent = NO_EXTENT;
+    for (Extent extent : context.pages.getExtents()) {
+      // Extents are released in order, so an urgent one also waits for all before it.
+      lastReferencing = Math.max(lastReferencing, extent.getLastReferencingExtent());
+      if (extent.getOpenedAtMillis() < openedBefore
+          || extent.getKeyGeneration() < keyGeneration
+          || forgedExtents.contains(extent.getNumber())
+          || (hasDrainingNode && isWithLeavingOperator(extent))) {
+        lastUrgentExtent = lastReferencing;
+      }
+    }
+    lastUrgentExtent = Math.max(lastUrgentExtent, lastPinningExtent);
+    urgentPageCount =
+        context.pages.getExtents().stream()
+            .takeWhile(extent -> extent.getNumber() <= lastUrgentExtent)
+            .mapToLong(Extent::getUnreadPageCount)
+            .sum();
+  }
+
+  private boolean isWithLeavingOperator(Extent extent) {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      for (StorageNode replica : nodes.findNodes(extent.getReplicas(provider))) {
+        if (replica.getMember().draining() && !canCopyFrom(replica)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether repair can move the node's extents, which it does within one operator. */
+  private boolean canCopyFrom(StorageNode source) {
+    return source.getMember().kind() == Membership.StorageKind.NATIVE
+        && nodes.getNodes(source.getProvider()).stream()
+            .anyMatch(
+                node ->
+                    !node.getMember().draining()
+                        && node.getMember().operator().equals(source.getMember().operator()));
+  }
+}

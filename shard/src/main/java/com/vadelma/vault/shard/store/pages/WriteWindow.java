@@ -1,0 +1,48 @@
+package com.vadelma.vault.shard.store.pages;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits the slots in flight to what the shard commits in one interval. On a saturated link a
+ * larger window only lengthens the queue in which the backup and the log also wait.
+ */
+final class WriteWindow {
+  private static final int MIN_SLOTS = 128;
+  private static final int MAX_SLOTS = 512;
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private int limitSlots = MAX_SLOTS;
+  private long intervalStartNanos;
+  private boolean wasFull;
+
+  /** The slots that were in flight at the start of the interval, or were sent since. */
+  private int intervalSlots;
+
+  WriteWindow(long nowNanos) {
+    intervalStartNanos = nowNanos;
+  }
+
+  int getLimitSlots() {
+    return limitSlots;
+  }
+
+  void recordSentSlots(int slotCount) {
+    intervalSlots += slotCount;
+  }
+
+  /** Returns whether {@code slotCount} more slots may be sent, and adjusts the limit. */
+  boolean admitsSlots(int slotCount, int slotsInFlight, long nowNanos) {
+    long elapsedNanos = nowNanos - intervalStartNanos;
+    if (elapsedNanos >= INTERVAL_NANOS) {
+      long finishedSlots = (intervalSlots - slotsInFlight) * INTERVAL_NANOS / elapsedNanos;
+      long targetSlots = wasFull ? finishedSlots : 2L * limitSlots;
+      limitSlots = Math.clamp((limitSlots + targetSlots) / 2, MIN_SLOTS, MAX_SLOTS);
+      intervalStartNanos = nowNanos;
+      intervalSlots = slotsInFlight;
+      wasFull = false;
+    }
+    boolean isFull = slotsInFlight + slotCount > limitSlots;
+    wasFull |= isFull;
+    return !isFull;
+  }
+}

@@ -1,0 +1,27 @@
+package com.vadelma.vault.shard.store.nodes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.ShardFixture;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StorageNodesTest {
+  @Test
+  void rejectedPutHeaderSuspendsWritesToTheNode() throws Exception {
+    var fixture = new ShardFixture(1);
+    var nodes = fixture.createNodes(fixture.createContext(), fixture::sendRequest);
+    StorageNode node = nodes.getNodes(0).getFirst();
+
+    // The fixture's nodes reject every header.
+    nodes.send(node, new Request.PutHeader(1, new Label(1, 1), List.of(), 1, new byte[0]), _ -> {});
+    fixture.runFor(Duration.ofMillis(100));
+    assertThat(node.acceptsWrites()).isFalse();
+
+    fixture.runFor(Duration.ofMillis(500));
+    assertThat(node.acceptsWrites()).isTrue();
+  }
+}

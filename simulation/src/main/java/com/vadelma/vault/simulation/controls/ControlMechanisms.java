@@ -1,0 +1,118 @@
+package com.vadelma.vault.simulation.controls;
+
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.RecordTable;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.shard.Mechanisms;
+import com.vadelma.vault.shard.ShardEnvironment;
+import com.vadelma.vault.shard.api.TinyLfuCache;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.records.OperationTracker;
+import com.vadelma.vault.shard.records.RelocationPool;
+import com.vadelma.vault.shard.rounds.RoundPlanner;
+import com.vadelma.vault.shard.store.backup.BackupPadPool;
+import com.vadelma.vault.shard.store.extents.Inventory;
+import com.vadelma.vault.shard.store.extents.PadPool;
+import com.vadelma.vault.shard.store.pages.UnreadPages;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the parts of one replica's leaders, each in its "off" form if it is disabled. */
+public final class ControlMechanisms implements Mechanisms {
+  private final ShardEnvironment environment;
+  private final Set<Mechanism> disabled;
+
+  /** Those of the latest leader. */
+  private @Nullable UnreadPages unreadPages;
+
+  private ControlMechanisms(ShardEnvironment environment, Set<Mechanism> disabled) {
+    this.environment = environment;
+    this.disabled = disabled;
+  }
+
+  /** Returns {@code environment} without the {@code disabled} mechanisms. */
+  public static ShardEnvironment disableMechanisms(
+      ShardEnvironment environment, Set<Mechanism> disabled) {
+    if (disabled.isEmpty()) {
+      return environment;
+    }
+    return environment.replaceMechanisms(
+        new ControlMechanisms(environment, disabled),
+        disabled.contains(Mechanism.CACHE) ? new TinyLfuCache(0) : environment.cache());
+  }
+
+  @Override
+  public RoundPlanner createPlanner(ShardSettings settings) {
+    return new ControlPlanner(settings.minPadPoolSize(), disabled);
+  }
+
+  @Override
+  public PadPool createPadPool(LeaderContext context, Inventory inventory) {
+    return disabled.contains(Mechanism.PAD_POOL)
+        ? new FreshPads(context, inventory)
+        : Mechanisms.super.createPadPool(context, inventory);
+  }
+
+  @Override
+  public <T> BackupPadPool<T> createBackupPadPool() {
+    if (!disabled.contains(Mechanism.PAD_POOL)) {
+      return Mechanisms.super.createBackupPadPool();
+    }
+    return new BackupPadPool<>() {
+      @Override
+      public void fillPool(Supplier<List<List<T>>> padSlots) {}
+    };
+  }
+
+  @Override
+  public UnreadPages createUnreadPages(LeaderContext context, Proposer proposer) {
+    unreadPages = new ControlUnreadPages(context, proposer, disabled);
+    return unreadPages;
+  }
+
+  @Override
+  public Comparator<Label> getLabelOrder() {
+    // The sort is stable, so the labels stay in the order of their selection.
+    return disabled.contains(Mechanism.LABEL_ORDER) ? (_, _) -> 0 : Comparator.naturalOrder();
+  }
+
+  @Override
+  public OperationTracker createTracker(LeaderContext context, RecordTable records) {
+    return disabled.contains(Mechanism.WRITE_ORDER_SWEEP)
+        ? new EagerDeletion(context, records, Objects.requireNonNull(unreadPages), environment)
+        : Mechanisms.super.createTracker(context, records);
+  }
+
+  @Override
+  public RelocationPool createRelocationPool(
+      LeaderContext context, RecordTable records, Proposer proposer) {
+    UnreadPages pages = Objects.requireNonNull(unreadPages);
+    boolean delaysEntries = !disabled.contains(Mechanism.RELOCATION_FLOOR);
+    return new RelocationPool(context, records, proposer) {
+      @Override
+      protected int getMinSize() {
+        return delaysEntries ? super.getMinSize() : 0;
+      }
+
+      @Override
+      protected int getPackingSlackPages() {
+        return delaysEntries ? super.getPackingSlackPages() : 0;
+      }
+
+      // Without READ_ONCE, a page that was read keeps its entries.
+      @Override
+      protected void addEntry(RecordTag tag, PageEntry entry, long sourceSlot) {
+        if (!pages.isUnread(sourceSlot)) {
+          super.addEntry(tag, entry, sourceSlot);
+        }
+      }
+    };
+  }
+}
