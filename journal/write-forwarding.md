@@ -46,3 +46,9 @@ without the hedge timer.
 Removing the GMAC check failed no random seed, and at first not the directed test either. The
 relay's own copy stays right, and a node that also forges reads becomes suspect and is no longer chosen
 as relay. The test now forges only towards peers and then stops that node.
+
+## Removal
+
+Forwarding served 18 to 22% less than fan-out across machines, so it was deleted. Commit 6c01109 (release 0.1.0) is the
+last release that has it, and the parent of the commit "Delete write forwarding" is the last commit. A put still ends with
+the four bytes that counted its peers, now always zero, so gateways and provider nodes can be upgraded in either order.

@@ -1,5 +1,7 @@
 package com.vadelma.vault.common;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+
 /**
  * The operator's settings of a shard.
  *
@@ -14,10 +16,6 @@ package com.vadelma.vault.common;
  *     provider bytes almost fourfold. Off by default: shares are then not of one size, so a
  *     provider knows which are closing shares. Turn it on only where bytes matter more than
  *     unlinkability; see journal/seeded-shares.md. Fixed when the cluster is created.
- * @param forwardWrites 0 for the gateway to send each copy, or 1 to send one copy to a node that
- *     forwards it, which cuts the gateway's share traffic threefold. Off by default: it adds a
- *     network hop to each store and saves no bytes overall. Turn it on where the gateways' network
- *     or CPU is the limit; see journal/write-forwarding.md.
  * @param dataPieces 1 for three copies in each provider, or k from 2 to 4 for a Reed-Solomon code
  *     on k + 2 nodes, which writes (k + 2) / k times a share's bytes instead of 3. Off by default:
  *     it needs more nodes, requests and gateway CPU, and reads wait for k nodes. Turn it on where
@@ -26,6 +24,7 @@ package com.vadelma.vault.common;
  * @param padPoolFraction the unused pads per provider, as a fraction of the pages that the sweep
  *     allows. Each 0.01 costs about 2% of disk space; see journal/unlinkability.md.
  */
+@JsonIgnoreProperties(ShardSettings.REMOVED_KEY)
 public record ShardSettings(
     int pageBytes,
     double spaceFactor,
@@ -35,9 +34,11 @@ public record ShardSettings(
     int minPadPoolSize,
     int relocationFloor,
     int padSeedBytes,
-    int forwardWrites,
     int dataPieces,
     double padPoolFraction) {
+  /** A key that stored topologies and bundles may have. Its value has no effect. */
+  public static final String REMOVED_KEY = "forward_writes";
+
   public static final double DEFAULT_PAD_POOL_FRACTION = 0.16;
   public static final int PAD_SEED_BYTES = 32;
   public static final int MAX_DATA_PIECES = 4;
@@ -51,20 +52,11 @@ public record ShardSettings(
       throw new IllegalArgumentException(
           "the setting 'pad_seed_bytes' is " + padSeedBytes + "; set it to 0 or " + PAD_SEED_BYTES);
     }
-    if (forwardWrites != 0 && forwardWrites != 1) {
-      throw new IllegalArgumentException(
-          "the setting 'forward_writes' is " + forwardWrites + "; set it to 0 or 1");
-    }
     checkDataPieces(dataPieces);
     if (pageBytes % dataPieces != 0 || padSeedBytes % dataPieces != 0) {
       throw new IllegalArgumentException(
           "the setting 'data_pieces' is %d; set it to a divisor of page_bytes (%d) and pad_seed_bytes (%d)"
               .formatted(dataPieces, pageBytes, padSeedBytes));
-    }
-    if (dataPieces > 1 && forwardWrites == 1) {
-      throw new IllegalArgumentException(
-          "the setting 'forward_writes' is 1, but with data_pieces = %d each node gets different bytes; set it to 0"
-              .formatted(dataPieces));
     }
   }
 
@@ -94,7 +86,6 @@ public record ShardSettings(
         nodeReplacementSeconds,
         minPadPoolSize,
         relocationFloor,
-        0,
         0,
         1,
         DEFAULT_PAD_POOL_FRACTION);

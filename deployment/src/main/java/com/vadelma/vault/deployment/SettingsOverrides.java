@@ -31,6 +31,7 @@ public record SettingsOverrides(@JsonValue Map<String, BigDecimal> values) {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public SettingsOverrides {
     values = new TreeMap<>(values);
+    values.remove(ShardSettings.REMOVED_KEY);
     Map<String, BigDecimal> defaults = toMap(ShardSettings.DEFAULT);
     values.forEach((key, value) -> checkValue(key, value, defaults));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.ShardSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,6 +43,18 @@ class TopologyTest {
   }
 
   @Test
+  void removedSettingInATopologyOrABundleHasNoEffect(@TempDir Path bundle) throws IOException {
+    String text = Files.readString(EXAMPLE_FILE).replace("#data_pieces = 1", "forward_writes = 1");
+    assertThat(text).contains("forward_writes");
+    assertThat(readTopology(text).resolveSettings().toSettings()).isEqualTo(ShardSettings.DEFAULT);
+
+    Path file = bundle.resolve("settings.json");
+    Files.writeString(
+        file, Json.toText(ShardSettings.DEFAULT).replace("{", "{\"forward_writes\":1,"));
+    assertThat(Json.readFile(file, ShardSettings.class)).isEqualTo(ShardSettings.DEFAULT);
+  }
+
+  @Test
   void writtenTopologyReadsBack() throws IOException {
     String text =
         Files.readString(EXAMPLE_FILE)
@@ -72,7 +85,6 @@ class TopologyTest {
           '#space_factor = 3'|space_factor = 1|settings|from 1.5 to
           '#data_pieces = 1'|data_pieces = 2|settings.data_pieces|needs 4 nodes in each provider
           '#data_pieces = 1'|data_pieces = 0|settings|from 1 to 4
-          '#forward_writes = 0'|forward_writes = 2|settings|set it to 0 or 1
           '#space_factor = 3'|space = 2|settings|is unknown; use one of
           '#operator = "provider-0"'|operator = "provider-1"|nodes[3].operator|also runs provider 0
           '#[keyring]'|[keyring]|keyring|set either passphrase_file

@@ -17,31 +17,8 @@ public sealed interface Request {
    * Response.Done} once all are durable. A label that the node already holds is left unchanged.
    *
    * @param shares the shares of {@code labels}, concatenated, all of one size; never modified
-   * @param forwardTargets the peers to which the node sends {@code shares} as a {@link PutBody}
    */
-  record Put(
-      long owner, Label extent, List<Label> labels, byte[] shares, List<Source> forwardTargets)
-      implements Request {
-    /** Creates a put that is not forwarded. */
-    public Put(long owner, Label extent, List<Label> labels, byte[] shares) {
-      this(owner, extent, labels, shares, List.of());
-    }
-  }
-
-  /**
-   * A {@link Put} whose shares arrive separately in a {@link PutBody}. Answered like a put.
-   *
-   * @param authenticator from {@link BodyAuthenticator}; the node stores no other body
-   */
-  record PutHeader(
-      long owner, Label extent, List<Label> labels, int shareBytes, byte[] authenticator)
-      implements Request {}
-
-  /**
-   * The shares of the {@link PutHeader} whose labels begin with {@code firstLabel}. Answered at
-   * once with {@link Response.Done}, which says nothing about durability.
-   */
-  record PutBody(Label firstLabel, byte[] shares) implements Request {}
+  record Put(long owner, Label extent, List<Label> labels, byte[] shares) implements Request {}
 
   /** Reads shares. Answered with {@link Response.Shares}. */
   record Get(List<Label> labels, Mode mode) implements Request {

@@ -14,17 +14,13 @@ import java.util.List;
  * Encodes requests in the frames of {@link WireFormat}.
  *
  * <pre>
- * 1 Put:         owner (8) | extent (16) | list of labels (16) | length (4) | shares
- *                | list of peers
+ * 1 Put:         owner (8) | extent (16) | list of labels (16) | length (4) | shares | zero (4)
  * 2 Get:         list of labels (16) | mode (1)
  * 3 Probe:       empty
  * 4 Delete:      list of extents (16)
  * 5 ListExtents: owner (8)
  * 6 ListLabels:  extent (16)
  * 7 Repair:      owner (8) | extent (16) | list of peers | data pieces (1) | row (1)
- * 8 PutHeader:   owner (8) | extent (16) | list of labels (16) | share bytes (4)
- *                | length (4) | authenticator
- * 9 PutBody:     first label (16) | length (4) | shares
  * peer:          name | host | port (2)
  * </pre>
  */
@@ -36,8 +32,6 @@ public final class RequestCodec {
   private static final int LIST_EXTENTS = 5;
   private static final int LIST_LABELS = 6;
   private static final int REPAIR = 7;
-  private static final int PUT_HEADER = 8;
-  private static final int PUT_BODY = 9;
 
   private static final int MAX_FIXED_BYTES = WireFormat.HEADER_BYTES + 36;
   private static final int MIN_SOURCE_BYTES = 4;
@@ -49,13 +43,7 @@ public final class RequestCodec {
   static int estimateFrameBytes(Request request) {
     return MAX_FIXED_BYTES
         + switch (request) {
-          case Request.Put put ->
-              put.labels().size() * Label.BYTES
-                  + put.shares().length
-                  + put.forwardTargets().size() * MAX_SOURCE_BYTES;
-          case Request.PutHeader header ->
-              header.labels().size() * Label.BYTES + header.authenticator().length;
-          case Request.PutBody body -> body.shares().length;
+          case Request.Put put -> put.labels().size() * Label.BYTES + put.shares().length;
           case Request.Get get -> get.labels().size() * Label.BYTES;
           case Request.Delete delete -> delete.extents().size() * Label.BYTES;
           case Request.Repair repair -> repair.sources().size() * MAX_SOURCE_BYTES;
@@ -72,17 +60,7 @@ public final class RequestCodec {
         writeLabel(frame.writeByte(PUT).writeLong(put.owner()), put.extent());
         writeLabels(frame, put.labels());
         frame.writeInt(put.shares().length).writeBytes(put.shares());
-        WireFormat.writeList(frame, put.forwardTargets(), RequestCodec::writeSource);
-      }
-      case Request.PutHeader header -> {
-        writeLabel(frame.writeByte(PUT_HEADER).writeLong(header.owner()), header.extent());
-        writeLabels(frame, header.labels());
-        frame.writeInt(header.shareBytes());
-        frame.writeInt(header.authenticator().length).writeBytes(header.authenticator());
-      }
-      case Request.PutBody body -> {
-        writeLabel(frame.writeByte(PUT_BODY), body.firstLabel());
-        frame.writeInt(body.shares().length).writeBytes(body.shares());
+        frame.writeInt(0);
       }
       case Request.Get get -> {
         writeLabels(frame.writeByte(GET), get.labels());
@@ -110,21 +88,7 @@ public final class RequestCodec {
     int type = frame.readUnsignedByte();
     Request request =
         switch (type) {
-          case PUT ->
-              new Request.Put(
-                  frame.readLong(),
-                  readLabel(frame),
-                  readLabels(frame),
-                  WireFormat.readBytes(frame),
-                  readSources(frame));
-          case PUT_HEADER ->
-              new Request.PutHeader(
-                  frame.readLong(),
-                  readLabel(frame),
-                  readLabels(frame),
-                  frame.readInt(),
-                  WireFormat.readBytes(frame));
-          case PUT_BODY -> new Request.PutBody(readLabel(frame), WireFormat.readBytes(frame));
+          case PUT -> readPut(frame);
           case GET -> new Request.Get(readLabels(frame), readGetMode(frame));
           case PROBE -> new Request.Probe();
           case DELETE -> new Request.Delete(readLabels(frame));
@@ -135,6 +99,17 @@ public final class RequestCodec {
         };
     WireFormat.checkFullyRead(frame);
     return request;
+  }
+
+  private static Request.Put readPut(ByteBuf frame) {
+    var put =
+        new Request.Put(
+            frame.readLong(), readLabel(frame), readLabels(frame), WireFormat.readBytes(frame));
+    if (frame.readInt() != 0) {
+      throw new CorruptedFrameException(
+          "a put names peers to forward to; upgrade the gateway, or remove its forward_writes");
+    }
+    return put;
   }
 
   private static void writeSource(ByteBuf frame, Request.Source source) {

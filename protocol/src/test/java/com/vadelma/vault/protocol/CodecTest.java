@@ -132,9 +132,6 @@ class CodecTest {
     var source = new Request.Source("p0-n1", "väinö.example", 65_535);
     return List.of(
         Map.entry(new Request.Put(owner, extent, labels, bytes), done),
-        Map.entry(new Request.Put(owner, extent, labels, bytes, List.of(source, source)), done),
-        Map.entry(new Request.PutHeader(owner, extent, labels, random.nextInt(), bytes), done),
-        Map.entry(new Request.PutBody(extent, bytes), done),
         Map.entry(new Request.Get(labels), new Response.Shares(STATE, Arrays.asList(shares))),
         Map.entry(
             new Request.Get(labels, Request.Get.Mode.REPAIR_DIGESTS),

@@ -22,8 +22,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Serves one connection: a gateway may do everything, and a node of this provider may only read and
- * supply the body of a put that a gateway announces.
+ * Serves one connection: a gateway may do everything, and a node of this provider may only read.
  */
 final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
@@ -86,8 +85,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
     if (peer.isGateway()
         || request instanceof Request.Get
-        || request instanceof Request.ListLabels
-        || request instanceof Request.PutBody) {
+        || request instanceof Request.ListLabels) {
       service.handleRequest(request, reply -> sendReply(context, requestId, reply));
     } else {
       sendReply(context, requestId, service.createReply("only a gateway may send this request"));

@@ -55,7 +55,8 @@ final class PeerPathWarmUp {
     var transport = new NettyStorageTransport(network, tls);
     var label = new Label(0, 0);
     long timeoutNanos = RepairJob.SOURCE_TIMEOUT_NANOS;
-    transport.send(self, new Request.PutBody(label, new byte[BODY_BYTES]), timeoutNanos, _ -> {});
+    transport.send(
+        self, new Request.Put(0, label, List.of(), new byte[BODY_BYTES]), timeoutNanos, _ -> {});
     transport.send(self, new Request.ListLabels(label), timeoutNanos, _ -> {});
     transport.send(
         self,

@@ -99,25 +99,18 @@ final class RequestLog implements Closeable {
   private record Item(
       String op, Label label, int bytes, @Nullable String extent, @Nullable String owner) {}
 
-  private static List<Item> listPutItems(
-      long owner, Label extent, List<Label> labels, int shareBytes) {
-    String extentHex = extent.toString();
-    String ownerHex = HexFormat.of().toHexDigits(owner);
-    return labels.stream()
+  private static List<Item> listPutItems(Request.Put put) {
+    int shareBytes = put.shares().length / Math.max(1, put.labels().size());
+    String extentHex = put.extent().toString();
+    String ownerHex = HexFormat.of().toHexDigits(put.owner());
+    return put.labels().stream()
         .map(label -> new Item("put", label, shareBytes, extentHex, ownerHex))
         .toList();
   }
 
   private List<Item> listItems(Request request) {
     return switch (request) {
-      case Request.Put put ->
-          listPutItems(
-              put.owner(),
-              put.extent(),
-              put.labels(),
-              put.shares().length / Math.max(1, put.labels().size()));
-      case Request.PutHeader header ->
-          listPutItems(header.owner(), header.extent(), header.labels(), header.shareBytes());
+      case Request.Put put -> listPutItems(put);
       case Request.Get get ->
           get.labels().stream()
               .map(label -> new Item("get", label, storedShareBytes.applyAsInt(label), null, null))

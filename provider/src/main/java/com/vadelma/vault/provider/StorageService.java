@@ -27,7 +27,6 @@ public final class StorageService implements Closeable {
   private final LogWriter log;
   private final GetHandler getHandler;
   private final PeerCopier copier;
-  private final PutAssembler assembler;
   private final AtomicInteger pendingCount = new AtomicInteger();
 
   private StorageService(StorageEnvironment environment, Catalog catalog, SegmentPool pool) {
@@ -37,7 +36,6 @@ public final class StorageService implements Closeable {
     log = new LogWriter(environment.writer(), catalog, pool, environment.settings().segmentBytes());
     getHandler = new GetHandler(environment, catalog, this::getState);
     copier = new PeerCopier(environment, catalog, log);
-    assembler = new PutAssembler(environment.writer(), log);
   }
 
   /** Recovers the shares on the disk, and schedules the background work. */
@@ -70,15 +68,7 @@ public final class StorageService implements Closeable {
     Consumer<@Nullable String> complete = failure -> reply.accept(createReply(failure));
     switch (request) {
       case Request.Probe _ -> complete.accept(null);
-      case Request.Put put -> {
-        log.appendDurably(new Append(put, null, complete));
-        forwardShares(put);
-      }
-      case Request.PutHeader header -> assembler.addHeader(header, complete);
-      case Request.PutBody body -> {
-        assembler.addBody(body);
-        complete.accept(null);
-      }
+      case Request.Put put -> log.appendDurably(new Append(put, null, complete));
       case Request.Get get -> getHandler.handleGet(get, reply);
       case Request.Delete delete -> replyAfterAppends(reply, () -> deleteExtents(delete.extents()));
       case Request.ListExtents list -> replyAfterAppends(reply, () -> listExtents(list.owner()));
@@ -108,22 +98,6 @@ public final class StorageService implements Closeable {
 
   private void replyAfterAppends(Consumer<Reply> reply, Supplier<Reply> action) {
     log.executeAfterAppends(() -> reply.accept(action.get()));
-  }
-
-  /** The targets acknowledge to the gateway, so their replies to this node are of no use. */
-  private void forwardShares(Request.Put put) {
-    if (put.labels().isEmpty()) {
-      return;
-    }
-    for (Request.Source target : put.forwardTargets()) {
-      environment
-          .peers()
-          .send(
-              target.toMember(environment.provider()),
-              new Request.PutBody(put.labels().getFirst(), put.shares()),
-              PutAssembler.TIMEOUT_NANOS,
-              _ -> {});
-    }
   }
 
   private Reply listExtents(long owner) {

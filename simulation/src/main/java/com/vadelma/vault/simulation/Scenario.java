@@ -53,7 +53,6 @@ record Scenario(
             64,
             random.nextInt(1, 24),
             0,
-            dataPieces == 1 && random.nextInt(3) == 0 ? 1 : 0,
             dataPieces,
             ShardSettings.DEFAULT_PAD_POOL_FRACTION);
     return new Scenario(

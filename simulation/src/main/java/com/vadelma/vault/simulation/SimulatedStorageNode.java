@@ -5,7 +5,6 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.provider.MemoryDisk;
 import com.vadelma.vault.provider.StorageEnvironment;
 import com.vadelma.vault.provider.StorageService;
@@ -91,23 +90,10 @@ final class SimulatedStorageNode implements SimulatedNode {
                   new DiskThread(process),
                   new DiskThread(process),
                   Runnable::run,
-                  createPeerTransport()));
+                  cluster.network.createTransport(member.name(), process)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private StorageTransport createPeerTransport() {
-    StorageTransport transport = cluster.network.createTransport(member.name(), process);
-    return (peer, request, timeoutNanos, callback) -> {
-      Request sent = request;
-      if ((forgesShares || forgesToPeers) && request instanceof Request.PutBody body) {
-        byte[] shares = body.shares().clone();
-        alterShare(shares);
-        sent = new Request.PutBody(body.firstLabel(), shares);
-      }
-      transport.send(peer, sent, timeoutNanos, callback);
-    };
   }
 
   /** Makes the node crash between a write and its sync. */

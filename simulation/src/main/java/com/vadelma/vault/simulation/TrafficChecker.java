@@ -73,7 +73,6 @@ final class TrafficChecker {
         sentShareBytes += put.shares().length;
         checkPut(node, put);
       }
-      case Request.PutBody body -> sentShareBytes += body.shares().length;
       case Request.Get get when !scenario.hasFaults() ->
           get.labels().forEach(label -> checkRead(node, label));
       case Request.Delete delete -> delete.extents().forEach(label -> checkDelete(node, label));
@@ -85,8 +84,6 @@ final class TrafficChecker {
     List<Label> durableLabels = List.of();
     if (request instanceof Request.Put put && response instanceof Response.Done) {
       durableLabels = put.labels();
-    } else if (request instanceof Request.PutHeader header && response instanceof Response.Done) {
-      durableLabels = header.labels();
     } else if (response instanceof Response.Labels listing) {
       durableLabels = listing.labels();
     }

@@ -9,12 +9,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.history.Call;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,16 +26,16 @@ class ReplicaSetTest {
   private SimulatedClients clients;
 
   @ParameterizedTest
-  @CsvSource({"1, 0, 3.0", "1, 1, 1.0", "2, 0, 2.0", "4, 0, 1.5"})
-  void gatewayEgressMatchesTheSettings(int dataPieces, int forwardWrites, double expectedRatio) {
-    loadRecords(dataPieces, forwardWrites);
+  @CsvSource({"1, 3.0", "2, 2.0", "4, 1.5"})
+  void gatewayEgressMatchesTheSettings(int dataPieces, double expectedRatio) {
+    loadRecords(dataPieces);
     assertThat(cluster.traffic.getEgressRatio()).isCloseTo(expectedRatio, within(0.05));
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "2, 0", "4, 0"})
-  void recordsSurviveTheLossOfEachPairOfAdjacentNodesInTurn(int dataPieces, int forwardWrites) {
-    loadRecords(dataPieces, forwardWrites);
+  @ValueSource(ints = {1, 2, 4})
+  void recordsSurviveTheLossOfEachPairOfAdjacentNodesInTurn(int dataPieces) {
+    loadRecords(dataPieces);
     for (int index = 0; index <= dataPieces; index++) {
       replaceDisks(index);
       replaceDisks(index + 1);
@@ -49,7 +47,7 @@ class ReplicaSetTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4})
   void repairBesideAForgingNodeRestoresAuthenticRedundancy(int dataPieces) {
-    loadRecords(dataPieces, 0);
+    loadRecords(dataPieces);
     for (SimulatedStorageNode node : listNodes(0)) {
       node.setForgingShares(true);
       node.startForgingToPeers();
@@ -60,38 +58,9 @@ class ReplicaSetTest {
     checkAllRecords();
   }
 
-  @Test
-  void forgingRelayCannotAlterTheOtherCopies() {
-    loadRecords(1, 1);
-    listNodes(0).forEach(SimulatedStorageNode::startForgingToPeers);
-    assertThat(clients.storeAllRecords(TIMEOUT_NANOS)).isTrue();
-    listNodes(0).forEach(SimulatedStorageNode::crash);
-    checkAllRecords();
-  }
-
-  @Test
-  void pausedRelayCostsOnlyTheHedgeDelay() {
-    loadRecords(1, 1);
-    long startNanos = recorder.getElapsedNanos();
-    clients.startClients();
-    for (int pause = 0; pause < 6; pause++) {
-      listNodes(pause % 3).forEach(node -> node.getProcess().pause());
-      cluster.events.runFor(MILLISECONDS.toNanos(500));
-      listNodes(pause % 3).forEach(node -> node.getProcess().resume());
-      cluster.events.runFor(MILLISECONDS.toNanos(200));
-    }
-    clients.stopClients();
-    assertThat(recorder.getHistory().calls())
-        .filteredOn(call -> call.startNanos() >= startNanos)
-        .hasSizeGreaterThan(100)
-        .allMatch(Call::hasDefiniteAnswer)
-        .extracting(call -> call.endNanos() - call.startNanos())
-        .allMatch(latencyNanos -> latencyNanos < MILLISECONDS.toNanos(100));
-  }
-
-  private void loadRecords(int dataPieces, int forwardWrites) {
+  private void loadRecords(int dataPieces) {
     ObjectNode values = Json.MAPPER.valueToTree(new ShardSettings(512, 3, 2000, 86_400, 60, 64, 4));
-    values.put("data_pieces", dataPieces).put("forward_writes", forwardWrites);
+    values.put("data_pieces", dataPieces);
     ShardSettings settings = Json.MAPPER.convertValue(values, ShardSettings.class);
     var scenario =
         new Scenario(

@@ -12,7 +12,6 @@ import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.shard.api.ShardStatus;
 import java.io.IOException;
-import com.vadelma.vault.shard.api.ShardStatus;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -21,7 +21,6 @@ public interface ShardMetrics {
     SWEEP_READS,
     ENTRY_BYTES_WRITTEN,
     HEDGES,
-    WRITE_HEDGES,
     EXTENTS_DELETED,
     EXTENTS_REPAIRED,
     BACKUP_HEDGES,

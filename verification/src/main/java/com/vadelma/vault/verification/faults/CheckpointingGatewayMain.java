@@ -8,7 +8,6 @@ import com.vadelma.vault.shard.api.ShardObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** The production gateway with a checkpoint every few seconds, so that faults hit checkpoints. */

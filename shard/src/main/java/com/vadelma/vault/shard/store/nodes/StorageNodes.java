@@ -44,7 +44,6 @@ public final class StorageNodes implements ProviderHealth {
   private final Supplier<Membership> membershipSource;
   private final StorageTransport transport;
   private final ShareCode code;
-  private final PutForwarder forwarder;
   private final Int2ObjectMap<StorageNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
   private List<List<StorageNode>> nodesByProvider = List.of();
   private @Nullable Membership membership;
@@ -66,7 +65,6 @@ public final class StorageNodes implements ProviderHealth {
     this.membershipSource = membershipSource;
     this.transport = transport;
     code = ShareCode.of(context.settings.dataPieces());
-    forwarder = new PutForwarder(context, this);
     refreshMembership();
   }
 
@@ -182,10 +180,6 @@ public final class StorageNodes implements ProviderHealth {
 
   /** Calls {@code callback} once with the answer of each member among {@code replicaIds}. */
   void sendPut(int[] replicaIds, Request.Put put, BiConsumer<StorageNode, Response> callback) {
-    if (context.settings.forwardWrites() == 1 && replicaIds.length > 1) {
-      forwarder.sendPut(findNodes(replicaIds), put, computeQuorum(replicaIds.length), callback);
-      return;
-    }
     for (int row = 0; row < replicaIds.length; row++) {
       StorageNode node = findNode(replicaIds[row]);
       if (node != null) {
@@ -219,7 +213,7 @@ public final class StorageNodes implements ProviderHealth {
             node.reachable = false;
             summarizeHealth();
           }
-          if (isPut(request)) {
+          if (request instanceof Request.Put) {
             recordPutOutcome(node, response instanceof Response.Reply, sentNanos);
           }
           callback.accept(response);
@@ -229,10 +223,6 @@ public final class StorageNodes implements ProviderHealth {
         request,
         timeoutNanos,
         response -> context.execute(() -> handler.accept(response)));
-  }
-
-  private static boolean isPut(Request request) {
-    return request instanceof Request.Put || request instanceof Request.PutHeader;
   }
 
   private void recordPutOutcome(StorageNode node, boolean hasReplied, long sentNanos) {
@@ -256,7 +246,9 @@ public final class StorageNodes implements ProviderHealth {
         node.state == null || node.state.incarnation() != reply.state().incarnation();
     node.state = reply.state();
     boolean rejected =
-        reply instanceof Response.Rejected && isPut(request) && !node.rejectingWrites;
+        reply instanceof Response.Rejected
+            && request instanceof Request.Put
+            && !node.rejectingWrites;
     if (rejected) {
       node.rejectingWrites = true;
       context.schedule(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.ShardFixture;
 import java.time.Duration;
 import java.util.List;
@@ -11,13 +12,16 @@ import org.junit.jupiter.api.Test;
 
 class StorageNodesTest {
   @Test
-  void rejectedPutHeaderSuspendsWritesToTheNode() throws Exception {
+  void rejectedPutSuspendsWritesToTheNode() throws Exception {
     var fixture = new ShardFixture(1);
-    var nodes = fixture.createNodes(fixture.createContext(), fixture::sendRequest);
+    var nodes =
+        fixture.createNodes(
+            fixture.createContext(),
+            (_, _, _, callback) ->
+                callback.accept(new Response.Rejected(new Response.NodeState(1, false), "full")));
     StorageNode node = nodes.getNodes(0).getFirst();
 
-    // The fixture's nodes reject every header.
-    nodes.send(node, new Request.PutHeader(1, new Label(1, 1), List.of(), 1, new byte[0]), _ -> {});
+    nodes.send(node, new Request.Put(1, new Label(1, 1), List.of(), new byte[0]), _ -> {});
     fixture.runFor(Duration.ofMillis(100));
     assertThat(node.acceptsWrites()).isFalse();
 
