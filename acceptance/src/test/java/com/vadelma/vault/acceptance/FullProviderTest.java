@@ -32,6 +32,12 @@ class FullProviderTest {
         assertThat(stored.size() * (long) BODY_BYTES).isLessThan(CAPACITY_MIB << 20);
         storeWithoutRetry(cluster, "full" + batch, stored, refusals);
       }
+      for (int batch = 0; !reportsFullDisk(cluster); batch++) {
+        assertThat(batch).as("batches of stores until status reports the refusals").isLessThan(10);
+        storeWithoutRetry(cluster, "more" + batch, stored, refusals);
+      }
+      assertThat(cluster.client.send(0, ApiRequest.of("GET", "/readyz")).getStatus())
+          .isEqualTo(200);
       // The store is all live and each fetch rewrites a page: the worst case for the reserve.
       cluster.assertRecords(stored);
       cluster.assertRecords(stored);
@@ -44,6 +50,14 @@ class FullProviderTest {
       stored.putAll(added);
       cluster.assertRecords(stored);
     }
+  }
+
+  private static boolean reportsFullDisk(TestCluster cluster) {
+    return cluster
+        .client
+        .send(0, ApiRequest.of("GET", "/v1/cluster"))
+        .getText()
+        .contains("refuses stores: disk_full");
   }
 
   private static boolean isDiskFull(ApiResponse response) {

@@ -246,6 +246,9 @@ final class Leader {
     if (cause == null && (phase != Phase.SERVING || !store.isReady())) {
       cause = phase == Phase.BEGINNING ? RefusalCause.NO_QUORUM : RefusalCause.PROVIDER_UNAVAILABLE;
     }
+    if (cause == null && store.getSweeper().isSpaceLow()) {
+      cause = RefusalCause.DISK_FULL;
+    }
     return store.getStatus(cause, records.getPool().size());
   }
 }

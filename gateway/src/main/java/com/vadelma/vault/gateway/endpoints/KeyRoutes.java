@@ -123,7 +123,7 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
         for (ShardStatus shard : status.shards()) {
           needs.addNeed(
               shard.oldestKeyGeneration(), "shard " + shard.shard() + " has pages left to sweep");
-          if (shard.leader() != null && shard.leader().refusalCause() == null) {
+          if (shard.leader() != null && shard.leader().servesFetches()) {
             ledShards.add(shard.shard());
           }
         }

@@ -84,8 +84,12 @@ final class Diagnosis {
       return;
     }
     if (cause != null) {
-      available &= cause == RefusalCause.DISK_FULL;
-      problems.add(subject + " refuses requests: " + cause.name().toLowerCase(Locale.ROOT));
+      boolean isServing = cause == RefusalCause.DISK_FULL;
+      available &= isServing;
+      problems.add(
+          subject
+              + (isServing ? " refuses stores: " : " refuses requests: ")
+              + cause.name().toLowerCase(Locale.ROOT));
     }
     if (shard.currentMembers().size() < replicaCount) {
       addRedundancyProblem(

@@ -140,7 +140,7 @@ public final class HostedShard implements LogStateMachine {
     if (!leader.unreachableProviders().isEmpty()) {
       return "providers " + leader.unreachableProviders() + " are unreachable";
     }
-    return leader.refusalCause() == null ? "" : "operations are refused: " + leader.refusalCause();
+    return leader.servesFetches() ? "" : "operations are refused: " + leader.refusalCause();
   }
 
   @Override

@@ -21,7 +21,7 @@ public record ShardStatus(
   /**
    * What only the leader knows.
    *
-   * @param refusalCause why operations are refused now, or null while they are served
+   * @param refusalCause why operations are refused now, or null while all are served
    * @param unreachableProviders the providers of which no node replies
    * @param padPoolSize the unused pads of the provider that has fewest
    * @param sweepBacklogPages the pages beyond the space factor
@@ -36,7 +36,12 @@ public record ShardStatus(
       long sweepBacklogPages,
       int repairBacklogExtents,
       int backupBacklogExtents,
-      List<NodeStatus> nodes) {}
+      List<NodeStatus> nodes) {
+    /** Returns whether fetches are served. A shard whose disks are full refuses only stores. */
+    public boolean servesFetches() {
+      return refusalCause == null || refusalCause == Outcome.RefusalCause.DISK_FULL;
+    }
+  }
 
   /**
    * One storage node as the leader sees it.

@@ -44,7 +44,7 @@ final class ClusterHealth {
         ShardStatus.LeaderStatus leader = shard.leader();
         if (leader != null
             && ledShards.add(shard.shard())
-            && (leader.refusalCause() != null
+            && (!leader.servesFetches()
                 || leader.repairBacklogExtents() > 0
                 || leader.backupBacklogExtents() > 0
                 || shard.quarantinedPages() > 0
