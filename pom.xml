@@ -8,24 +8,24 @@
   <name>Vadelma Vault</name>
 
   <modules>
-    <module>network</module>
-    <module>common</module>
-    <module>crypto</module>
-    <module>protocol</module>
-    <module>provider</module>
-    <module>postgresql</module>
-    <module>consensus</module>
-    <module>directory</module>
-    <module>shard</module>
-    <module>gateway</module>
+    <module>base/network</module>
+    <module>base/common</module>
+    <module>server/crypto</module>
+    <module>server/protocol</module>
+    <module>server/provider</module>
+    <module>server/postgresql</module>
+    <module>server/consensus</module>
+    <module>server/directory</module>
+    <module>server/shard</module>
+    <module>server/gateway</module>
     <module>client</module>
-    <module>deployment</module>
-    <module>bench</module>
-    <module>history</module>
-    <module>simulation</module>
-    <module>verification</module>
-    <module>cli</module>
-    <module>acceptance</module>
+    <module>cli/deployment</module>
+    <module>cli/commands</module>
+    <module>tools/bench</module>
+    <module>tools/history</module>
+    <module>tools/simulation</module>
+    <module>tools/verification</module>
+    <module>tools/acceptance</module>
   </modules>
 
   <properties>

@@ -1,0 +1,132 @@
+package com.vadelma.vault.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.ShardSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TopologyTest {
+  static final Path EXAMPLE_FILE = Path.of("../../packaging/topology.toml");
+
+  @TempDir Path directory;
+
+  @Test
+  void commentedSettingsOfTheExampleAreTheDefaults() throws IOException {
+    String text = Files.readString(EXAMPLE_FILE).replaceAll("(?m)^#(\\w+ = [0-9])", "$1");
+    Topology explicit = readTopology(text);
+    Topology implicit = Topology.read(EXAMPLE_FILE);
+
+    assertThat(explicit.resolveSettings().toSettings()).isEqualTo(ShardSettings.DEFAULT);
+    assertThat(explicit.resolveSettings().values())
+        .containsOnlyKeys(SettingsOverrides.of(ShardSettings.DEFAULT).values().keySet());
+    assertThat(explicit.shards()).isEqualTo(implicit.resolveShardCount());
+    assertThat(explicit.cacheMib()).isEqualTo(implicit.resolveCacheMib());
+    assertThat(explicit.certificateDays()).isEqualTo(implicit.resolveCertificateDays());
+  }
+
+  @Test
+  void bomAndCrlfChangeNothing() throws IOException {
+    String text = "\uFEFF\r\n" + Files.readString(EXAMPLE_FILE).replace("\n", "\r\n");
+    assertThat(readTopology(text)).isEqualTo(Topology.read(EXAMPLE_FILE));
+  }
+
+  @Test
+  void removedSettingInATopologyOrABundleHasNoEffect(@TempDir Path bundle) throws IOException {
+    String text = Files.readString(EXAMPLE_FILE).replace("#data_pieces = 1", "forward_writes = 1");
+    assertThat(text).contains("forward_writes");
+    assertThat(readTopology(text).resolveSettings().toSettings()).isEqualTo(ShardSettings.DEFAULT);
+
+    Path file = bundle.resolve("settings.json");
+    Files.writeString(
+        file, Json.toText(ShardSettings.DEFAULT).replace("{", "{\"forward_writes\":1,"));
+    assertThat(Json.readFile(file, ShardSettings.class)).isEqualTo(ShardSettings.DEFAULT);
+  }
+
+  @Test
+  void writtenTopologyReadsBack() throws IOException {
+    String text =
+        Files.readString(EXAMPLE_FILE)
+            .replaceAll("(?m)^#(\\[keyring]|(?!postgresql|passphrase)\\w+ = )", "$1")
+            .replace("kms-encrypt", "it's \\\"ä\\\"\\n");
+    Topology topology = readTopology(text);
+    assertThat(readTopology(topology.toToml())).isEqualTo(topology);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          port = 7000|prot = 7000|gateways[0].p|port
+          port = 7000|port = "high"|gateways[0].port|set it to an integer
+          port = 7000|port = 70000|gateways[0].port|from 1 to 65535
+          port = 7000|port = 70.5|gateways[0].port|set it to an integer
+          host = "g1.vault.example"|#|gateways[1].host|is missing; add it
+          host = "g1.vault.example"|host = "g0.vault.example"|gateways[1].port|taken by gateways[0].port
+          host = "g1.vault.example"|host = "https://g1"|gateways[1].host|without a scheme
+          name = "g1"|name = "../g1"|gateways[1].name|lowercase letters
+          name = "g1"|name = "g0"|gateways[1].name|taken by gateways[0].name
+          provider = 3|provider = 4|nodes[9].provider|from 0 to 3
+          provider = 3|provider = 2|nodes|provider 3 has 2 nodes
+          '#replicas = 3'|replicas = 5|gateways|list at least 5
+          '#cache_mib = 256'|cache_mb = 1|cache_mb|use one of [cache_mib,
+          '#space_factor = 3'|space_factor = 1|settings|from 1.5 to
+          '#data_pieces = 1'|data_pieces = 2|settings.data_pieces|needs 4 nodes in each provider
+          '#data_pieces = 1'|data_pieces = 0|settings|from 1 to 4
+          '#space_factor = 3'|space = 2|settings|is unknown; use one of
+          '#operator = "provider-0"'|operator = "provider-1"|nodes[3].operator|also runs provider 0
+          '#[keyring]'|[keyring]|keyring|set either passphrase_file
+          """)
+  void mistakeNamesFileKeyAndFix(String original, String replacement, String key, String fix)
+      throws IOException {
+    String text =
+        Files.readString(EXAMPLE_FILE)
+            .replaceFirst(Pattern.quote(original), Matcher.quoteReplacement(replacement));
+    assertThatThrownBy(() -> readTopology(text))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("topology.toml: key '" + key)
+        .hasMessageContaining(fix);
+  }
+
+  @Test
+  void syntaxErrorNamesItsLine() {
+    assertThatThrownBy(() -> readTopology("shards = 6\nreplicas 3\n"))
+        .hasMessageContaining("topology.toml:2: fix the syntax");
+  }
+
+  @Test
+  void randomEditGivesATopologyOrAConfigException() throws IOException {
+    String original = Files.readString(EXAMPLE_FILE).replaceAll("(?m)^#.*\n", "");
+    var random = new Random(1);
+    int refusalCount = 0;
+    for (int trial = 0; trial < 300; trial++) {
+      var text = new StringBuilder(original);
+      int offset = random.nextInt(text.length());
+      char inserted = "[]\"=.#\n9-{".charAt(random.nextInt(10));
+      text.replace(offset, offset + random.nextInt(20), String.valueOf(inserted));
+      try {
+        readTopology(text.toString());
+      } catch (ConfigException e) {
+        assertThat(e).hasMessageContaining("topology.toml");
+        refusalCount++;
+      }
+    }
+    assertThat(refusalCount).isGreaterThan(200);
+  }
+
+  private Topology readTopology(String text) throws IOException {
+    return Topology.read(Files.writeString(directory.resolve("topology.toml"), text));
+  }
+}
