@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * cache loses a hint.
  *
  * <pre>
- * cache entry: 16 bits of the id's hash | 16 bits shard + 1
+ * cache element: 16 bits of the id's hash | 16 bits shard + 1
  * </pre>
  */
 final class Router {
@@ -87,8 +87,8 @@ final class Router {
 
   private int findCachedShard(String id) {
     long hash = hashId(id);
-    int entry = shardCache[toCacheIndex(hash)];
-    return ((entry ^ (int) hash) & ~SHARD_MASK) == 0 ? (entry & SHARD_MASK) - 1 : -1;
+    int element = shardCache[toCacheIndex(hash)];
+    return ((element ^ (int) hash) & ~SHARD_MASK) == 0 ? (element & SHARD_MASK) - 1 : -1;
   }
 
   private int toCacheIndex(long hash) {

@@ -109,9 +109,9 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void checkEmpty() throws IOException {
-    try (var entries = Files.list(path)) {
-      if (entries
-          .map(entry -> entry.getFileName().toString())
+    try (var children = Files.list(path)) {
+      if (children
+          .map(child -> child.getFileName().toString())
           .filter(name -> !name.endsWith(DurableFiles.TEMPORARY_SUFFIX))
           .anyMatch(name -> !name.equals(LOCK_FILE) && !name.equals("lost+found"))) {
         throw new ConfigException(

@@ -24,10 +24,10 @@ import java.util.Set;
  * The cluster's X.509 certificate revocation list, verified against the gateways' authority, which
  * signs it for all nodes. Immutable.
  *
- * <p>An entry has a serial number and, in the extension {@link #NODE_NAME_OID}, a node's name as a
- * UTF8String. It revokes every certificate of that node up to the serial number's {@linkplain
- * NodeCertificate key generation}. Entries are never removed, so a list is newer than another if it
- * has all of the other's entries and more. The list does not expire.
+ * <p>A revocation has a serial number and, in the extension {@link #NODE_NAME_OID}, a node's name
+ * as a UTF8String. It revokes every certificate of that node up to the serial number's {@linkplain
+ * NodeCertificate key generation}. Revocations are never removed, so a list is newer than another
+ * if it has all of the other's revocations and more. The list does not expire.
  */
 public final class RevocationList {
   public static final String FILE_NAME = "revocations.crl";
@@ -38,25 +38,25 @@ public final class RevocationList {
   /** The list of a cluster that has revoked nothing. Its encoding has zero bytes. */
   public static final RevocationList EMPTY = new RevocationList(new byte[0], Set.of());
 
-  /** Enough for 7,000 entries. */
+  /** Enough for 7,000 revocations. */
   private static final int MAX_BYTES = 1 << 20;
 
   /** The DER tags and lengths of the extension's OCTET STRING and UTF8String. */
   private static final int NAME_OFFSET = 4;
 
   /** One revocation of the node {@code nodeName}. */
-  public record Entry(String nodeName, BigInteger serialNumber, Instant revocationTime) {}
+  public record Revocation(String nodeName, BigInteger serialNumber, Instant revocationTime) {}
 
   private final byte[] encoded;
-  private final Set<Entry> entries;
+  private final Set<Revocation> revocations;
   private final Map<String, Long> validGenerations = new HashMap<>();
 
-  private RevocationList(byte[] encoded, Set<Entry> entries) {
+  private RevocationList(byte[] encoded, Set<Revocation> revocations) {
     this.encoded = encoded;
-    this.entries = Set.copyOf(entries);
-    for (Entry entry : entries) {
-      long generation = NodeCertificate.getKeyGeneration(entry.serialNumber());
-      validGenerations.merge(entry.nodeName(), generation + 1, Math::max);
+    this.revocations = Set.copyOf(revocations);
+    for (Revocation revocation : revocations) {
+      long generation = NodeCertificate.getKeyGeneration(revocation.serialNumber());
+      validGenerations.merge(revocation.nodeName(), generation + 1, Math::max);
     }
   }
 
@@ -79,12 +79,12 @@ public final class RevocationList {
       throw new CRLException(
           "the revocation list is damaged, or this cluster's authority did not sign it", e);
     }
-    var entries = new HashSet<Entry>();
-    for (X509CRLEntry entry :
+    var revocations = new HashSet<Revocation>();
+    for (X509CRLEntry crlEntry :
         Objects.requireNonNullElse(list.getRevokedCertificates(), Set.<X509CRLEntry>of())) {
-      entries.add(parseEntry(entry));
+      revocations.add(parseRevocation(crlEntry));
     }
-    return new RevocationList(list.getEncoded(), entries);
+    return new RevocationList(list.getEncoded(), revocations);
   }
 
   /** Reads the PEM {@code file}, or returns {@link #EMPTY} if it does not exist. */
@@ -119,17 +119,17 @@ public final class RevocationList {
     return validGenerations.getOrDefault(nodeName, 0L);
   }
 
-  /** Returns whether this list has every entry of {@code other}. */
+  /** Returns whether this list has every revocation of {@code other}. */
   public boolean containsAll(RevocationList other) {
-    return entries.containsAll(other.entries);
+    return revocations.containsAll(other.revocations);
   }
 
   public boolean isEmpty() {
-    return entries.isEmpty();
+    return revocations.isEmpty();
   }
 
-  public Set<Entry> getEntries() {
-    return entries;
+  public Set<Revocation> getRevocations() {
+    return revocations;
   }
 
   /** Returns the DER encoding. */
@@ -141,16 +141,16 @@ public final class RevocationList {
     return Arrays.equals(encoded, der);
   }
 
-  private static Entry parseEntry(X509CRLEntry entry) throws CRLException {
-    byte[] extension = entry.getExtensionValue(NODE_NAME_OID);
+  private static Revocation parseRevocation(X509CRLEntry crlEntry) throws CRLException {
+    byte[] extension = crlEntry.getExtensionValue(NODE_NAME_OID);
     if (extension == null || extension.length <= NAME_OFFSET) {
       throw new CRLException(
-          "an entry of the revocation list lacks the extension %s; run the same release on all nodes"
+          "a revocation in the list lacks the extension %s; run the same release on all nodes"
               .formatted(NODE_NAME_OID));
     }
-    return new Entry(
+    return new Revocation(
         new String(extension, NAME_OFFSET, extension.length - NAME_OFFSET, StandardCharsets.UTF_8),
-        entry.getSerialNumber(),
-        entry.getRevocationDate().toInstant());
+        crlEntry.getSerialNumber(),
+        crlEntry.getRevocationDate().toInstant());
   }
 }

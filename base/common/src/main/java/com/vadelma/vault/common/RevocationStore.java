@@ -37,7 +37,7 @@ public final class RevocationStore {
   /**
    * Enforces and saves the list {@code der} if it is newer than the current one.
    *
-   * @return whether every entry of {@code der} is now in effect
+   * @return whether every revocation of {@code der} is now in effect
    * @throws CRLException if the cluster's authority did not sign {@code der}
    */
   public boolean offerList(byte[] der) throws CRLException {
@@ -57,7 +57,7 @@ public final class RevocationStore {
     if (offered.containsAll(list) && !list.containsAll(offered)) {
       list = offered;
       isSaved = false;
-      LOG.info("Enforcing a revocation list of {} entries", offered.getEntries().size());
+      LOG.info("Enforcing a list of {} certificate revocations", offered.getRevocations().size());
     }
     if (!isSaved && file != null) {
       try {

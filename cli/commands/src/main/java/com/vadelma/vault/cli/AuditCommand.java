@@ -5,7 +5,7 @@ import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.directory.RecordTag;
-import com.vadelma.vault.gateway.audit.AuditEntry;
+import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.audit.AuditReader;
 import com.vadelma.vault.gateway.http.EntityTags;
 import com.vadelma.vault.shard.api.RecordLocator;
@@ -55,21 +55,21 @@ final class AuditCommand {
       AuditReader.Report report = readLog(log, knownHead, _ -> {});
       intact &= report.errors().isEmpty();
       System.out.printf(
-          "%s: %s, %d entries, head %s%n",
+          "%s: %s, %d events, head %s%n",
           log.gateway(),
           report.errors().isEmpty() ? "intact" : "BROKEN",
-          report.entryCount(),
+          report.eventCount(),
           report.head());
     }
     return intact ? ExitCode.OK : ExitCode.FAILURE;
   }
 
   @Command(name = "list", description = "Print the accesses to one record as lines of JSON.")
-  int listEntries(
+  int listEvents(
       @Parameters(
               paramLabel = "ID",
               arity = "0..1",
-              description = "Without it, every entry is printed, gateway by gateway.")
+              description = "Without it, every event is printed, gateway by gateway.")
           @Nullable String id,
       @Mixin AuditSource source)
       throws IOException {
@@ -80,12 +80,12 @@ final class AuditCommand {
           id == null
               ? null
               : new RecordLocator(log.keyring()).computeTag(id.getBytes(StandardCharsets.UTF_8));
-      Consumer<AuditEntry> collector =
-          entry -> {
+      Consumer<AuditEvent> collector =
+          event -> {
             if (tag == null) {
-              printLine(toLine(log, entry));
-            } else if (tag.equals(entry.tag())) {
-              matches.add(toLine(log, entry));
+              printLine(toLine(log, event));
+            } else if (tag.equals(event.tag())) {
+              matches.add(toLine(log, event));
             }
           };
       intact &= readLog(log, null, collector).errors().isEmpty();
@@ -96,7 +96,7 @@ final class AuditCommand {
   }
 
   private static AuditReader.Report readLog(
-      AuditSource.Log log, @Nullable String knownHead, Consumer<AuditEntry> consumer)
+      AuditSource.Log log, @Nullable String knownHead, Consumer<AuditEvent> consumer)
       throws IOException {
     AuditReader.Report report =
         AuditReader.readLog(log.directory(), log.keyring(), log.gateway(), knownHead, consumer);
@@ -105,20 +105,20 @@ final class AuditCommand {
     return report;
   }
 
-  private static Line toLine(AuditSource.Log log, AuditEntry entry) {
-    RecordTag tag = entry.tag();
+  private static Line toLine(AuditSource.Log log, AuditEvent event) {
+    RecordTag tag = event.tag();
     return new Line(
-        Instant.ofEpochMilli(entry.timeMillis()).toString(),
+        Instant.ofEpochMilli(event.timeMillis()).toString(),
         log.gateway(),
-        entry.caller(),
-        entry.action().name().toLowerCase(Locale.ROOT),
+        event.caller(),
+        event.action().name().toLowerCase(Locale.ROOT),
         tag == null
             ? null
             : HexFormat.of().toHexDigits(tag.high()) + HexFormat.of().toHexDigits(tag.low()),
-        tag == null || entry.version() == 0 ? null : EntityTags.formatTag(entry.version()),
-        entry.status(),
-        // An entry without a record keeps its count in the version field.
-        tag == null && entry.version() != 0 ? Long.valueOf(entry.version()) : null);
+        tag == null || event.version() == 0 ? null : EntityTags.formatTag(event.version()),
+        event.status(),
+        // An event without a record keeps its count in the version field.
+        tag == null && event.version() != 0 ? Long.valueOf(event.version()) : null);
   }
 
   private static void printLine(Line line) {

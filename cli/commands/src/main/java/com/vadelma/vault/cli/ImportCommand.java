@@ -29,7 +29,7 @@ final class ImportCommand implements Callable<Integer> {
       names = "--checkpoint",
       paramLabel = "FILE",
       description = "Save progress in FILE, and resume from it if it exists. Deleted at the end.")
-  private @Nullable Path checkpointFile;
+  private @Nullable Path resumeFile;
 
   @Option(
       names = "--concurrency",
@@ -45,7 +45,7 @@ final class ImportCommand implements Callable<Integer> {
     ClientConfig config = cluster.readClientConfig().setHttp2(true).setRouteCacheSize(0);
     try (var client = new VaultClient(config)) {
       var importer = new Importer(client::putAsync, config.getToken(), concurrency, System.err);
-      return importer.importFiles(files, checkpointFile) == 0 ? ExitCode.OK : ExitCode.FAILURE;
+      return importer.importFiles(files, resumeFile) == 0 ? ExitCode.OK : ExitCode.FAILURE;
     }
   }
 }

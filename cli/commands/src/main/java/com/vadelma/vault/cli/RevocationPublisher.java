@@ -45,7 +45,7 @@ final class RevocationPublisher implements AutoCloseable {
                 .setRetryTimeout(RETRY_TIMEOUT));
   }
 
-  /** Adds the entries of the cluster's list to the directory's. */
+  /** Adds the revocations of the cluster's list to the directory's. */
   void mergeClusterList() throws IOException {
     byte[] body = client.call(ApiRequest.of("GET", PATH)).getBody();
     deployment.getRevocations().mergeList(Json.fromBytes(body, EncodedList.class).crl());

@@ -45,7 +45,7 @@ public final class VadelmaCommand {
           SafeToStopCommand.class,
           CertificatesCommand.class,
           RecoverCommand.class,
-          OverrideVoteFloorCommand.class);
+          OverrideVoteThresholdCommand.class);
 
   private VadelmaCommand() {}
 

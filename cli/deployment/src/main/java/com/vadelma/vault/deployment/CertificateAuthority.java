@@ -106,27 +106,29 @@ final class CertificateAuthority {
     writeSigned(file, builder, key);
   }
 
-  /** Returns a signed list of {@code entries}, whose CRL number is their count. */
-  RevocationList signRevocations(Set<RevocationList.Entry> entries) throws IOException {
+  /** Returns a signed list of {@code revocations}, whose CRL number is their count. */
+  RevocationList signRevocations(Set<RevocationList.Revocation> revocations) throws IOException {
     try {
       var builder =
           new JcaX509v2CRLBuilder(certificate, Date.from(Instant.now().minus(CLOCK_SKEW)));
       builder
           .setNextUpdate(certificate.getNotAfter())
           .addExtension(
-              Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(entries.size())))
+              Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(revocations.size())))
           .addExtension(
               Extension.authorityKeyIdentifier,
               false,
               new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
-      for (RevocationList.Entry entry : entries) {
+      for (RevocationList.Revocation revocation : revocations) {
         var nodeName =
             Extension.create(
                 new ASN1ObjectIdentifier(RevocationList.NODE_NAME_OID),
                 false,
-                new DERUTF8String(entry.nodeName()));
+                new DERUTF8String(revocation.nodeName()));
         builder.addCRLEntry(
-            entry.serialNumber(), Date.from(entry.revocationTime()), new Extensions(nodeName));
+            revocation.serialNumber(),
+            Date.from(revocation.revocationTime()),
+            new Extensions(nodeName));
       }
       return RevocationList.parse(builder.build(createSigner(key)).getEncoded(), certificate);
     } catch (GeneralSecurityException e) {

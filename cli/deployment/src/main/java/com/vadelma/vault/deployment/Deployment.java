@@ -71,8 +71,8 @@ public final class Deployment {
       DurableFiles.writeAtomically(deployment.getTopologyFile(), topology.toToml());
       deployment.writeBundles();
     } catch (IOException | RuntimeException e) {
-      for (Path entry : listDirectory(directory)) {
-        DurableFiles.deleteRecursively(entry);
+      for (Path child : listDirectory(directory)) {
+        DurableFiles.deleteRecursively(child);
       }
       throw e;
     }
@@ -300,8 +300,8 @@ public final class Deployment {
   }
 
   private static List<Path> listDirectory(Path path) throws IOException {
-    try (var entries = Files.list(path)) {
-      return entries.toList();
+    try (var children = Files.list(path)) {
+      return children.toList();
     }
   }
 }

@@ -41,7 +41,7 @@ public final class RevocationAuthority {
   /** Revokes every certificate that has been issued to {@code nodeNames}, members or not. */
   public void revokeCertificates(Collection<String> nodeNames) throws IOException {
     RevocationList current = readList();
-    var entries = new HashSet<>(current.getEntries());
+    var revocations = new HashSet<>(current.getRevocations());
     for (String name : Set.copyOf(nodeNames)) {
       if (!NodeIdentity.NAME_PATTERN.matcher(name).matches()) {
         throw new ConfigException(
@@ -52,14 +52,14 @@ public final class RevocationAuthority {
           findValidSerialNumber(name, current)
               .orElseGet(
                   () -> NodeCertificate.createSerialNumber(current.getValidGeneration(name)));
-      entries.add(new RevocationList.Entry(name, serialNumber, Instant.now()));
+      revocations.add(new RevocationList.Revocation(name, serialNumber, Instant.now()));
     }
-    writeList(entries);
+    writeList(revocations);
   }
 
   /**
-   * Adds the entries of the cluster's list {@code der}, which the file lacks if the directory was
-   * restored from an old backup. Nodes accept only a list that has all of their entries.
+   * Adds the revocations of the cluster's list {@code der}, which the file lacks if the directory
+   * was restored from an old backup. Nodes accept only a list that has all of their revocations.
    */
   public void mergeList(byte[] der) throws IOException {
     RevocationList other;
@@ -68,9 +68,9 @@ public final class RevocationAuthority {
     } catch (CRLException e) {
       throw new IOException("a gateway sent an invalid list: " + e.getMessage(), e);
     }
-    var entries = new HashSet<>(readList().getEntries());
-    if (entries.addAll(other.getEntries())) {
-      writeList(entries);
+    var revocations = new HashSet<>(readList().getRevocations());
+    if (revocations.addAll(other.getRevocations())) {
+      writeList(revocations);
     }
   }
 
@@ -97,7 +97,7 @@ public final class RevocationAuthority {
                     >= list.getValidGeneration(nodeName));
   }
 
-  private void writeList(Set<RevocationList.Entry> entries) throws IOException {
-    new CertificateAuthority(authorityFile).signRevocations(entries).writeDurably(listFile);
+  private void writeList(Set<RevocationList.Revocation> revocations) throws IOException {
+    new CertificateAuthority(authorityFile).signRevocations(revocations).writeDurably(listFile);
   }
 }

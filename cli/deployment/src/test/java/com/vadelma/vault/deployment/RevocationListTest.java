@@ -75,7 +75,7 @@ class RevocationListTest {
         new Membership(full.version() + 1, full.gateways().subList(0, 2), full.nodes()));
 
     assertThat(isRevoked(certificate)).isTrue();
-    assertThat(deployment.getRevocations().readList().getEntries()).hasSize(1);
+    assertThat(deployment.getRevocations().readList().getRevocations()).hasSize(1);
   }
 
   @Test
@@ -97,8 +97,8 @@ class RevocationListTest {
     store.offerList(older.getEncoded());
     store.offerList(RevocationList.EMPTY.getEncoded());
 
-    assertThat(store.getList().getEntries()).isEqualTo(newer.getEntries());
-    assertThat(loadStore().getList().getEntries()).isEqualTo(newer.getEntries());
+    assertThat(store.getList().getRevocations()).isEqualTo(newer.getRevocations());
+    assertThat(loadStore().getList().getRevocations()).isEqualTo(newer.getRevocations());
   }
 
   @Test
@@ -109,11 +109,11 @@ class RevocationListTest {
     Files.delete(deployment.getAuthorityFile(RevocationList.FILE_NAME));
 
     assertThat(store.offerList(revokeCertificates("g1", "g2").getEncoded())).isFalse();
-    assertThat(store.getList().getEntries()).isEqualTo(inEffect.getEntries());
+    assertThat(store.getList().getRevocations()).isEqualTo(inEffect.getRevocations());
 
     deployment.getRevocations().mergeList(inEffect.getEncoded());
     assertThat(store.offerList(deployment.getRevocations().readList().getEncoded())).isTrue();
-    assertThat(store.getList().getEntries()).hasSize(3);
+    assertThat(store.getList().getRevocations()).hasSize(3);
   }
 
   @Test
@@ -126,7 +126,7 @@ class RevocationListTest {
   }
 
   @Test
-  void damagedListIsRefusedOrHasTheSameEntries() throws IOException {
+  void damagedListIsRefusedOrHasTheSameRevocations() throws IOException {
     RevocationList list = revokeCertificates("g0", "p1-n0");
     X509Certificate authority = PemFiles.readCertificate(deployment.getCaFile());
     var random = new Random(1);
@@ -136,8 +136,8 @@ class RevocationListTest {
       der[random.nextInt(der.length)] ^= (byte) (1 + random.nextInt(255));
       byte[] damaged = trial % 5 == 0 ? Arrays.copyOf(der, 1 + random.nextInt(der.length)) : der;
       try {
-        assertThat(RevocationList.parse(damaged, authority).getEntries())
-            .isEqualTo(list.getEntries());
+        assertThat(RevocationList.parse(damaged, authority).getRevocations())
+            .isEqualTo(list.getRevocations());
       } catch (CRLException _) {
         refusalCount++;
       }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A checkpoint is due once the log has grown by the configured interval and by the size of the
  * last checkpoint, so checkpoints at most double the bytes written. A leader keeps the log that a
- * live follower still needs, so that a refill is not overtaken by the next checkpoint.
+ * live follower still needs, so that its catch-up is not overtaken by the next checkpoint.
  *
  * <p>Once per erasure period the whole log expires, however short it is: its open segment is
  * closed, a checkpoint covers it, and it is erased. A follower delays that by at most one period.

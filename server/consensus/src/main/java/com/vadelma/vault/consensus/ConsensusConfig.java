@@ -19,7 +19,8 @@ import java.util.function.Supplier;
  * @param membership read again several times a second
  * @param checkpointIntervalBytes the least log volume between two checkpoints
  * @param erasureDeadline the time within which dead data, such as a pad seed, leaves every disk
- * @param isVoteFloorEnabled false only in tests that show that writes are lost without the floor
+ * @param isVoteThresholdEnabled false only in tests that show that writes are lost without the
+ *     threshold
  */
 public record ConsensusConfig(
     String gatewayName,
@@ -31,7 +32,7 @@ public record ConsensusConfig(
     NodeTls tls,
     long checkpointIntervalBytes,
     Duration erasureDeadline,
-    boolean isVoteFloorEnabled) {
+    boolean isVoteThresholdEnabled) {
   private static final long DEFAULT_CHECKPOINT_INTERVAL_BYTES = 64L << 20;
 
   /** Creates the production configuration of {@code gateway}. */

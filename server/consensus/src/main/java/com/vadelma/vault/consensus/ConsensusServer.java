@@ -68,7 +68,7 @@ public final class ConsensusServer implements AutoCloseable {
     return new ConsensusServer(config, host);
   }
 
-  /** Runs {@code listener} at each {@link #overrideVoteFloor}. It must not block. */
+  /** Runs {@code listener} at each {@link #overrideVoteThreshold}. It must not block. */
   public void addOverrideListener(Runnable listener) {
     overrideListeners.add(listener);
   }
@@ -77,7 +77,8 @@ public final class ConsensusServer implements AutoCloseable {
    * Lets the running server of {@code directory}, in any process, go on once without the peers that
    * it cannot reach. Writes that only those peers still hold are then lost.
    */
-  public static void overrideVoteFloor(Path directory) throws IOException, InterruptedException {
+  public static void overrideVoteThreshold(Path directory)
+      throws IOException, InterruptedException {
     Path request = directory.resolve(OVERRIDE_FILE);
     if (Files.isDirectory(directory)) {
       Files.writeString(request, "");
@@ -152,7 +153,7 @@ public final class ConsensusServer implements AutoCloseable {
         network.closeExpiredConnections();
         updateGroups();
         if (Files.deleteIfExists(config.directory().resolve(OVERRIDE_FILE))) {
-          groups.values().forEach(GroupMember::overrideVoteFloor);
+          groups.values().forEach(GroupMember::overrideVoteThreshold);
           overrideListeners.forEach(Runnable::run);
         }
         Thread.sleep(TICK_INTERVAL);

@@ -89,7 +89,10 @@ final class FollowerAppender extends LogAppenderBase {
     return ignoredTerm;
   }
 
-  /** Returns the highest index that may be purged without forcing a live follower to refill. */
+  /**
+   * Returns the highest index that may be purged without forcing a live follower to install a
+   * checkpoint.
+   */
   long getPurgeLimit(long checkpointIndex) {
     boolean isLive = System.nanoTime() - lastReplyNanos < LOG_RETENTION_TIMEOUT.toNanos();
     // A request names the entry before its first, which the log or the checkpoint must supply.

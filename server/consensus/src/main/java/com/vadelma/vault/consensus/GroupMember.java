@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * REPAIR     verify the disk and discard what is damaged            -> WAIT
- * WAIT       for enough peers to set the vote floor, and for space  -> RUN
+ * WAIT       for enough peers to set the vote threshold, and for space  -> RUN
  * RUN        Ratis is open; a full disk, an unreadable log or a
  *            downloaded checkpoint closes it                        -> REPAIR
  * any state  the group has removed this member: delete its files    -> end
@@ -51,7 +51,7 @@ final class GroupMember {
   private final PeerNetwork network;
   private final PeerMonitor monitor;
   private final ReplicaHost host;
-  private final VoteFloor floor;
+  private final VoteThreshold threshold;
   private final StateMachineDriver driver;
   private final AtomicBoolean isOverrideRequested = new AtomicBoolean();
   private final Thread thread;
@@ -65,7 +65,7 @@ final class GroupMember {
   private volatile boolean isRemoved;
 
   // Used by the member's thread only.
-  private boolean needsVoteFloor = true;
+  private boolean needsVoteThreshold = true;
   private long minimumTerm;
   private List<String> initialMembers = List.of();
 
@@ -78,7 +78,7 @@ final class GroupMember {
     this.monitor = monitor;
     this.host = host;
     storage = GroupStorage.locateGroup(config.directory(), shard);
-    floor = new VoteFloor(storage.getVoteFloorFile());
+    threshold = new VoteThreshold(storage.getVoteThresholdFile());
     driver = new StateMachineDriver(host.openReplica(shard), host::onFatalError);
     thread = Threads.startDaemon("raft-member-" + shard, this::runLoop);
   }
@@ -101,10 +101,10 @@ final class GroupMember {
     boolean isBlocked =
         state.role() != Role.WAITING
             && state.leader() == null
-            && !floor.admitsCandidate(state.getLastEntry());
+            && !threshold.admitsCandidate(state.getLastEntry());
     String text =
         isBlocked
-            ? "no leader, and this log is below the vote floor " + floor + OVERRIDE_HINT
+            ? "no leader, and this log is below the vote threshold " + threshold + OVERRIDE_HINT
             : detail;
     return new GroupStatus(
         shard,
@@ -140,7 +140,7 @@ final class GroupMember {
         });
   }
 
-  void overrideVoteFloor() {
+  void overrideVoteThreshold() {
     isOverrideRequested.set(true);
   }
 
@@ -173,7 +173,7 @@ final class GroupMember {
   private void runLoop() throws InterruptedException {
     while (!isClosed && !isRemoved) {
       try {
-        Contents contents = storage.repairDurably(floor);
+        Contents contents = storage.repairDurably(threshold);
         minimumTerm = Math.max(minimumTerm, contents.state().term());
         waitingState = contents.state();
         if (contents.checkpoint() != null) {
@@ -203,28 +203,29 @@ final class GroupMember {
   private boolean waitUntilStartable() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (shouldContinue()) {
-      if (needsVoteFloor) {
-        needsVoteFloor = !establishVoteFloor(startNanos);
+      if (needsVoteThreshold) {
+        needsVoteThreshold = !establishVoteThreshold(startNanos);
       } else if (storage.hasFreeSpace()) {
         return true;
       } else {
         setDiskFullDetail();
       }
-      Thread.sleep(needsVoteFloor || !storage.hasFreeSpace() ? TICK_INTERVAL : Duration.ZERO);
+      Thread.sleep(needsVoteThreshold || !storage.hasFreeSpace() ? TICK_INTERVAL : Duration.ZERO);
     }
     return false;
   }
 
   /**
-   * Sets the floor and the term from the peers' reports since {@code startNanos}, if they suffice.
+   * Sets the threshold and the term from the peers' reports since {@code startNanos}, if they
+   * suffice.
    */
-  private boolean establishVoteFloor(long startNanos) throws IOException {
+  private boolean establishVoteThreshold(long startNanos) throws IOException {
     Membership membership = config.membership().get();
     Map<String, PeerReport> reports = monitor.getReportsSince(startNanos);
     Map<String, MemberState> states = collectStates(reports);
     Set<String> gateways =
         membership.gateways().stream().map(GatewayMember::name).collect(Collectors.toSet());
-    Set<String> awaited = VoteFloor.findAwaitedPeers(config.gatewayName(), states, gateways);
+    Set<String> awaited = VoteThreshold.findAwaitedPeers(config.gatewayName(), states, gateways);
     // A newer membership may name further gateways, which must be asked too.
     reports.forEach(
         (peer, report) -> {
@@ -232,17 +233,20 @@ final class GroupMember {
             awaited.add(peer);
           }
         });
-    MemberState newest = VoteFloor.findNewestState(states);
+    MemberState newest = VoteThreshold.findNewestState(states);
     boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
-    if (config.isVoteFloorEnabled()) {
+    if (config.isVoteThresholdEnabled()) {
       if (isOverdue && isOverrideRequested.getAndSet(false)) {
         applyOverride(newest.getLastEntry());
       } else if (awaited.isEmpty()) {
-        floor.raiseDurably(newest.getLastEntry());
+        threshold.raiseDurably(newest.getLastEntry());
       } else {
         if (isOverdue) {
           setDetail(
-              "waiting for gateways " + awaited + " to establish the vote floor" + OVERRIDE_HINT);
+              "waiting for gateways "
+                  + awaited
+                  + " to establish the vote threshold"
+                  + OVERRIDE_HINT);
         }
         return false;
       }
@@ -270,8 +274,11 @@ final class GroupMember {
 
   private void applyOverride(TermIndex reachableEntry) throws IOException {
     LOG.warn(
-        "shard {}: the operator overrides the vote floor {} with {}", shard, floor, reachableEntry);
-    floor.replaceDurably(reachableEntry);
+        "shard {}: the operator overrides the vote threshold {} with {}",
+        shard,
+        threshold,
+        reachableEntry);
+    threshold.replaceDurably(reachableEntry);
   }
 
   private void runMember(@Nullable Header checkpoint) throws IOException, InterruptedException {
@@ -280,7 +287,7 @@ final class GroupMember {
         new RatisTransport(
             shard,
             network,
-            floor,
+            threshold,
             new TermFile(storage.getTermFile(), minimumTerm),
             () -> isDraining);
     var running =
@@ -329,7 +336,7 @@ final class GroupMember {
         break;
       }
       if (running.getAppenders().stream().anyMatch(FollowerAppender::isLogUnreadable)) {
-        needsVoteFloor = true;
+        needsVoteThreshold = true;
         break;
       }
       // Ratis ignores the term of a member that is still joining, and so could never add it.
@@ -345,7 +352,7 @@ final class GroupMember {
       running.getAppenders().forEach(FollowerAppender::extendResponseTime);
       Map<String, PeerReport> reports = monitor.getReports();
       if (isOverrideRequested.getAndSet(false)) {
-        applyOverride(VoteFloor.findNewestState(collectStates(reports)).getLastEntry());
+        applyOverride(VoteThreshold.findNewestState(collectStates(reports)).getLastEntry());
       }
       balancer.balanceGroup(state, reports, monitor.getStoppedPeers(), isDraining);
       String source = checkpointSource;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Restarts a group from a state that comes from outside Raft. One member gets it as its checkpoint,
- * and the vote floor lets only that member be elected. All members must be stopped.
+ * and the vote threshold lets only that member be elected. All members must be stopped.
  */
 public final class GroupSeeder {
   private static final Pattern REPLACED_PATTERN =
@@ -45,7 +45,7 @@ public final class GroupSeeder {
           directory.resolve(storage.root().getFileName() + ".replaced-" + now.toEpochMilli()));
     }
     DurableFiles.createDirectories(storage.getLogDirectory());
-    new VoteFloor(storage.getVoteFloorFile()).raiseDurably(GroupStorage.FIRST_ENTRY);
+    new VoteThreshold(storage.getVoteThresholdFile()).raiseDurably(GroupStorage.FIRST_ENTRY);
     if (checkpoint == null) {
       return;
     }

@@ -22,7 +22,9 @@ public record GroupStatus(
 
   /** What a member is doing. */
   public enum Role {
-    /** Waiting for peers to establish the vote floor, or for disk space, or loading its state. */
+    /**
+     * Waiting for peers to establish the vote threshold, or for disk space, or loading its state.
+     */
     WAITING,
     FOLLOWER,
     CANDIDATE,

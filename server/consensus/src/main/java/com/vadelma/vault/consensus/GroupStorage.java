@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * shard-N/checkpoint                 see CheckpointFile
  * shard-N/erase-ID                   a hard link to a file that is being deleted, to zero it
  * shard-N/term                       see TermFile
- * shard-N/vote-floor                 see VoteFloor
+ * shard-N/vote-floor                 see VoteThreshold
  * shard-N/ratis/GROUP-ID/current/    log segments, term and vote, in the formats of Ratis
  * </pre>
  */
@@ -42,7 +42,9 @@ record GroupStorage(int shard, Path root) {
   private static final String RETAINED_PREFIX = "erase-";
   private static final long MIN_FREE_BYTES = 16L << 20;
 
-  /** The least entry of any log: the floor of a member whose only data was a damaged checkpoint. */
+  /**
+   * The least entry of any log: the threshold of a member whose only data was a damaged checkpoint.
+   */
   static final TermIndex FIRST_ENTRY = TermIndex.valueOf(1, 0);
 
   /** What survived on disk. */
@@ -72,7 +74,7 @@ record GroupStorage(int shard, Path root) {
     return root.resolve("term");
   }
 
-  Path getVoteFloorFile() {
+  Path getVoteThresholdFile() {
     return root.resolve("vote-floor");
   }
 
@@ -147,8 +149,10 @@ record GroupStorage(int shard, Path root) {
     return Duration.between(Files.getLastModifiedTime(file).toInstant(), Instant.now()).abs();
   }
 
-  /** Verifies all files and discards what is damaged, after raising {@code floor} to cover it. */
-  Contents repairDurably(VoteFloor floor) throws IOException {
+  /**
+   * Verifies all files and discards what is damaged, after raising {@code threshold} to cover it.
+   */
+  Contents repairDurably(VoteThreshold threshold) throws IOException {
     FileEraser.eraseRecursively(getTemporaryCheckpointFile());
     FileEraser.eraseRecursively(getDownloadFile());
     DurableFiles.createDirectories(getLogDirectory());
@@ -161,18 +165,18 @@ record GroupStorage(int shard, Path root) {
             getLogDirectory(), checkpoint == null ? MemberState.NO_ENTRY : checkpoint.lastEntry());
     if (log.getLastDiscardedEntry().compareTo(log.getLastEntry()) > 0) {
       LOG.warn(
-          "shard {}: discarding the log from {} to {}; peers will refill it",
+          "shard {}: discarding the log from {} to {}; it will catch up from its peers",
           shard,
           log.getLastEntry(),
           log.getLastDiscardedEntry());
-      floor.raiseDurably(log.getLastDiscardedEntry());
+      threshold.raiseDurably(log.getLastDiscardedEntry());
     }
     if (hasCheckpointFile && checkpoint == null) {
       LOG.warn(
-          "shard {}: discarding {}, whose checksum is wrong; peers will refill it",
+          "shard {}: discarding {}, whose checksum is wrong; it will catch up from its peers",
           shard,
           getCheckpointFile());
-      floor.raiseDurably(FIRST_ENTRY);
+      threshold.raiseDurably(FIRST_ENTRY);
       FileEraser.eraseRecursively(getCheckpointFile());
     }
     log.repairDurably();
@@ -188,7 +192,7 @@ record GroupStorage(int shard, Path root) {
             log.getLastEntry(),
             getNames(configuration.getConfigurationEntry().getPeersList()),
             getNames(configuration.getConfigurationEntry().getOldPeersList()),
-            floor.getEntry());
+            threshold.getEntry());
     return new Contents(state, checkpoint);
   }
 

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param oldMembers the other half of a joint configuration; usually empty
  * @param isConfigurationStable whether {@code members} is committed and not joint
  * @param isLeaderSilent whether the member has received no append request for its silence timeout
- * @param floorTerm the term of the member's {@link VoteFloor}
- * @param floorIndex its index
+ * @param thresholdTerm the term of the member's {@link VoteThreshold}
+ * @param thresholdIndex its index
  */
 record MemberState(
     boolean isLogKnown,
@@ -29,8 +29,8 @@ record MemberState(
     List<String> oldMembers,
     boolean isConfigurationStable,
     boolean isLeaderSilent,
-    long floorTerm,
-    long floorIndex) {
+    long thresholdTerm,
+    long thresholdIndex) {
   /** The last entry of an empty log. */
   static final TermIndex NO_ENTRY = TermIndex.valueOf(0, -1);
 
@@ -46,7 +46,7 @@ record MemberState(
       TermIndex lastEntry,
       List<String> members,
       List<String> oldMembers,
-      TermIndex floor) {
+      TermIndex threshold) {
     return new MemberState(
         true,
         Role.WAITING,
@@ -60,15 +60,15 @@ record MemberState(
         oldMembers,
         false,
         false,
-        floor.getTerm(),
-        floor.getIndex());
+        threshold.getTerm(),
+        threshold.getIndex());
   }
 
   TermIndex getLastEntry() {
     return TermIndex.valueOf(lastTerm, lastIndex);
   }
 
-  TermIndex getVoteFloor() {
-    return TermIndex.valueOf(floorTerm, floorIndex);
+  TermIndex getVoteThreshold() {
+    return TermIndex.valueOf(thresholdTerm, thresholdIndex);
   }
 }

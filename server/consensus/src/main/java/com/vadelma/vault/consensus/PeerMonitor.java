@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls every other gateway for its {@link PeerReport}. The reports feed the vote floor, leader
+ * Polls every other gateway for its {@link PeerReport}. The reports feed the vote threshold, leader
  * placement and failover. Thread-safe.
  */
 final class PeerMonitor implements AutoCloseable {

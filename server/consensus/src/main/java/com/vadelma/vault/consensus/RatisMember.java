@@ -179,7 +179,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
     DivisionInfo info = division.getInfo();
     RaftConfiguration configuration = division.getRaftConf();
     long commitIndex = getLog().getLastCommittedIndex();
-    TermIndex floor = transport.getVoteFloor();
+    TermIndex threshold = transport.getVoteThreshold();
     return new MemberState(
         true,
         info.isLeader() ? Role.LEADER : info.isCandidate() ? Role.CANDIDATE : Role.FOLLOWER,
@@ -194,8 +194,8 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
         configuration.getPreviousPeers().isEmpty()
             && configuration.getLogEntryIndex() <= commitIndex,
         silenceDetector.isLeaderSilent(),
-        floor.getTerm(),
-        floor.getIndex());
+        threshold.getTerm(),
+        threshold.getIndex());
   }
 
   @Override
@@ -256,7 +256,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   }
 
   RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    transport.checkVoteFloor(request);
+    transport.checkVoteThreshold(request);
     if (!request.getPreVote()) {
       RequestVoteReplyProto vote = server.requestVote(request);
       transport.getTermFile().raiseDurably(vote.getTerm());

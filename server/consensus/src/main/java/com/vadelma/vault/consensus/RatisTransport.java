@@ -48,7 +48,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
   private final int shard;
   private final PeerNetwork network;
-  private final VoteFloor floor;
+  private final VoteThreshold threshold;
   private final TermFile termFile;
   private final VoteTally tally = new VoteTally();
   private final BooleanSupplier isDraining;
@@ -58,13 +58,13 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   RatisTransport(
       int shard,
       PeerNetwork network,
-      VoteFloor floor,
+      VoteThreshold threshold,
       TermFile termFile,
       BooleanSupplier isDraining) {
     this.isDraining = isDraining;
     this.shard = shard;
     this.network = network;
-    this.floor = floor;
+    this.threshold = threshold;
     this.termFile = termFile;
   }
 
@@ -80,8 +80,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     return List.copyOf(appenders);
   }
 
-  TermIndex getVoteFloor() {
-    return floor.getEntry();
+  TermIndex getVoteThreshold() {
+    return threshold.getEntry();
   }
 
   TermFile getTermFile() {
@@ -97,19 +97,19 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     return lastVoteRequestNanos;
   }
 
-  /** Refuses a request, sent or received, of a candidate below the vote floor. */
-  void checkVoteFloor(RequestVoteRequestProto request) throws IOException {
+  /** Refuses a request, sent or received, of a candidate below the vote threshold. */
+  void checkVoteThreshold(RequestVoteRequestProto request) throws IOException {
     TermIndex lastEntry = TermIndex.valueOf(request.getCandidateLastEntry());
-    if (!floor.admitsCandidate(lastEntry)) {
+    if (!threshold.admitsCandidate(lastEntry)) {
       throw new IOException(
-          "the candidate's last entry " + lastEntry + " is below the vote floor " + floor);
+          "the candidate's last entry " + lastEntry + " is below the vote threshold " + threshold);
     }
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     lastVoteRequestNanos = System.nanoTime();
-    checkVoteFloor(request);
+    checkVoteThreshold(request);
     if (isDraining.getAsBoolean()) {
       throw new IOException("a draining gateway asks for no votes");
     }
@@ -122,8 +122,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
       tally.recordVote(request.getCandidateTerm(), RaftPeerId.valueOf(peer));
     }
-    // Without the voter's last entry Ratis counts the vote of a member that is still being
-    // refilled, which the floor makes safe. GroupMember decides when a removed member stops.
+    // Without the voter's last entry Ratis counts the vote of a member that is still catching
+    // up, which the vote threshold makes safe. GroupMember decides when a removed member stops.
     return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();
   }
 

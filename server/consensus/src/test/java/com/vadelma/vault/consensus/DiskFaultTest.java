@@ -84,14 +84,15 @@ class DiskFaultTest {
 
       for (Node node : cluster.nodes) {
         waitUntil(
-            "the floor blocks", () -> node.getStatus().detail().contains("below the vote floor"));
+            "the threshold blocks",
+            () -> node.getStatus().detail().contains("below the vote threshold"));
       }
       assertThat(cluster.findLeader(0)).isNull();
     }
   }
 
   @Test
-  void leaderReplacesItsDamagedCheckpointToRefillAWipedMember() throws Exception {
+  void leaderReplacesItsDamagedCheckpointSoThatAWipedMemberCatchesUp() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       startAndPurgeLog(cluster);
       Node wiped = cluster.nodes.get(2);
@@ -107,7 +108,7 @@ class DiskFaultTest {
   }
 
   @Test
-  void refillThatOutlastsTheTimeoutsAndManyCheckpointsFinishes() throws Exception {
+  void catchUpThatOutlastsTheTimeoutsAndManyCheckpointsFinishes() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       startAndPurgeLog(cluster);
       Node wiped = cluster.nodes.get(2);

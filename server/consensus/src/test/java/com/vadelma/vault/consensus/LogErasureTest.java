@@ -49,7 +49,7 @@ class LogErasureTest {
   }
 
   @Test
-  void groupWithErasedLogsRefillsTransfersAndRestarts() throws Exception {
+  void groupWithErasedLogsCatchesUpTransfersAndRestarts() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       cluster.erasureDeadline = SHORT_DEADLINE;
       cluster.startAll();
@@ -61,7 +61,7 @@ class LogErasureTest {
       DurableFiles.deleteRecursively(wiped.directory);
 
       wiped.start();
-      waitUntil("g2 is refilled", () -> wiped.replicas.get(0).getValues().size() >= 5);
+      waitUntil("g2 has caught up", () -> wiped.replicas.get(0).getValues().size() >= 5);
       assertThat(cluster.nodes.get(0).server.drain(Duration.ofSeconds(60))).isTrue();
       assertThat(cluster.findLostValues()).isEmpty();
       waitUntilLogsAreErased(cluster);

@@ -93,7 +93,8 @@ class RatisSafetyTest {
     assertThat(member.appendEntries(heartbeat).getResult()).isEqualTo(AppendResult.SUCCESS);
     follower.stop();
 
-    assertThat(storage.repairDurably(new VoteFloor(storage.getVoteFloorFile())).state().term())
+    assertThat(
+            storage.repairDurably(new VoteThreshold(storage.getVoteThresholdFile())).state().term())
         .isEqualTo(term + 5);
   }
 

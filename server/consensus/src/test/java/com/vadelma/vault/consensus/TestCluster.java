@@ -40,7 +40,7 @@ final class TestCluster implements AutoCloseable {
   final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   long checkpointIntervalBytes = 64 << 10;
   Duration erasureDeadline = Duration.ofDays(1);
-  boolean isVoteFloorEnabled = true;
+  boolean isVoteThresholdEnabled = true;
 
   private final Path root;
   private final int replicaCount;
@@ -216,7 +216,7 @@ final class TestCluster implements AutoCloseable {
           nodeTls,
           checkpointIntervalBytes,
           erasureDeadline,
-          isVoteFloorEnabled);
+          isVoteThresholdEnabled);
     }
 
     void start() throws IOException {

@@ -46,7 +46,7 @@ public final class GatewayNode implements AutoCloseable {
                 new ConsensusConfig(
                     config, frontEnd.getDocuments().getMembership(), frontEnd.getTls()));
     consensus = resources.add(ConsensusServer.start(consensusConfig, host));
-    consensus.addOverrideListener(frontEnd.getDocuments()::overrideVoteFloor);
+    consensus.addOverrideListener(frontEnd.getDocuments()::overrideVoteThreshold);
     frontEnd.startListening(consensus::getStatus);
     LOG.info("Gateway {} listens on {}:{}", config.name(), config.host(), config.httpPort());
   }

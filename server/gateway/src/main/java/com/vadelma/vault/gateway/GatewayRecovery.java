@@ -50,8 +50,8 @@ public final class GatewayRecovery {
 
   /**
    * Restores at each gateway the shards of which it is the preferred leader, and prepares its other
-   * replicas to be refilled. Brings each bundle's credentials up to date. No Raft state changes
-   * unless every backup could be read.
+   * replicas to catch up. Brings each bundle's credentials up to date. No Raft state changes unless
+   * every backup could be read.
    *
    * @param listener told of each restored shard
    */

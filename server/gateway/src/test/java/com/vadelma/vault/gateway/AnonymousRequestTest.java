@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.gateway.audit.AuditEntry;
+import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.audit.AuditReader;
 import com.vadelma.vault.shard.api.Operation;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -118,7 +118,7 @@ class AnonymousRequestTest extends FakeClusterTestBase {
   }
 
   @Test
-  void denialsAreCountedInAFewAuditEntries() throws IOException {
+  void denialsAreCountedInAFewAuditEvents() throws IOException {
     int requestCount = 3000;
     List<String> paths = List.of("/v1/records/a", "/v1/status", "/v1/admin/keys");
     for (int index = 0; index < requestCount; index++) {
@@ -129,25 +129,25 @@ class AnonymousRequestTest extends FakeClusterTestBase {
     cluster.send(cluster.createPut(1, "audited", BODY));
     cluster.stopGateway(1);
 
-    List<AuditEntry> entries = readAuditLog(cluster.getConfig(1));
-    assertThat(entries.size()).isLessThan(100);
-    assertThat(entries).anyMatch(entry -> entry.caller().equals("admin") && entry.status() == 201);
-    assertThat(entries).anyMatch(entry -> entry.status() == 401 && entry.tag() != null);
-    assertThat(entries.stream().mapToLong(AnonymousRequestTest::countDenials).sum())
+    List<AuditEvent> events = readAuditLog(cluster.getConfig(1));
+    assertThat(events.size()).isLessThan(100);
+    assertThat(events).anyMatch(event -> event.caller().equals("admin") && event.status() == 201);
+    assertThat(events).anyMatch(event -> event.status() == 401 && event.tag() != null);
+    assertThat(events.stream().mapToLong(AnonymousRequestTest::countDenials).sum())
         .isEqualTo(requestCount);
   }
 
-  private static long countDenials(AuditEntry entry) {
-    if (entry.action() == AuditEntry.Action.UNAUTHENTICATED) {
-      return entry.version();
+  private static long countDenials(AuditEvent event) {
+    if (event.action() == AuditEvent.Action.UNAUTHENTICATED) {
+      return event.version();
     }
-    return entry.status() == 401 ? 1 : 0;
+    return event.status() == 401 ? 1 : 0;
   }
 
-  private static List<AuditEntry> readAuditLog(GatewayConfig config) throws IOException {
+  private static List<AuditEvent> readAuditLog(GatewayConfig config) throws IOException {
     Keyring keyring = Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
-    var entries = new ArrayList<AuditEntry>();
-    AuditReader.readLog(config.auditDirectory(), keyring, config.name(), null, entries::add);
-    return entries;
+    var events = new ArrayList<AuditEvent>();
+    AuditReader.readLog(config.auditDirectory(), keyring, config.name(), null, events::add);
+    return events;
   }
 }

@@ -89,7 +89,7 @@ class KeyringReplicationTest extends FakeClusterTestBase {
     cluster.waitUntilReady();
     assertProblem(rotateKeys(0), 503, "no_quorum");
 
-    cluster.getFrontEnd(1).getDocuments().overrideVoteFloor();
+    cluster.getFrontEnd(1).getDocuments().overrideVoteThreshold();
 
     FakeCluster.waitUntil(() -> rotateKeys(0).statusCode() == 200);
     assertThat(cluster.activateKeys(0, cluster.readKeyringFile(0)).statusCode()).isEqualTo(200);

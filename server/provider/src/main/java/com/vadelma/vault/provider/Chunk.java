@@ -28,7 +28,7 @@ final class Chunk {
   int id;
   int liveShareCount;
 
-  /** Creates a chunk whose entries the caller sets before it publishes the chunk. */
+  /** Creates a chunk whose labels and checksums the caller sets before it publishes the chunk. */
   Chunk(Segment segment, int offset, long owner, Label extent, int shareBytes, int shareCount) {
     this.segment = segment;
     this.offset = offset;
@@ -45,7 +45,7 @@ final class Chunk {
     return (int) checksum.getValue();
   }
 
-  void setEntry(int index, Label label, int checksum) {
+  void setShare(int index, Label label, int checksum) {
     labelWords[2 * index] = label.high();
     labelWords[2 * index + 1] = label.low();
     checksums[index] = checksum;

@@ -29,7 +29,7 @@ final class ChunkFormat {
   private static final int VERSION_OFFSET = 8;
   private static final int COUNT_OFFSET = 10;
   private static final int FIXED_BYTES = 48;
-  private static final int ENTRY_BYTES = Label.BYTES + Integer.BYTES;
+  private static final int BYTES_PER_SHARE = Label.BYTES + Integer.BYTES;
 
   static final int MAX_HEADER_BYTES = computeHeaderBytes(Chunk.MAX_SHARES);
 
@@ -38,7 +38,7 @@ final class ChunkFormat {
   private ChunkFormat() {}
 
   static int computeHeaderBytes(int shareCount) {
-    return FIXED_BYTES + shareCount * ENTRY_BYTES;
+    return FIXED_BYTES + shareCount * BYTES_PER_SHARE;
   }
 
   static int computeLength(int shareCount, int shareBytes) {
@@ -47,7 +47,8 @@ final class ChunkFormat {
 
   /** Returns the most shares that one chunk can hold in {@code freeBytes}, a multiple of 8. */
   static int countFittingShares(int freeBytes, int shareBytes) {
-    return Math.clamp((freeBytes - FIXED_BYTES) / (ENTRY_BYTES + shareBytes), 0, Chunk.MAX_SHARES);
+    return Math.clamp(
+        (freeBytes - FIXED_BYTES) / (BYTES_PER_SHARE + shareBytes), 0, Chunk.MAX_SHARES);
   }
 
   static int alignUp(int value, int alignment) {
@@ -116,7 +117,7 @@ final class ChunkFormat {
     long owner = fields.getLong();
     var chunk = new Chunk(segment, offset, owner, readLabel(fields), shareBytes, shareCount);
     for (int index = 0; index < shareCount; index++) {
-      chunk.setEntry(index, readLabel(fields), fields.getInt());
+      chunk.setShare(index, readLabel(fields), fields.getInt());
     }
     return new Header(sequence, chunk);
   }

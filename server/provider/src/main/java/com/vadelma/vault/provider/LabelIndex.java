@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A key is 32 bits of the label's hash and a 32-bit reference, a chunk id and an index in the
  * chunk. Probing and rehashing need only the hash; the label that the chunk holds anyway settles a
  * match. A share costs 20 bytes in its chunk and 16 to 32 here. There are many tables so that a
- * rehash moves few entries at a time.
+ * rehash moves few labels at a time.
  */
 final class LabelIndex {
   private static final int TABLE_BITS = 8;
@@ -50,7 +50,7 @@ final class LabelIndex {
     chunksById.set(chunk.id, chunk);
   }
 
-  /** Frees the id of a chunk that no entry refers to. */
+  /** Frees the id of a chunk that no label refers to. */
   void unregisterChunk(Chunk chunk) {
     chunksById.set(chunk.id, null);
     freeChunkIds.add(chunk.id);

@@ -179,12 +179,12 @@ final class LogWriter {
     for (int position = 0; position < indexes.size(); position++) {
       int index = indexes.getInt(position);
       int checksum = Chunk.computeChecksum(ByteBuffer.wrap(shares, index * shareBytes, shareBytes));
-      chunk.setEntry(position, append.put.labels().get(index), checksum);
+      chunk.setShare(position, append.put.labels().get(index), checksum);
     }
     ChunkFormat.writeHeader(buffer, chunk);
     indexes.forEach(index -> buffer.put(shares, index * shareBytes, shareBytes));
     Zeros.fill(buffer, start + chunk.getLength() - buffer.position());
-    summaryBytes += SegmentSummary.computeEntryBytes(indexes.size());
+    summaryBytes += SegmentSummary.computeHeaderCopyBytes(indexes.size());
     stagedChunks.add(new StagedChunk(chunk, append));
   }
 

@@ -30,19 +30,20 @@ final class SegmentSummary {
 
   private SegmentSummary() {}
 
-  static int computeEntryBytes(int shareCount) {
+  static int computeHeaderCopyBytes(int shareCount) {
     return ChunkFormat.computeHeaderBytes(shareCount) - Integer.BYTES;
   }
 
-  /** Returns the most shares for which a chunk and its entry fit in {@code freeBytes}. */
+  /** Returns the most shares for which a chunk and its header copy fit in {@code freeBytes}. */
   static int countFittingShares(int freeBytes, int shareBytes) {
     return ChunkFormat.countFittingShares(
-        freeBytes - ChunkFormat.ALIGNMENT - computeEntryBytes(0),
-        shareBytes + computeEntryBytes(1) - computeEntryBytes(0));
+        freeBytes - ChunkFormat.ALIGNMENT - computeHeaderCopyBytes(0),
+        shareBytes + computeHeaderCopyBytes(1) - computeHeaderCopyBytes(0));
   }
 
   static ByteBuffer encodeSummary(List<Chunk> chunks) {
-    int length = chunks.stream().mapToInt(chunk -> computeEntryBytes(chunk.getShareCount())).sum();
+    int length =
+        chunks.stream().mapToInt(chunk -> computeHeaderCopyBytes(chunk.getShareCount())).sum();
     var summary = ByteBuffer.allocate(length + FOOTER_BYTES);
     chunks.forEach(chunk -> ChunkFormat.writeFields(summary.putInt(chunk.offset), chunk));
     return summary
@@ -52,7 +53,7 @@ final class SegmentSummary {
         .flip();
   }
 
-  /** Zeroes the footer. The entries remain, like the other stale bytes of a recycled file. */
+  /** Zeroes the footer. The headers remain, like the other stale bytes of a recycled file. */
   static void invalidateDurably(Segment segment) throws IOException {
     if (segment.summaryBytes > 0) {
       Zeros.overwriteDurably(
@@ -78,17 +79,17 @@ final class SegmentSummary {
 
   /** Returns the chunks and sets the segment's sequence, or returns null if it must be scanned. */
   static @Nullable List<Chunk> readSummary(Segment segment) {
-    ByteBuffer entries = readEntries(segment);
-    if (entries == null) {
+    ByteBuffer headers = readHeaders(segment);
+    if (headers == null) {
       return null;
     }
     // Set even if a sample differs, since the summary must still be invalidated before a write.
-    segment.summaryBytes = entries.remaining() + FOOTER_BYTES;
+    segment.summaryBytes = headers.remaining() + FOOTER_BYTES;
     var chunks = new ArrayList<Chunk>();
     int nextSampleOffset = 0;
-    while (entries.hasRemaining()) {
-      int offset = entries.getInt();
-      ChunkFormat.Header header = ChunkFormat.readFields(entries, segment, offset);
+    while (headers.hasRemaining()) {
+      int offset = headers.getInt();
+      ChunkFormat.Header header = ChunkFormat.readFields(headers, segment, offset);
       segment.sequence = header.sequence();
       chunks.add(header.chunk());
       if (offset >= nextSampleOffset) {
@@ -101,7 +102,7 @@ final class SegmentSummary {
     return chunks;
   }
 
-  private static @Nullable ByteBuffer readEntries(Segment segment) {
+  private static @Nullable ByteBuffer readHeaders(Segment segment) {
     int footerOffset = segment.fileBytes - FOOTER_BYTES;
     try {
       var footer = ByteBuffer.allocate(FOOTER_BYTES);
@@ -111,9 +112,9 @@ final class SegmentSummary {
       if (footer.getInt() != MAGIC || length <= 0 || length > footerOffset) {
         return null;
       }
-      var entries = ByteBuffer.allocate(length);
-      segment.file.read(entries, (long) footerOffset - length);
-      return Chunk.computeChecksum(entries.clear()) == checksum ? entries.clear() : null;
+      var headers = ByteBuffer.allocate(length);
+      segment.file.read(headers, (long) footerOffset - length);
+      return Chunk.computeChecksum(headers.clear()) == checksum ? headers.clear() : null;
     } catch (IOException e) {
       // A summary that was not seen would not be invalidated, so the file must not be recycled.
       segment.isDamaged = true;

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Checks that audit entries outlive the truncation of their file and their gateway's removal. */
+/** Checks that audit events outlive the truncation of their file and their gateway's removal. */
 class AuditRetentionTest {
   private static final int ACCESS_COUNT = 5;
 

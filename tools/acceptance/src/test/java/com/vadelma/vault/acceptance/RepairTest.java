@@ -84,7 +84,7 @@ class RepairTest {
   }
 
   @Test
-  void twoEmptyNodesAreRefilledFromTheThird() throws IOException {
+  void twoEmptyNodesRecopyFromTheThird() throws IOException {
     waitUntilRedundant(2);
     for (String name : List.of("p2-n0", "p2-n1")) {
       cluster.nodes.killNode(name);

@@ -36,7 +36,7 @@ public record BenchReport(
       for (int index = 0; index < recordCount; index++) {
         if (checker.isAmbiguous(index)) {
           ambiguous++;
-        } else if (checker.isAbsencePossible(index, checker.getFloor(index))) {
+        } else if (checker.isAbsencePossible(index, checker.getMinVersion(index))) {
           absent++;
         }
       }

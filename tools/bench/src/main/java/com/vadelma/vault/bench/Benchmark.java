@@ -141,7 +141,7 @@ public final class Benchmark {
     if (options.connectionCount != null) {
       client.reopenConnections();
     }
-    BulkReport load = storeRecords("load", index -> checker.getFloor(index) == 0);
+    BulkReport load = storeRecords("load", index -> checker.getMinVersion(index) == 0);
     if (options.steadyTimeoutSeconds > 0) {
       saturateUntilSteady();
     }
@@ -163,7 +163,7 @@ public final class Benchmark {
         "restore",
         index ->
             !MixedTraffic.isDeleteRetained(index)
-                && checker.isAbsencePossible(index, checker.getFloor(index)));
+                && checker.isAbsencePossible(index, checker.getMinVersion(index)));
     long highestRate =
         runs.stream()
             .filter(run -> run.kind().equals("run") && run.withinLimit())

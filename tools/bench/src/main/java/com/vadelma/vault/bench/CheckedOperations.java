@@ -34,7 +34,7 @@ final class CheckedOperations {
   record Arrival(Measurement measurement, long intendedNanos, RandomGenerator random) {}
 
   /** A version that a fetch returned, on which a store can be made conditional. */
-  record Observation(int recordIndex, int startFloor, int version, String etag) {}
+  record Observation(int recordIndex, int startMinVersion, int version, String etag) {}
 
   /** A fetch's result. {@code observation} is null if the record was absent or the fetch failed. */
   record FetchResult(boolean answered, @Nullable Observation observation) {}
@@ -48,24 +48,24 @@ final class CheckedOperations {
   }
 
   CompletableFuture<FetchResult> fetchRecord(Arrival arrival, int recordIndex) {
-    int floor = checker.getFloor(recordIndex);
+    int minVersion = checker.getMinVersion(recordIndex);
     return client
         .fetchRecord(formatId(recordIndex))
         .handle(
             (record, failure) -> {
               recordResult(arrival, OperationType.FETCH, failure);
               return failure == null
-                  ? new FetchResult(true, checkFetch(arrival, recordIndex, floor, record))
+                  ? new FetchResult(true, checkFetch(arrival, recordIndex, minVersion, record))
                   : new FetchResult(false, null);
             });
   }
 
   private @Nullable Observation checkFetch(
-      Arrival arrival, int recordIndex, int floor, Optional<StoredRecord> record) {
+      Arrival arrival, int recordIndex, int minVersion, Optional<StoredRecord> record) {
     if (record.isEmpty()) {
       arrival.measurement().notFoundCount.increment();
-      if (!checker.isAbsencePossible(recordIndex, floor)) {
-        reportWrongAnswer(recordIndex, "is absent after version " + floor + " was stored");
+      if (!checker.isAbsencePossible(recordIndex, minVersion)) {
+        reportWrongAnswer(recordIndex, "is absent after version " + minVersion + " was stored");
       }
       return null;
     }
@@ -73,12 +73,12 @@ final class CheckedOperations {
     if (version == Bodies.CORRUPT) {
       reportWrongAnswer(recordIndex, "has bytes that were never stored under this id");
     } else if (version != Bodies.UNVERSIONED
-        && !checker.isVersionPossible(recordIndex, floor, version)) {
+        && !checker.isVersionPossible(recordIndex, minVersion, version)) {
       reportWrongAnswer(
           recordIndex,
-          "has version " + version + ", which is refused or older than version " + floor);
+          "has version " + version + ", which is refused or older than version " + minVersion);
     }
-    return new Observation(recordIndex, floor, version, record.get().etag());
+    return new Observation(recordIndex, minVersion, version, record.get().etag());
   }
 
   CompletableFuture<WriteState> storeRecord(Arrival arrival, int recordIndex) {
@@ -99,7 +99,7 @@ final class CheckedOperations {
             (_, failure) -> {
               if (failure != null && failure.getCause() instanceof PreconditionFailedException) {
                 if (versioned
-                    && !checker.isConflictPossible(write, seen.startFloor(), seen.version())) {
+                    && !checker.isConflictPossible(write, seen.startMinVersion(), seen.version())) {
                   reportWrongAnswer(write.recordIndex, "failed If-Match on its current version");
                 }
                 arrival.measurement().conflictCount.increment();
@@ -110,7 +110,7 @@ final class CheckedOperations {
               if (failure == null
                   && versioned
                   && !checker.isVersionPossible(
-                      write.recordIndex, write.startFloor, seen.version())) {
+                      write.recordIndex, write.startMinVersion, seen.version())) {
                 reportWrongAnswer(write.recordIndex, "passed If-Match on a superseded version");
               }
               return endWrite(arrival, OperationType.STORE, write, failure);

@@ -13,11 +13,11 @@ import java.util.Map;
  * Decides which versions a fetch may return while writes to the same record overlap.
  *
  * <p>The stores and deletes of a record are numbered as they are sent. A write is superseded once
- * another write, sent after it ended, is known to have taken effect. A record's <i>floor</i> is a
- * number below which all writes are superseded, and a fetch must see a write at or above the floor
- * at its start. A write with an unknown outcome may take effect at any time and stays acceptable; a
- * refused one never is. The check is a necessary condition of linearizability, with no false
- * alarms; it does not order overlapping writes.
+ * another write, sent after it ended, is known to have taken effect. A record's <i>minimum
+ * version</i> is a number below which all writes are superseded, and a fetch must see a write at or
+ * above its value at its start. A write with an unknown outcome may take effect at any time and
+ * stays acceptable; a refused one never is. The check is a necessary condition of linearizability,
+ * with no false alarms; it does not order overlapping writes.
  *
  * <p>Thread-safe. A record costs 12 bytes, plus an object for each write that is in flight or has
  * failed.
@@ -25,7 +25,7 @@ import java.util.Map;
 final class FreshnessChecker {
   private static final int STRIPE_COUNT = 1024;
   private static final int LAST_SENT = 0;
-  private static final int FLOOR = 1;
+  private static final int MIN_VERSION = 1;
   private static final int LAST_DELETE = 2;
   private static final int FIELD_COUNT = 3;
 
@@ -47,12 +47,15 @@ final class FreshnessChecker {
     final int recordIndex;
     final int version;
 
-    /** The record's floor when the write was sent. */
-    final int startFloor;
+    /** The record's minimum version when the write was sent. */
+    final int startMinVersion;
 
     private final boolean delete;
 
-    /** The lowest version in flight when the write was sent: the floor once it has applied. */
+    /**
+     * The lowest version in flight when the write was sent: the minimum version once it has
+     * applied.
+     */
     private final int lowestOverlappingVersion;
 
     private WriteState state = WriteState.IN_FLIGHT;
@@ -60,12 +63,12 @@ final class FreshnessChecker {
     private Write(
         int recordIndex,
         int version,
-        int startFloor,
+        int startMinVersion,
         boolean delete,
         int lowestOverlappingVersion) {
       this.recordIndex = recordIndex;
       this.version = version;
-      this.startFloor = startFloor;
+      this.startMinVersion = startMinVersion;
       this.delete = delete;
       this.lowestOverlappingVersion = lowestOverlappingVersion;
     }
@@ -150,11 +153,11 @@ final class FreshnessChecker {
     return checker;
   }
 
-  /** Returns the floor to pass to the checks of a fetch that is sent next. */
-  int getFloor(int recordIndex) {
+  /** Returns the minimum version to pass to the checks of a fetch that is sent next. */
+  int getMinVersion(int recordIndex) {
     Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
     synchronized (stripe) {
-      return stripe.get(recordIndex, FLOOR);
+      return stripe.get(recordIndex, MIN_VERSION);
     }
   }
 
@@ -172,7 +175,8 @@ final class FreshnessChecker {
         }
       }
       var write =
-          new Write(recordIndex, version, stripe.get(recordIndex, FLOOR), delete, lowestVersion);
+          new Write(
+              recordIndex, version, stripe.get(recordIndex, MIN_VERSION), delete, lowestVersion);
       writes.add(write);
       return write;
     }
@@ -184,13 +188,13 @@ final class FreshnessChecker {
       write.state = outcome;
       List<Write> writes = stripe.getOpenWrites(write.recordIndex);
       if (outcome == WriteState.APPLIED) {
-        stripe.raise(write.recordIndex, FLOOR, write.lowestOverlappingVersion);
+        stripe.raise(write.recordIndex, MIN_VERSION, write.lowestOverlappingVersion);
         stripe.raise(write.recordIndex, LAST_DELETE, write.delete ? write.version : 0);
-        int floor = stripe.get(write.recordIndex, FLOOR);
+        int minVersion = stripe.get(write.recordIndex, MIN_VERSION);
         writes.removeIf(
             other ->
                 other.state == WriteState.APPLIED
-                    || (other.state == WriteState.REFUSED && other.version < floor));
+                    || (other.state == WriteState.REFUSED && other.version < minVersion));
       } else if (outcome == WriteState.REFUSED && writes.size() > MAX_TRACKED_WRITES) {
         writes.remove(write);
       }
@@ -200,8 +204,11 @@ final class FreshnessChecker {
     }
   }
 
-  /** Returns whether a request that started at {@code startFloor} may have seen {@code version}. */
-  boolean isVersionPossible(int recordIndex, int startFloor, int version) {
+  /**
+   * Returns whether a request that started at {@code startMinVersion} may have seen {@code
+   * version}.
+   */
+  boolean isVersionPossible(int recordIndex, int startMinVersion, int version) {
     Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
     synchronized (stripe) {
       for (Write write : stripe.getOpenWrites(recordIndex)) {
@@ -209,15 +216,15 @@ final class FreshnessChecker {
           return write.state != WriteState.REFUSED;
         }
       }
-      return version >= startFloor && version <= stripe.get(recordIndex, LAST_SENT);
+      return version >= startMinVersion && version <= stripe.get(recordIndex, LAST_SENT);
     }
   }
 
-  /** Returns whether a request that started at {@code startFloor} may have seen no record. */
-  boolean isAbsencePossible(int recordIndex, int startFloor) {
+  /** Returns whether a request that started at {@code startMinVersion} may have seen no record. */
+  boolean isAbsencePossible(int recordIndex, int startMinVersion) {
     Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
     synchronized (stripe) {
-      return stripe.get(recordIndex, LAST_DELETE) >= startFloor
+      return stripe.get(recordIndex, LAST_DELETE) >= startMinVersion
           || stripe.getOpenWrites(recordIndex).stream()
               .anyMatch(write -> write.delete && write.state != WriteState.REFUSED);
     }
@@ -230,13 +237,13 @@ final class FreshnessChecker {
   boolean isAmbiguous(int recordIndex) {
     Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
     synchronized (stripe) {
-      int floor = stripe.get(recordIndex, FLOOR);
-      int candidateCount = stripe.get(recordIndex, LAST_SENT) - floor + 1;
+      int minVersion = stripe.get(recordIndex, MIN_VERSION);
+      int candidateCount = stripe.get(recordIndex, LAST_SENT) - minVersion + 1;
       for (Write write : stripe.getOpenWrites(recordIndex)) {
         if (write.state != WriteState.REFUSED) {
           return true;
         }
-        candidateCount -= write.version >= floor ? 1 : 0;
+        candidateCount -= write.version >= minVersion ? 1 : 0;
       }
       return candidateCount > 1;
     }
@@ -244,12 +251,12 @@ final class FreshnessChecker {
 
   /**
    * Returns whether another write may have replaced {@code version}, which a fetch that started at
-   * {@code fetchFloor} saw, before the conditional store {@code write} was evaluated.
+   * {@code fetchMinVersion} saw, before the conditional store {@code write} was evaluated.
    */
-  boolean isConflictPossible(Write write, int fetchFloor, int version) {
+  boolean isConflictPossible(Write write, int fetchMinVersion, int version) {
     Stripe stripe = stripes[write.recordIndex % STRIPE_COUNT];
     synchronized (stripe) {
-      return fetchFloor != version
+      return fetchMinVersion != version
           || stripe.get(write.recordIndex, LAST_SENT) != version + 1
           || stripe.getOpenWrites(write.recordIndex).stream()
               .anyMatch(other -> other.state == WriteState.UNKNOWN);

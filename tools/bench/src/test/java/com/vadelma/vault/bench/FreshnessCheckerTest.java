@@ -78,15 +78,15 @@ class FreshnessCheckerTest {
   }
 
   private Runnable beginFetch(int recordIndex, int[] register, List<Runnable> steps) {
-    int floor = checker.getFloor(recordIndex);
+    int minVersion = checker.getMinVersion(recordIndex);
     return () -> {
       int value = register[0];
       steps.add(
           () ->
               assertThat(
                       value == ABSENT
-                          ? checker.isAbsencePossible(recordIndex, floor)
-                          : checker.isVersionPossible(recordIndex, floor, value))
+                          ? checker.isAbsencePossible(recordIndex, minVersion)
+                          : checker.isVersionPossible(recordIndex, minVersion, value))
                   .as("seed %d", recordIndex)
                   .isTrue());
     };
@@ -119,10 +119,10 @@ class FreshnessCheckerTest {
   }
 
   private boolean isVersionPossible(int version) {
-    return checker.isVersionPossible(RECORD, checker.getFloor(RECORD), version);
+    return checker.isVersionPossible(RECORD, checker.getMinVersion(RECORD), version);
   }
 
   private boolean isAbsencePossible() {
-    return checker.isAbsencePossible(RECORD, checker.getFloor(RECORD));
+    return checker.isAbsencePossible(RECORD, checker.getMinVersion(RECORD));
   }
 }

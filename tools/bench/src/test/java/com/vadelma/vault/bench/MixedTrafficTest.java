@@ -59,7 +59,7 @@ class MixedTrafficTest {
     assertThat(records.failedStoreCount).isCloseTo(records.storeCount / 10, withinPercentage(6));
     assertThat(records.bodies.size()).isLessThan(RECORD_COUNT - 100);
     for (int index = 0; index < RECORD_COUNT; index++) {
-      assertThat(checker.isAbsencePossible(index, checker.getFloor(index)))
+      assertThat(checker.isAbsencePossible(index, checker.getMinVersion(index)))
           .isEqualTo(!records.bodies.containsKey(Integer.toString(index)));
     }
   }

@@ -156,12 +156,12 @@ class PartitionTest {
   }
 
   private static List<Object> listVerdicts(FreshnessChecker checker, int recordIndex) {
-    int floor = checker.getFloor(recordIndex);
+    int minVersion = checker.getMinVersion(recordIndex);
     return List.of(
-        checker.isAbsencePossible(recordIndex, floor),
+        checker.isAbsencePossible(recordIndex, minVersion),
         checker.isAmbiguous(recordIndex),
         IntStream.range(0, 20)
-            .filter(version -> checker.isVersionPossible(recordIndex, floor, version))
+            .filter(version -> checker.isVersionPossible(recordIndex, minVersion, version))
             .boxed()
             .toList());
   }

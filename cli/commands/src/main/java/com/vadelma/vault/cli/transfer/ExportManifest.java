@@ -65,8 +65,8 @@ record ExportManifest(
   /** Starts this export in an empty {@code directory}, or returns the manifest to resume. */
   ExportManifest openDirectory(Path directory, boolean resume) throws IOException {
     DurableFiles.createDirectories(directory);
-    try (var entries = Files.list(directory)) {
-      if (entries.findAny().isEmpty()) {
+    try (var children = Files.list(directory)) {
+      if (children.findAny().isEmpty()) {
         Json.writeFileDurably(directory.resolve(FILE_NAME), this);
         return this;
       }

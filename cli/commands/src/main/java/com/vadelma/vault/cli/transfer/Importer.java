@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the lines of NDJSON files through a sliding window. Lines leave the window in input order,
- * so its start is always a valid checkpoint. A line is sent only after earlier lines with the same
- * id are acknowledged, so the last one wins. Confined to one thread; runs one import.
+ * so its start is always a valid resume position. A line is sent only after earlier lines with the
+ * same id are acknowledged, so the last one wins. Confined to one thread; runs one import.
  */
 public final class Importer {
   private static final long MAX_WINDOW_BYTES = 48 << 20;
@@ -44,9 +44,9 @@ public final class Importer {
   private final Map<String, CompletableFuture<?>> latestStoreById = new HashMap<>();
   private long windowBytes;
   private List<Path> files = List.of();
-  private @Nullable Path checkpointFile;
-  private ImportCheckpoint position =
-      new ImportCheckpoint(ImportCheckpoint.FORMAT_VERSION, List.of(), 0, 0, 0);
+  private @Nullable Path resumeFile;
+  private ResumePosition position =
+      new ResumePosition(ResumePosition.FORMAT_VERSION, List.of(), 0, 0, 0);
 
   /** {@code lineNumber} is 0 for the rejection of a whole file. */
   private record PendingLine(
@@ -73,16 +73,16 @@ public final class Importer {
     progress = new Progress(messages, "imported");
   }
 
-  /** Returns the number of rejected lines and files, including those before the checkpoint. */
-  public long importFiles(List<Path> inputFiles, @Nullable Path checkpoint) throws IOException {
-    checkpointFile = checkpoint;
+  /** Returns the number of rejected lines and files, including those before the resume position. */
+  public long importFiles(List<Path> inputFiles, @Nullable Path resumeFile) throws IOException {
+    this.resumeFile = resumeFile;
     inputFiles.forEach(StandardStreams::checkInput);
     files = ExportManifest.selectDataFiles(inputFiles);
-    if (checkpoint != null) {
-      position = ImportCheckpoint.load(checkpoint, files, tokenFingerprint);
-      saveCheckpoint();
+    if (resumeFile != null) {
+      position = ResumePosition.load(resumeFile, files, tokenFingerprint);
+      savePosition();
     }
-    ImportCheckpoint start = position;
+    ResumePosition start = position;
     if (start.lineNumber() > 0) {
       messages.println("resuming after " + files.get(start.fileIndex()) + ":" + start.lineNumber());
     }
@@ -92,8 +92,8 @@ public final class Importer {
     while (!window.isEmpty()) {
       finishOldestLine();
     }
-    if (checkpoint != null) {
-      Files.delete(checkpoint);
+    if (resumeFile != null) {
+      Files.delete(resumeFile);
     }
     progress.printLine(
         position.rejectedCount() == 0
@@ -172,21 +172,21 @@ public final class Importer {
     windowBytes -= line.byteCount();
     try {
       line.result().join();
-      position = position.advance(line.fileIndex(), line.lineNumber(), false);
+      position = position.withFinishedLine(line.fileIndex(), line.lineNumber(), false);
       if (progress.countRecord()) {
-        saveCheckpoint();
+        savePosition();
       }
     } catch (CompletionException e) {
       Throwable cause = Objects.requireNonNull(e.getCause());
       String location =
           files.get(line.fileIndex()) + (line.lineNumber() == 0 ? "" : ":" + line.lineNumber());
       if (!concernsOneLine(cause)) {
-        saveCheckpoint();
+        savePosition();
         progress.printLine("; stopped at " + location + "; run the same command again");
         throw e;
       }
       messages.println(location + ": " + cause.getMessage());
-      position = position.advance(line.fileIndex(), line.lineNumber(), true);
+      position = position.withFinishedLine(line.fileIndex(), line.lineNumber(), true);
     }
     latestStoreById.remove(line.id(), line.result());
   }
@@ -197,9 +197,9 @@ public final class Importer {
             && LINE_REFUSAL_STATUSES.contains(refusal.getStatus()));
   }
 
-  private void saveCheckpoint() throws IOException {
-    if (checkpointFile != null) {
-      Json.writeFileDurably(checkpointFile, position);
+  private void savePosition() throws IOException {
+    if (resumeFile != null) {
+      Json.writeFileDurably(resumeFile, position);
     }
   }
 }

@@ -172,12 +172,12 @@ class ImportExportTest {
   }
 
   @Test
-  void importResumesFromItsCheckpointAndRefusesChangedInput() throws IOException {
+  void importResumesFromItsSavedPositionAndRefusesChangedInput() throws IOException {
     List<Path> files =
         List.of(
             Files.writeString(directory.resolve("bad"), "x"),
             Files.write(directory.resolve("input"), formatLines(100, 100)));
-    Path checkpoint = directory.resolve("checkpoint");
+    Path resumeFile = directory.resolve("position");
     var failing =
         new Importer(
             (id, body) ->
@@ -187,24 +187,24 @@ class ImportExportTest {
             TOKEN,
             8,
             messages);
-    assertThatThrownBy(() -> failing.importFiles(files, checkpoint)).hasRootCauseMessage("outage");
+    assertThatThrownBy(() -> failing.importFiles(files, resumeFile)).hasRootCauseMessage("outage");
     assertThatThrownBy(
             () ->
                 new Importer(this::storeLater, TOKEN, 8, messages)
-                    .importFiles(files.reversed(), checkpoint))
+                    .importFiles(files.reversed(), resumeFile))
         .hasMessageContaining("other input files");
     assertThatThrownBy(
             () ->
-                new Importer(this::storeLater, "other", 8, messages).importFiles(files, checkpoint))
+                new Importer(this::storeLater, "other", 8, messages).importFiles(files, resumeFile))
         .hasMessageContaining("another token");
 
     var resumedIds = new ArrayList<String>();
     var resumed =
         new Importer(
             (id, _) -> CompletableFuture.completedFuture(resumedIds.add(id)), TOKEN, 8, messages);
-    assertThat(resumed.importFiles(files, checkpoint)).isOne();
+    assertThat(resumed.importFiles(files, resumeFile)).isOne();
     assertThat(resumedIds).hasSize(40).startsWith("Patient/60");
-    assertThat(checkpoint).doesNotExist();
+    assertThat(resumeFile).doesNotExist();
   }
 
   @Test
@@ -304,8 +304,8 @@ class ImportExportTest {
 
     Files.write(otherFile, new byte[0]);
     exporter.exportToDirectory(directory, true, TOKEN);
-    try (var entries = Files.list(directory)) {
-      assertThat(importFiles(entries.toList())).isZero();
+    try (var children = Files.list(directory)) {
+      assertThat(importFiles(children.toList())).isZero();
     }
     assertThat(records).hasSize(5);
   }

@@ -13,14 +13,14 @@ import java.util.Arrays;
  * unnoticed. Removing the newest blocks shows only against a copy of the head. Not thread-safe.
  *
  * <pre>
- * format version (4) | entry bytes (4) | number (8) | previous MAC (32) | entries | MAC (32)
+ * format version (4) | event bytes (4) | number (8) | previous MAC (32) | events | MAC (32)
  * </pre>
  */
 final class AuditChain {
   static final int FORMAT_VERSION = 1;
   static final int MAC_BYTES = 32;
   static final int HEADER_BYTES = 16 + MAC_BYTES;
-  static final int MAX_ENTRY_BYTES = 16 << 20;
+  static final int MAX_EVENT_BYTES = 16 << 20;
 
   private static final int NUMBER_OFFSET = 8;
   private static final int PREVIOUS_MAC_OFFSET = 16;
@@ -34,7 +34,7 @@ final class AuditChain {
     }
   }
 
-  /** The header and entries of a block, and its MAC. */
+  /** The header and events of a block, and its MAC. */
   record Block(byte[] content, byte[] mac) {
     Head getHeadBefore() {
       return new Head(
@@ -46,7 +46,7 @@ final class AuditChain {
       return new Head(getHeadBefore().nextNumber() + 1, mac);
     }
 
-    ByteBuffer getEntries() {
+    ByteBuffer getEvents() {
       return ByteBuffer.wrap(content).position(HEADER_BYTES);
     }
 
@@ -63,14 +63,14 @@ final class AuditChain {
     this.gatewayName = gatewayName.getBytes(StandardCharsets.UTF_8);
   }
 
-  Block sealBlock(Head head, ByteBuffer entries) {
+  Block sealBlock(Head head, ByteBuffer events) {
     byte[] content =
-        ByteBuffer.allocate(HEADER_BYTES + entries.remaining())
+        ByteBuffer.allocate(HEADER_BYTES + events.remaining())
             .putInt(FORMAT_VERSION)
-            .putInt(entries.remaining())
+            .putInt(events.remaining())
             .putLong(head.nextNumber())
             .put(head.mac())
-            .put(entries)
+            .put(events)
             .array();
     return new Block(content, computeMac(content));
   }

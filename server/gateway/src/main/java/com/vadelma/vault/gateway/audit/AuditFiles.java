@@ -120,13 +120,13 @@ final class AuditFiles {
     return bytes;
   }
 
-  /** Returns the length of the header and the entries, or -1 if the header is invalid. */
+  /** Returns the length of the header and the events, or -1 if the header is invalid. */
   private static int getContentLength(byte[] header) {
     var fields = ByteBuffer.wrap(header);
     boolean knownFormat = fields.getInt() == AuditChain.FORMAT_VERSION;
-    int entryBytes = fields.getInt();
-    return knownFormat && entryBytes >= 0 && entryBytes <= AuditChain.MAX_ENTRY_BYTES
-        ? header.length + entryBytes
+    int eventBytes = fields.getInt();
+    return knownFormat && eventBytes >= 0 && eventBytes <= AuditChain.MAX_EVENT_BYTES
+        ? header.length + eventBytes
         : -1;
   }
 }

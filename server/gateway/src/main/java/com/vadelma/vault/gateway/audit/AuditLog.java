@@ -2,7 +2,7 @@ package com.vadelma.vault.gateway.audit;
 
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.network.PeriodicTasks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A gateway's audit log. Thread-safe.
  *
- * <p>Entries collect in memory, and one thread writes and syncs them as a block every 100 ms, so a
- * crash loses the entries since the last block. While the disk fails or lags, the entries stay in
+ * <p>Events collect in memory, and one thread writes and syncs them as a block every 100 ms, so a
+ * crash loses the events since the last block. While the disk fails or lags, the events stay in
  * memory and {@link #isAvailable} tells the gateway to refuse requests.
  */
 public final class AuditLog implements AutoCloseable {
@@ -27,13 +27,13 @@ public final class AuditLog implements AutoCloseable {
   private static final int FLUSH_INTERVAL_MILLIS = 100;
 
   /** The other half of the buffer is for requests that were admitted before the refusals began. */
-  private static final int MAX_BACKLOG_BYTES = AuditChain.MAX_ENTRY_BYTES / 2;
+  private static final int MAX_BACKLOG_BYTES = AuditChain.MAX_EVENT_BYTES / 2;
 
   private final AuditWriter writer;
   private final ScheduledExecutorService flusher =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("audit").daemon().factory());
-  private final ByteBuffer backlog = ByteBuffer.allocate(AuditChain.MAX_ENTRY_BYTES);
+  private final ByteBuffer backlog = ByteBuffer.allocate(AuditChain.MAX_EVENT_BYTES);
   private long lostCount;
   private boolean failing;
   private volatile boolean available = true;
@@ -44,13 +44,13 @@ public final class AuditLog implements AutoCloseable {
       throws IOException {
     writer = new AuditWriter(directory, new AuditChain(keyring, gatewayName), rotationBytes);
     head = writer.getHead();
-    append(AuditEntry.createMarker(Action.START, 0));
+    append(AuditEvent.createMarker(Action.START, 0));
     flushBacklog();
     PeriodicTasks.scheduleRepeating(
         flusher, FLUSH_INTERVAL_MILLIS, this::flushBacklog, EventLoopScheduler::haltProcess);
   }
 
-  /** Returns whether the gateway may admit requests that need an entry. */
+  /** Returns whether the gateway may admit requests that need an event. */
   public boolean isAvailable() {
     return available;
   }
@@ -64,25 +64,25 @@ public final class AuditLog implements AutoCloseable {
     return head.nextNumber() + ":" + HexFormat.of().formatHex(head.mac());
   }
 
-  public synchronized void append(AuditEntry entry) {
-    if (backlog.remaining() < AuditEntry.MAX_BYTES) {
+  public synchronized void append(AuditEvent event) {
+    if (backlog.remaining() < AuditEvent.MAX_BYTES) {
       lostCount++;
       return;
     }
-    entry.writeTo(backlog);
+    event.writeTo(backlog);
     if (backlog.position() > MAX_BACKLOG_BYTES) {
       available = false;
     }
   }
 
   private void flushBacklog() {
-    ByteBuffer entries = viewBacklog();
-    int length = entries.remaining();
+    ByteBuffer events = viewBacklog();
+    int length = events.remaining();
     if (length == 0) {
       return;
     }
     try {
-      writer.appendDurably(entries);
+      writer.appendDurably(events);
       head = writer.getHead();
       removeFromBacklog(length);
     } catch (IOException e) {
@@ -102,8 +102,8 @@ public final class AuditLog implements AutoCloseable {
     }
     failing = false;
     available = backlog.position() <= MAX_BACKLOG_BYTES;
-    if (lostCount > 0 && backlog.remaining() >= AuditEntry.MAX_BYTES) {
-      append(AuditEntry.createMarker(Action.LOST, lostCount));
+    if (lostCount > 0 && backlog.remaining() >= AuditEvent.MAX_BYTES) {
+      append(AuditEvent.createMarker(Action.LOST, lostCount));
       lostCount = 0;
     }
   }
@@ -119,7 +119,7 @@ public final class AuditLog implements AutoCloseable {
   @Override
   public void close() {
     flusher.close();
-    append(AuditEntry.createMarker(Action.STOP, 0));
+    append(AuditEvent.createMarker(Action.STOP, 0));
     flushBacklog();
   }
 }

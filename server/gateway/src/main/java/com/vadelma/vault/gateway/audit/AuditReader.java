@@ -3,7 +3,7 @@ package com.vadelma.vault.gateway.audit;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditChain.Block;
 import com.vadelma.vault.gateway.audit.AuditChain.Head;
-import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -22,24 +22,24 @@ public final class AuditReader {
    * @param errors evidence of modification or damage
    * @param warnings gaps that the gateway's own operation or archiving explains
    */
-  public record Report(long entryCount, String head, List<String> errors, List<String> warnings) {}
+  public record Report(long eventCount, String head, List<String> errors, List<String> warnings) {}
 
-  private final Consumer<AuditEntry> consumer;
+  private final Consumer<AuditEvent> consumer;
   private final List<String> errors = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private @Nullable String unseenHead;
   private @Nullable Head head;
-  private @Nullable AuditEntry previousEntry;
+  private @Nullable AuditEvent previousEvent;
   private long firstNumber;
-  private long entryCount;
+  private long eventCount;
 
-  private AuditReader(@Nullable String knownHead, Consumer<AuditEntry> consumer) {
+  private AuditReader(@Nullable String knownHead, Consumer<AuditEvent> consumer) {
     unseenHead = knownHead;
     this.consumer = consumer;
   }
 
   /**
-   * Passes each authentic entry in {@code directory} to {@code consumer}, in order.
+   * Passes each authentic event in {@code directory} to {@code consumer}, in order.
    *
    * @param knownHead a head noted earlier, which the log must still contain; or null
    */
@@ -48,7 +48,7 @@ public final class AuditReader {
       Keyring keyring,
       String gatewayName,
       @Nullable String knownHead,
-      Consumer<AuditEntry> consumer)
+      Consumer<AuditEvent> consumer)
       throws IOException {
     return new AuditReader(knownHead, consumer)
         .readFiles(AuditFiles.listFiles(directory), new AuditChain(keyring, gatewayName));
@@ -80,7 +80,7 @@ public final class AuditReader {
       errors.add("the log lacks the known head " + unseenHead + "; blocks were removed");
     }
     return new Report(
-        entryCount, AuditLog.formatHead(head == null ? Head.EMPTY : head), errors, warnings);
+        eventCount, AuditLog.formatHead(head == null ? Head.EMPTY : head), errors, warnings);
   }
 
   private void readBlock(Path file, Block block) {
@@ -95,25 +95,25 @@ public final class AuditReader {
     if (unseenHead != null && unseenHead.equals(AuditLog.formatHead(head))) {
       unseenHead = null;
     }
-    for (ByteBuffer entries = block.getEntries(); entries.hasRemaining(); ) {
-      readEntry(AuditEntry.readFrom(entries));
+    for (ByteBuffer events = block.getEvents(); events.hasRemaining(); ) {
+      readEvent(AuditEvent.readFrom(events));
     }
   }
 
-  private void readEntry(AuditEntry entry) {
-    if (entry.action() == Action.START
-        && previousEntry != null
-        && previousEntry.action() != Action.STOP) {
+  private void readEvent(AuditEvent event) {
+    if (event.action() == Action.START
+        && previousEvent != null
+        && previousEvent.action() != Action.STOP) {
       warnings.add(
-          "the gateway crashed; entries just after %s may be missing"
-              .formatted(Instant.ofEpochMilli(previousEntry.timeMillis())));
-    } else if (entry.action() == Action.LOST) {
+          "the gateway crashed; events just after %s may be missing"
+              .formatted(Instant.ofEpochMilli(previousEvent.timeMillis())));
+    } else if (event.action() == Action.LOST) {
       warnings.add(
-          "%d entries before %s were lost while the disk failed"
-              .formatted(entry.version(), Instant.ofEpochMilli(entry.timeMillis())));
+          "%d events before %s were lost while the disk failed"
+              .formatted(event.version(), Instant.ofEpochMilli(event.timeMillis())));
     }
-    previousEntry = entry;
-    entryCount++;
-    consumer.accept(entry);
+    previousEvent = event;
+    eventCount++;
+    consumer.accept(event);
   }
 }

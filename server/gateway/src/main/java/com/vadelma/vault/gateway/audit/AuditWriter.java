@@ -60,12 +60,12 @@ final class AuditWriter {
   }
 
   /** After a failure, the next call overwrites whatever part of the block reached the file. */
-  void appendDurably(ByteBuffer entries) throws IOException {
+  void appendDurably(ByteBuffer events) throws IOException {
     if (fileBytes >= rotationBytes || hasLostBytes()) {
       file = AuditFiles.getPath(directory, head.nextNumber());
       fileBytes = 0;
     }
-    Block block = chain.sealBlock(head, entries);
+    Block block = chain.sealBlock(head, events);
     ByteBuffer[] parts = {ByteBuffer.wrap(block.content()), ByteBuffer.wrap(block.mac())};
     // With APPEND, a truncation by another program after the check above leaves no hole.
     try (var channel =

@@ -97,7 +97,7 @@ public final class ClusterDocuments implements AutoCloseable {
   }
 
   /** Lets this gateway vote on changes although it has heard from only a majority. */
-  public void overrideVoteFloor() {
+  public void overrideVoteThreshold() {
     catchUp.overrideQuorum();
   }
 

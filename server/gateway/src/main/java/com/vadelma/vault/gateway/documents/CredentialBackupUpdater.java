@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Keeps the {@link CredentialBackup} current. The gateway that makes a change backs it up before it
  * answers. Every gateway also checks the copies after a change of credentials or membership and
- * periodically, which completes an interrupted backup and refills an emptied node.
+ * periodically, which completes an interrupted backup and recopies it to an emptied node.
  */
 public final class CredentialBackupUpdater implements AutoCloseable {
   /** Every bundle starts with this version, so it needs no backup. */

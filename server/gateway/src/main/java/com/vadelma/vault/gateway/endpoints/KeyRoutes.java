@@ -3,7 +3,7 @@ package com.vadelma.vault.gateway.endpoints;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;

@@ -3,7 +3,7 @@ package com.vadelma.vault.gateway.http;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
-import com.vadelma.vault.gateway.audit.AuditEntry;
+import com.vadelma.vault.gateway.audit.AuditEvent;
 import io.netty.util.AsciiString;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -75,18 +75,18 @@ abstract class ApiCall {
     }
   }
 
-  final void appendAuditEntry(AuditEntry.Action action, @Nullable RecordTag tag, Reply reply) {
+  final void appendAuditEvent(AuditEvent.Action action, @Nullable RecordTag tag, Reply reply) {
     if (reply.problem() == Problem.AUDIT_UNAVAILABLE) {
       return;
     }
     String name = caller == null ? "" : caller.getName();
-    var entry =
-        new AuditEntry(
+    var event =
+        new AuditEvent(
             System.currentTimeMillis(), action, name, tag, reply.version(), reply.status());
     if (caller == null) {
-      context.getAnonymousAudit().appendOrCount(entry);
+      context.getAnonymousAudit().appendOrCount(event);
     } else {
-      context.getEnvironment().auditLog().append(entry);
+      context.getEnvironment().auditLog().append(event);
     }
   }
 }

@@ -2,7 +2,7 @@ package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.directory.RecordTag;
-import com.vadelma.vault.gateway.audit.AuditEntry;
+import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.routing.CallHandlers;
 import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.gateway.routing.LeaderClaim;
@@ -50,7 +50,7 @@ public final class ExportRoutes {
             "/v1/export/",
             true,
             Right.READ,
-            AuditEntry.Action.EXPORT,
+            AuditEvent.Action.EXPORT,
             this::exportPartition));
   }
 

@@ -5,7 +5,7 @@ import com.vadelma.vault.common.Json;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
-import com.vadelma.vault.gateway.audit.AuditEntry;
+import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
@@ -123,9 +123,9 @@ final class ExportWriter {
     environment
         .auditLog()
         .append(
-            new AuditEntry(
+            new AuditEvent(
                 System.currentTimeMillis(),
-                AuditEntry.Action.EXPORT,
+                AuditEvent.Action.EXPORT,
                 caller.getName(),
                 tag,
                 found.version(),

@@ -5,7 +5,7 @@ import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
-import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import io.netty.util.AsciiString;
@@ -163,7 +163,7 @@ final class RecordCall extends ApiCall {
 
   @Override
   void recordReply(Reply reply) {
-    appendAuditEntry(action, tag, reply);
+    appendAuditEvent(action, tag, reply);
     context
         .getEnvironment()
         .metrics()

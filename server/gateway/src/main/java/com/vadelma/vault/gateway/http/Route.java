@@ -5,7 +5,7 @@ import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_UNKN
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.access.Caller;
-import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;

@@ -2,7 +2,7 @@ package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.gateway.access.Caller;
-import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import io.netty.util.AsciiString;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -143,9 +143,9 @@ final class RouteCall extends ApiCall {
   @Override
   void recordReply(Reply reply) {
     if (route != null && route.action() != null) {
-      appendAuditEntry(route.action(), null, reply);
+      appendAuditEvent(route.action(), null, reply);
     } else if (reply.status() == 401 || reply.status() == 403) {
-      appendAuditEntry(Action.INSPECT, null, reply);
+      appendAuditEvent(Action.INSPECT, null, reply);
     }
   }
 

@@ -25,7 +25,9 @@ import java.util.stream.Stream;
 
 /** Merges the gateways' own views into one {@link ClusterReport}. */
 final class ClusterSnapshot {
-  /** The statuses are not simultaneous, and a busy shard commits hundreds of entries a second. */
+  /**
+   * The statuses are not simultaneous, and a busy shard commits hundreds of log entries a second.
+   */
   private static final int MAX_COMMIT_LAG = 500;
 
   private final Membership membership;

@@ -3,7 +3,7 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.NodeTls;
-import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.http.Reply;
@@ -80,7 +80,7 @@ public final class RevocationRoutes {
     if (!offerList(der)) {
       throw new ProblemException(
           Problem.CONFLICT,
-          "The list lacks entries that are in effect. Run 'vadelma certificates publish'.");
+          "The list lacks revocations that are in effect. Run 'vadelma certificates publish'.");
     }
     byte[] newest = tls.getRevocations().getList().getEncoded();
     Membership members = membership.get();

@@ -25,7 +25,7 @@ public final class StopCheck {
                     "the cluster has no member '" + name + "'; 'vadelma status' lists them"));
   }
 
-  /** A restarted replica needs the vote floor from a majority of its group without itself. */
+  /** A restarted replica needs the vote threshold from a majority of its group without itself. */
   private static List<String> checkGateway(ClusterReport report, GatewayReport gateway) {
     var obstacles = new ArrayList<String>();
     long otherCount =

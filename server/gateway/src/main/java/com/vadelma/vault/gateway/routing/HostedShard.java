@@ -211,8 +211,8 @@ public final class HostedShard implements LogStateMachine {
   }
 
   @Override
-  public void applyEntry(long entryTerm, byte[] entry) {
-    shard.applyEntry(entryTerm, entry);
+  public void applyEntry(long entryTerm, byte[] logEntry) {
+    shard.applyEntry(entryTerm, logEntry);
   }
 
   @Override

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.directory.RecordTag;
-import com.vadelma.vault.gateway.audit.AuditEntry.Action;
+import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.audit.AuditReader.Report;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,20 +28,20 @@ class AuditLogTest {
 
   private final Keyring keyring = Keyring.generate(new SecureRandom());
   private final Random random = new Random(1);
-  private final List<AuditEntry> written = new ArrayList<>();
-  private final List<AuditEntry> read = new ArrayList<>();
+  private final List<AuditEvent> written = new ArrayList<>();
+  private final List<AuditEvent> read = new ArrayList<>();
   @TempDir private Path directory;
 
   private AuditLog openLog(long rotationBytes) throws IOException {
     return new AuditLog(directory, keyring, "g0", rotationBytes);
   }
 
-  private void appendEntries(AuditLog log, int count) {
+  private void appendEvents(AuditLog log, int count) {
     for (int index = 0; index < count; index++) {
       var tag = new RecordTag(random.nextLong(), random.nextInt());
       String caller = "c".repeat(random.nextInt(64));
       written.add(
-          new AuditEntry(
+          new AuditEvent(
               random.nextLong(1L << 41), Action.FETCH, caller, tag, random.nextLong(), 200));
       log.append(written.getLast());
     }
@@ -51,7 +51,7 @@ class AuditLogTest {
   private String writeSession(long rotationBytes) throws IOException {
     AuditLog log = openLog(rotationBytes);
     try (log) {
-      appendEntries(log, 3);
+      appendEvents(log, 3);
     }
     return log.describeHead();
   }
@@ -59,12 +59,12 @@ class AuditLogTest {
   private Report readLog(String knownHead) throws IOException {
     read.clear();
     Report report = AuditReader.readLog(directory, keyring, "g0", knownHead, read::add);
-    read.removeIf(entry -> entry.action() != Action.FETCH);
+    read.removeIf(event -> event.action() != Action.FETCH);
     return report;
   }
 
   @Test
-  void entriesSurviveRotationAndRestart() throws IOException {
+  void eventsSurviveRotationAndRestart() throws IOException {
     String firstHead = writeSession(1);
     String lastHead = writeSession(1);
 
@@ -136,7 +136,7 @@ class AuditLogTest {
     try (AuditLog log = openLog(AuditLog.ROTATION_BYTES)) {
       copy = Files.readAllBytes(file);
       Files.write(file, Arrays.copyOf(copy, remainingBytes));
-      appendEntries(log, 5);
+      appendEvents(log, 5);
     }
 
     assertThat(readLog(null).errors()).singleElement().asString().contains("does not continue");
@@ -150,12 +150,12 @@ class AuditLogTest {
   void blocksAfterAnyDamageAreListedAndTheChainContinuesAfterThem() throws IOException {
     Path file = AuditFiles.getPath(directory, 0);
     var writer = new AuditWriter(directory, new AuditChain(keyring, "g0"), Long.MAX_VALUE);
-    var entry = new AuditEntry(1, Action.FETCH, "lab", null, 1, 200);
-    var entries = ByteBuffer.allocate(AuditEntry.MAX_BYTES);
-    entry.writeTo(entries);
-    writer.appendDurably(entries.flip());
+    var event = new AuditEvent(1, Action.FETCH, "lab", null, 1, 200);
+    var events = ByteBuffer.allocate(AuditEvent.MAX_BYTES);
+    event.writeTo(events);
+    writer.appendDurably(events.flip());
     byte[] firstBlock = Files.readAllBytes(file);
-    writer.appendDurably(entries.rewind());
+    writer.appendDurably(events.rewind());
     byte[] original = Files.readAllBytes(file);
 
     for (int trial = 0; trial < 200; trial++) {
@@ -173,7 +173,7 @@ class AuditLogTest {
           StandardOpenOption.APPEND);
 
       assertThat(readLog(null).errors()).anyMatch(error -> error.contains("is not authentic"));
-      assertThat(read).as("trial %d", trial).containsExactly(entry);
+      assertThat(read).as("trial %d", trial).containsExactly(event);
       var reopened = new AuditWriter(directory, new AuditChain(keyring, "g0"), Long.MAX_VALUE);
       assertThat(reopened.getHead().matches(writer.getHead())).isTrue();
     }
@@ -197,9 +197,9 @@ class AuditLogTest {
   void fullDiskLosesNothing() throws IOException {
     try (AuditLog log = openLog(1)) {
       Path full = Files.createSymbolicLink(AuditFiles.getPath(directory, 1), Path.of("/dev/full"));
-      appendEntries(log, 100);
+      appendEvents(log, 100);
       assertThat(Polling.waitUntil(TIMEOUT, () -> !log.isAvailable())).isTrue();
-      appendEntries(log, 100);
+      appendEvents(log, 100);
       Files.delete(full);
       assertThat(Polling.waitUntil(TIMEOUT, log::isAvailable)).isTrue();
     }

@@ -38,6 +38,6 @@ public final class CheckpointingGatewayMain {
                     config.tls(),
                     CHECKPOINT_INTERVAL_BYTES,
                     LOG_ERASURE_DEADLINE,
-                    config.isVoteFloorEnabled())));
+                    config.isVoteThresholdEnabled())));
   }
 }

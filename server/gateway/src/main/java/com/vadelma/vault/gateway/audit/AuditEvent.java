@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the record version that was returned or created; otherwise 0
  * @param status the HTTP status of the response
  */
-public record AuditEntry(
+public record AuditEvent(
     long timeMillis,
     Action action,
     String caller,
@@ -32,9 +32,9 @@ public record AuditEntry(
   public enum Action {
     /** The gateway opened the log. */
     START,
-    /** The gateway closed the log, and every earlier entry is on disk. */
+    /** The gateway closed the log, and every earlier event is on disk. */
     STOP,
-    /** As many entries as the version field says did not fit in memory while the disk failed. */
+    /** As many events as the version field says did not fit in memory while the disk failed. */
     LOST,
     FETCH,
     HEAD,
@@ -49,12 +49,12 @@ public record AuditEntry(
     RETIRE_KEYS,
     CHANGE_MEMBERSHIP,
     REVOKE_CERTIFICATES,
-    /** As many requests without a valid token as the version field says got no entry each. */
+    /** As many requests without a valid token as the version field says got no event each. */
     UNAUTHENTICATED
   }
 
-  static AuditEntry createMarker(Action action, long count) {
-    return new AuditEntry(System.currentTimeMillis(), action, "", null, count, 0);
+  static AuditEvent createMarker(Action action, long count) {
+    return new AuditEvent(System.currentTimeMillis(), action, "", null, count, 0);
   }
 
   void writeTo(ByteBuffer output) {
@@ -65,7 +65,7 @@ public record AuditEntry(
     output.put((byte) callerBytes.length).put(callerBytes);
   }
 
-  static AuditEntry readFrom(ByteBuffer input) {
+  static AuditEvent readFrom(ByteBuffer input) {
     long timeMillis = input.getLong();
     Action action = ACTIONS[input.get()];
     int status = input.getShort();
@@ -73,7 +73,7 @@ public record AuditEntry(
     var tag = new RecordTag(input.getLong(), input.getInt());
     byte[] caller = new byte[Byte.toUnsignedInt(input.get())];
     input.get(caller);
-    return new AuditEntry(
+    return new AuditEvent(
         timeMillis,
         action,
         new String(caller, StandardCharsets.UTF_8),

@@ -18,56 +18,59 @@ import org.jspecify.annotations.Nullable;
  * The last entry that a candidate must have to get this member's vote, or to ask for votes itself.
  *
  * <p>Raft assumes that a member remembers what it acknowledged. A rolled-back, wiped or damaged
- * disk breaks that, and cannot always be detected, so after every start the floor is raised to the
- * greatest last entry of enough peers to include every entry that this member helped to commit.
+ * disk breaks that, and cannot always be detected, so after every start the threshold is raised to
+ * the greatest last entry of enough peers to include every entry that this member helped to commit.
  *
  * <pre>
  * file: | version (4) = 1 | term (8) | index (8) | CRC-32C of the preceding bytes (4) |
  * </pre>
  *
- * <p>The member's thread writes the floor; any thread may read it.
+ * <p>The member's thread writes the threshold; any thread may read it. Its file and the command
+ * that overrides it have the name "vote-floor".
  */
-final class VoteFloor {
+final class VoteThreshold {
   private static final int VERSION = 1;
   private static final int FILE_BYTES = 24;
 
   private final Path file;
-  private volatile TermIndex floor = MemberState.NO_ENTRY;
+  private volatile TermIndex threshold = MemberState.NO_ENTRY;
 
-  /** Reads {@code file}. A missing or damaged one is no floor, since the peers supply another. */
-  VoteFloor(Path file) throws IOException {
+  /**
+   * Reads {@code file}. A missing or damaged one is no threshold, since the peers supply another.
+   */
+  VoteThreshold(Path file) throws IOException {
     this.file = file;
     if (Files.exists(file) && Files.size(file) == FILE_BYTES) {
       ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
       TermIndex stored = TermIndex.valueOf(content.getLong(4), content.getLong(12));
-      if (content.equals(ByteBuffer.wrap(encodeFloor(stored)))) {
-        floor = stored;
+      if (content.equals(ByteBuffer.wrap(encodeThreshold(stored)))) {
+        threshold = stored;
       }
     }
   }
 
   TermIndex getEntry() {
-    return floor;
+    return threshold;
   }
 
   boolean admitsCandidate(TermIndex lastEntry) {
-    return lastEntry.compareTo(floor) >= 0;
+    return lastEntry.compareTo(threshold) >= 0;
   }
 
   void raiseDurably(TermIndex entry) throws IOException {
-    if (entry.compareTo(floor) > 0) {
+    if (entry.compareTo(threshold) > 0) {
       replaceDurably(entry);
     }
   }
 
   void replaceDurably(TermIndex entry) throws IOException {
-    DurableFiles.writeAtomically(file, encodeFloor(entry));
-    floor = entry;
+    DurableFiles.writeAtomically(file, encodeThreshold(entry));
+    threshold = entry;
   }
 
   @Override
   public String toString() {
-    return floor.toString();
+    return threshold.toString();
   }
 
   /** Returns the state with the most recent log among {@code states} that has a configuration. */
@@ -119,15 +122,15 @@ final class VoteFloor {
 
   /**
    * Returns whether {@code state} shows that its member knows nothing after {@code newest}. A
-   * removed member has no log, and one that was added again has a floor above its partial log.
+   * removed member has no log, and one that was added again has a threshold above its partial log.
    */
   private static boolean isWitness(@Nullable MemberState state, MemberState newest) {
     return state != null
         && state.lastIndex() >= 0
-        && state.getVoteFloor().compareTo(newest.getLastEntry()) <= 0;
+        && state.getVoteThreshold().compareTo(newest.getLastEntry()) <= 0;
   }
 
-  private static byte[] encodeFloor(TermIndex entry) {
+  private static byte[] encodeThreshold(TermIndex entry) {
     ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
     content.putInt(VERSION).putLong(entry.getTerm()).putLong(entry.getIndex());
     var checksum = new CRC32C();

@@ -9,7 +9,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 /** The peers for which g0 waits, with members g0, g1 and g2, while g3 does not answer. */
-class VoteFloorRuleTest {
+class VoteThresholdRuleTest {
   private static final MemberState LATEST = createState(10, 0);
 
   @Test
@@ -18,7 +18,7 @@ class VoteFloorRuleTest {
   }
 
   @Test
-  void laggingMemberWhoseFloorAnotherMemberHoldsSuffices() {
+  void laggingMemberWhoseThresholdAnotherMemberHoldsSuffices() {
     assertThat(findAwaitedPeers(createState(5, 10))).isEmpty();
   }
 
@@ -28,23 +28,23 @@ class VoteFloorRuleTest {
   }
 
   @Test
-  void memberWhoseFloorIsAboveEveryKnownLogRequiresAllGateways() {
+  void memberWhoseThresholdIsAboveEveryKnownLogRequiresAllGateways() {
     assertThat(findAwaitedPeers(createState(5, 11))).containsExactly("g3");
   }
 
   private static Set<String> findAwaitedPeers(MemberState thirdMember) {
-    return VoteFloor.findAwaitedPeers(
+    return VoteThreshold.findAwaitedPeers(
         "g0",
         Map.of("g0", MemberState.EMPTY, "g1", LATEST, "g2", thirdMember),
         Set.of("g0", "g1", "g2", "g3"));
   }
 
-  private static MemberState createState(long lastIndex, long floorIndex) {
+  private static MemberState createState(long lastIndex, long thresholdIndex) {
     return MemberState.createWaiting(
         1,
         TermIndex.valueOf(1, lastIndex),
         List.of("g0", "g1", "g2"),
         List.of(),
-        TermIndex.valueOf(1, floorIndex));
+        TermIndex.valueOf(1, thresholdIndex));
   }
 }

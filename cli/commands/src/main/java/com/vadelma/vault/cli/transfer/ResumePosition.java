@@ -9,17 +9,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A position in an import's input up to which every line is stored or reported. Saved as JSON.
+ * A position in an import's input up to which every line is stored or reported. Saved as JSON, in
+ * the file that the option {@code --checkpoint} names.
  *
  * @param inputs the token's fingerprint, then each file's path, size and modification time
  * @param lineNumber the last finished line of the file with {@code fileIndex}
  */
-record ImportCheckpoint(
+record ResumePosition(
     int formatVersion, List<String> inputs, int fileIndex, long lineNumber, long rejectedCount) {
   static final int FORMAT_VERSION = 1;
 
-  /** Reads {@code checkpointFile}, or returns the start of {@code files} if it does not exist. */
-  static ImportCheckpoint load(Path checkpointFile, List<Path> files, String tokenFingerprint)
+  /** Reads {@code resumeFile}, or returns the start of {@code files} if it does not exist. */
+  static ResumePosition load(Path resumeFile, List<Path> files, String tokenFingerprint)
       throws IOException {
     var inputs = new ArrayList<>(List.of(tokenFingerprint));
     for (Path file : files) {
@@ -29,21 +30,21 @@ record ImportCheckpoint(
       inputs.add(
           file.toRealPath() + " " + Files.size(file) + " " + Files.getLastModifiedTime(file));
     }
-    if (!Files.exists(checkpointFile)) {
-      return new ImportCheckpoint(FORMAT_VERSION, inputs, 0, 0, 0);
+    if (!Files.exists(resumeFile)) {
+      return new ResumePosition(FORMAT_VERSION, inputs, 0, 0, 0);
     }
-    ImportCheckpoint saved = Json.readFile(checkpointFile, ImportCheckpoint.class);
+    ResumePosition saved = Json.readFile(resumeFile, ResumePosition.class);
     if (saved.formatVersion != FORMAT_VERSION || !saved.inputs.equals(inputs)) {
       throw new ConfigException(
-          checkpointFile
+          resumeFile
               + " belongs to another token or to other input files, or they have changed; delete it"
               + " to start again");
     }
     return saved;
   }
 
-  ImportCheckpoint advance(int newFileIndex, long newLineNumber, boolean rejected) {
-    return new ImportCheckpoint(
+  ResumePosition withFinishedLine(int newFileIndex, long newLineNumber, boolean rejected) {
+    return new ResumePosition(
         formatVersion, inputs, newFileIndex, newLineNumber, rejectedCount + (rejected ? 1 : 0));
   }
 }

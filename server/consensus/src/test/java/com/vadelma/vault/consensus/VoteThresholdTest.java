@@ -11,7 +11,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class VoteFloorTest {
+class VoteThresholdTest {
   /** Long enough for several elections. */
   private static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
 
@@ -32,9 +32,9 @@ class VoteFloorTest {
   }
 
   @Test
-  void withoutTheFloorTheSameFaultsLoseAnAcknowledgedEntry() throws Exception {
+  void withoutTheThresholdTheSameFaultsLoseAnAcknowledgedEntry() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
-      cluster.isVoteFloorEnabled = false;
+      cluster.isVoteThresholdEnabled = false;
       leaveOneCopy(cluster);
 
       assertThat(cluster.findLostValues()).hasSize(1);
@@ -46,7 +46,7 @@ class VoteFloorTest {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       leaveOneCopy(cluster);
 
-      ConsensusServer.overrideVoteFloor(cluster.nodes.get(1).directory);
+      ConsensusServer.overrideVoteThreshold(cluster.nodes.get(1).directory);
 
       assertThat(cluster.findLostValues()).hasSize(1);
     }
@@ -65,7 +65,7 @@ class VoteFloorTest {
       waitUntil("the member names g2", () -> restarted.getStatus().detail().contains("[g2]"));
       assertThat(restarted.getStatus().role()).isEqualTo(Role.WAITING);
 
-      ConsensusServer.overrideVoteFloor(restarted.directory);
+      ConsensusServer.overrideVoteThreshold(restarted.directory);
 
       assertThat(cluster.findLostValues()).isEmpty();
     }
@@ -91,7 +91,7 @@ class VoteFloorTest {
   }
 
   @Test
-  void survivingLeaderRefillsARolledBackMember() throws Exception {
+  void rolledBackMemberCatchesUpFromASurvivingLeader() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       cluster.checkpointIntervalBytes = 4 << 20;
       cluster.startAll();
@@ -141,7 +141,7 @@ class VoteFloorTest {
 
   /**
    * Commits one entry on g0 and g1 only, rolls g1 back, lets it start, and stops g0 before it can
-   * refill anyone. Returns g0.
+   * bring anyone up to date. Returns g0.
    */
   private static Node leaveOneCopy(TestCluster cluster) throws Exception {
     Node holder = cluster.nodes.get(0);

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
       "Let a running gateway vote without the gateways that it cannot reach, once.",
       "If its disk is old or empty, writes that only those gateways hold are lost."
     })
-final class OverrideVoteFloorCommand implements Callable<Integer> {
+final class OverrideVoteThresholdCommand implements Callable<Integer> {
   @Parameters(paramLabel = "BUNDLE", description = "The bundle directory of the waiting gateway.")
   private Path bundle = Path.of("");
 
@@ -29,7 +29,7 @@ final class OverrideVoteFloorCommand implements Callable<Integer> {
     if (!acceptsDataLoss) {
       throw new IllegalArgumentException("--accept-data-loss is false, so nothing was overridden");
     }
-    ConsensusServer.overrideVoteFloor(ConsensusConfig.getDirectory(config));
+    ConsensusServer.overrideVoteThreshold(ConsensusConfig.getDirectory(config));
     System.out.printf("Gateway %s goes on without its unreachable peers.%n", config.name());
     return ExitCode.OK;
   }
