@@ -1,6 +1,7 @@
 package com.vadelma.vault.common;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 
 /**
  * The operator's settings of a shard.
@@ -9,9 +10,11 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
  * @param spaceFactor the sweep keeps stored pages under this multiple of live pages
  * @param roundDelayMicros the longest wait for more requests before a round leaves
  * @param erasureDeadlineSeconds the time within which dead data leaves the providers
- * @param nodeReplacementSeconds how long a node is away before spare nodes take over its extents
+ * @param nodeReplacementSeconds how long a node is unreachable before spare nodes take over its
+ *     extents
  * @param minPadPoolSize the least number of unused pads per provider
- * @param relocationFloor the least number of entries that the relocation pool retains
+ * @param minRelocationPoolSize the least number of entries that the relocation pool retains. Its
+ *     key is {@code relocation_floor}.
  * @param padSeedBytes 0 for full-length shares, or 32 to store each pad as its seed, which cuts
  *     provider bytes almost fourfold. Off by default: shares are then not of one size, so a
  *     provider knows which are closing shares. Turn it on only where bytes matter more than
@@ -32,7 +35,7 @@ public record ShardSettings(
     long erasureDeadlineSeconds,
     long nodeReplacementSeconds,
     int minPadPoolSize,
-    int relocationFloor,
+    @JsonProperty("relocation_floor") int minRelocationPoolSize,
     int padSeedBytes,
     int dataPieces,
     double padPoolFraction) {
@@ -77,7 +80,7 @@ public record ShardSettings(
       long erasureDeadlineSeconds,
       long nodeReplacementSeconds,
       int minPadPoolSize,
-      int relocationFloor) {
+      int minRelocationPoolSize) {
     this(
         pageBytes,
         spaceFactor,
@@ -85,7 +88,7 @@ public record ShardSettings(
         erasureDeadlineSeconds,
         nodeReplacementSeconds,
         minPadPoolSize,
-        relocationFloor,
+        minRelocationPoolSize,
         0,
         1,
         DEFAULT_PAD_POOL_FRACTION);
@@ -93,10 +96,11 @@ public record ShardSettings(
 
   /**
    * Returns the entries that the relocation pool of a shard with {@code recordCount} records
-   * retains: 1% of them, within once and twice {@code relocationFloor}. A larger store has fewer
-   * reads of any one age, so it needs a longer delay. The upper bound limits a new leader's refill.
+   * retains: 1% of them, within once and twice {@code minRelocationPoolSize}. A larger store has
+   * fewer reads of any one age, so it needs a longer delay. The upper bound limits a new leader's
+   * refill.
    */
-  public int computeRelocationFloor(long recordCount) {
-    return (int) Math.clamp(recordCount / 100, relocationFloor, 2L * relocationFloor);
+  public int computeRelocationPoolSize(long recordCount) {
+    return (int) Math.clamp(recordCount / 100, minRelocationPoolSize, 2L * minRelocationPoolSize);
   }
 }

@@ -8,7 +8,7 @@ import javax.crypto.SecretKey;
 final class Ciphers {
   private Ciphers() {}
 
-  static Cipher create(String transformation) {
+  static Cipher createCipher(String transformation) {
     try {
       return Cipher.getInstance(transformation);
     } catch (GeneralSecurityException e) {
@@ -17,7 +17,7 @@ final class Ciphers {
   }
 
   /** Runs {@code cipher}, which must have been initialized, over all of {@code input}. */
-  static byte[] transform(Cipher cipher, byte[] input) {
+  static byte[] transformBytes(Cipher cipher, byte[] input) {
     try {
       return cipher.doFinal(input);
     } catch (GeneralSecurityException e) {
@@ -25,8 +25,8 @@ final class Ciphers {
     }
   }
 
-  static Cipher createInitialized(String transformation, int mode, SecretKey key) {
-    Cipher cipher = create(transformation);
+  static Cipher createInitializedCipher(String transformation, int mode, SecretKey key) {
+    Cipher cipher = createCipher(transformation);
     try {
       cipher.init(mode, key);
     } catch (GeneralSecurityException e) {

@@ -64,7 +64,7 @@ public final class DocumentCipher {
     plaintext.putInt(FORMAT_VERSION).putInt(document.length).put(document);
     byte[] name = Arrays.copyOf(computeHash(Purpose.NAME, plaintext.array()), LABEL_BYTES);
     return new Sealed(
-        name, Ciphers.transform(createCipher(Cipher.ENCRYPT_MODE, name), plaintext.array()));
+        name, Ciphers.transformBytes(createCipher(Cipher.ENCRYPT_MODE, name), plaintext.array()));
   }
 
   /** Returns the document, or null if {@code sealed} is not authentic. */
@@ -89,7 +89,7 @@ public final class DocumentCipher {
   }
 
   private Cipher createCipher(int mode, byte[] name) {
-    Cipher cipher = Ciphers.create("AES/GCM/NoPadding");
+    Cipher cipher = Ciphers.createCipher("AES/GCM/NoPadding");
     try {
       cipher.init(
           mode,

@@ -13,7 +13,7 @@ public final class KeystreamRandom implements RandomGenerator {
 
   private final PadGenerator keystream;
   private final ByteBuffer buffer = ByteBuffer.allocate(ZEROS.length).position(ZEROS.length);
-  private long refillCount;
+  private long nextBufferIndex;
 
   public KeystreamRandom(SecureRandom seedSource) {
     keystream = PadGenerator.generate(seedSource);
@@ -22,7 +22,7 @@ public final class KeystreamRandom implements RandomGenerator {
   @Override
   public long nextLong() {
     if (!buffer.hasRemaining()) {
-      keystream.applyPad(0, refillCount++, ZEROS, buffer.clear().array(), 0);
+      keystream.applyPad(0, nextBufferIndex++, ZEROS, buffer.clear().array(), 0);
     }
     return buffer.getLong();
   }

@@ -16,8 +16,8 @@ public final class LabelCipher {
   private final Cipher decryptor;
 
   private LabelCipher(SecretKey key) {
-    encryptor = Ciphers.createInitialized(SINGLE_BLOCK_AES, Cipher.ENCRYPT_MODE, key);
-    decryptor = Ciphers.createInitialized(SINGLE_BLOCK_AES, Cipher.DECRYPT_MODE, key);
+    encryptor = Ciphers.createInitializedCipher(SINGLE_BLOCK_AES, Cipher.ENCRYPT_MODE, key);
+    decryptor = Ciphers.createInitializedCipher(SINGLE_BLOCK_AES, Cipher.DECRYPT_MODE, key);
   }
 
   /** Labels shares. The key changes with the generation. */
@@ -32,11 +32,11 @@ public final class LabelCipher {
 
   /** Returns the 16-byte label of {@code id}. */
   public byte[] computeLabel(ItemId id) {
-    return Ciphers.transform(encryptor, id.toBytes());
+    return Ciphers.transformBytes(encryptor, id.toBytes());
   }
 
   /** Inverts {@link #computeLabel}. A forged label yields a random id. */
   public ItemId decodeLabel(byte[] label) {
-    return ItemId.fromBytes(Ciphers.transform(decryptor, label));
+    return ItemId.fromBytes(Ciphers.transformBytes(decryptor, label));
   }
 }

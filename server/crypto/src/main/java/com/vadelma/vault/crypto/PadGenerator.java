@@ -18,7 +18,7 @@ public final class PadGenerator {
   private static final String KEY_WRAP = "AES/KW/NoPadding";
 
   private SecretKey seed;
-  private final Cipher cipher = Ciphers.create("AES/CTR/NoPadding");
+  private final Cipher cipher = Ciphers.createCipher("AES/CTR/NoPadding");
 
   private PadGenerator(byte[] seed) {
     this.seed = new SecretKeySpec(seed, "AES");
@@ -45,13 +45,13 @@ public final class PadGenerator {
   /** Inverts {@link #wrapSeed}. */
   public static PadGenerator unwrapSeed(Keyring keyring, int generation, byte[] wrappedSeed) {
     Cipher wrapper = createWrapper(keyring, generation, Cipher.DECRYPT_MODE);
-    return new PadGenerator(Ciphers.transform(wrapper, wrappedSeed));
+    return new PadGenerator(Ciphers.transformBytes(wrapper, wrappedSeed));
   }
 
   /** Returns the seed encrypted with AES key wrap (RFC 3394). */
   public byte[] wrapSeed(Keyring keyring, int generation) {
     Cipher wrapper = createWrapper(keyring, generation, Cipher.ENCRYPT_MODE);
-    return Ciphers.transform(wrapper, seed.getEncoded());
+    return Ciphers.transformBytes(wrapper, seed.getEncoded());
   }
 
   /**
@@ -70,7 +70,7 @@ public final class PadGenerator {
   }
 
   private static Cipher createWrapper(Keyring keyring, int generation, int mode) {
-    return Ciphers.createInitialized(
+    return Ciphers.createInitializedCipher(
         KEY_WRAP, mode, keyring.deriveGenerationKey(generation, "pad-seed"));
   }
 }

@@ -23,7 +23,7 @@ public final class PageCipher {
   private static final int NONCE_BYTES = 12;
 
   private final SecretKey key;
-  private final Cipher cipher = Ciphers.create("AES/GCM/NoPadding");
+  private final Cipher cipher = Ciphers.createCipher("AES/GCM/NoPadding");
 
   /** Uses the key of {@code kind} (see {@link ItemId}), {@code shard} and {@code epoch}. */
   public PageCipher(Keyring keyring, int generation, int kind, int shard, long epoch) {

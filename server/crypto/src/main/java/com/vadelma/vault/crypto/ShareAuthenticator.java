@@ -23,7 +23,7 @@ public final class ShareAuthenticator {
   private static final int NONCE_BYTES = 12;
 
   private final SecretKey key;
-  private final Cipher cipher = Ciphers.create("AES/GCM/NoPadding");
+  private final Cipher cipher = Ciphers.createCipher("AES/GCM/NoPadding");
 
   public ShareAuthenticator(Keyring keyring, int generation, int shard, long epoch, int provider) {
     key =

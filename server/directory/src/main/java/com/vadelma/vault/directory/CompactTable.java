@@ -82,7 +82,9 @@ final class CompactTable {
     long[] rows = getWritableRows(partition);
     int gap = findIndex(rows, keyHigh, keyLow);
     // Shifts back each following row whose probe sequence passes the gap.
-    for (int index = nextIndex(rows, gap); !isEmpty(rows, index); index = nextIndex(rows, index)) {
+    for (int index = computeNextIndex(rows, gap);
+        !isEmpty(rows, index);
+        index = computeNextIndex(rows, index)) {
       int home = computeHomeIndex(rows, rows[index], readKeyLow(rows, index));
       if (Math.floorMod(index - home, rows.length) >= Math.floorMod(index - gap, rows.length)) {
         System.arraycopy(rows, index, rows, gap, ROW_LONGS);
@@ -176,7 +178,7 @@ final class CompactTable {
   private static int findIndex(long[] rows, long keyHigh, int keyLow) {
     int index = computeHomeIndex(rows, keyHigh, keyLow);
     while (!isEmpty(rows, index) && (rows[index] != keyHigh || readKeyLow(rows, index) != keyLow)) {
-      index = nextIndex(rows, index);
+      index = computeNextIndex(rows, index);
     }
     return index;
   }
@@ -190,7 +192,7 @@ final class CompactTable {
     return (int) (keyHigh >>> (Long.SIZE - Byte.SIZE));
   }
 
-  private static int nextIndex(long[] rows, int index) {
+  private static int computeNextIndex(long[] rows, int index) {
     return index + ROW_LONGS == rows.length ? 0 : index + ROW_LONGS;
   }
 

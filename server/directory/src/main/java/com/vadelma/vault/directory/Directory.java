@@ -113,21 +113,21 @@ public final class Directory {
    * @return one result per command, or null if the entry is ignored because it was built in another
    *     term, belongs to an earlier epoch or follows a lost entry
    */
-  public @Nullable List<Result> applyEntry(long term, LogEntry entry) {
-    boolean beginsEpoch = entry.sequence() == 0 && entry.epoch() != epoch;
-    boolean continuesEpoch = entry.sequence() == nextSequence && entry.epoch() == epoch;
-    if (entry.term() != term || !(beginsEpoch || continuesEpoch)) {
+  public @Nullable List<Result> applyLogEntry(long term, LogEntry logEntry) {
+    boolean beginsEpoch = logEntry.sequence() == 0 && logEntry.epoch() != epoch;
+    boolean continuesEpoch = logEntry.sequence() == nextSequence && logEntry.epoch() == epoch;
+    if (logEntry.term() != term || !(beginsEpoch || continuesEpoch)) {
       return null;
     }
     if (beginsEpoch) {
-      epoch = entry.epoch();
+      epoch = logEntry.epoch();
       records.abortAllStores();
       pages.closeOpenExtents();
     }
-    nextSequence = entry.sequence() + 1;
-    clockMillis += entry.elapsedMillis();
+    nextSequence = logEntry.sequence() + 1;
+    clockMillis += logEntry.elapsedMillis();
     idempotentResults.expireResults(clockMillis);
-    List<Command> commands = entry.commands();
+    List<Command> commands = logEntry.commands();
     var results = new ArrayList<Result>(commands.size());
     int successorIndex = 0;
     for (int index = 0; index < commands.size(); index++) {

@@ -73,12 +73,12 @@ public final class LogEntryCodec {
     this.buffer = buffer;
   }
 
-  public static byte[] encodeEntry(LogEntry entry) {
-    return new LogEntryCodec(ByteBuffer.allocate(MAX_COMMAND_BYTES)).writeEntry(entry);
+  public static byte[] encodeLogEntry(LogEntry logEntry) {
+    return new LogEntryCodec(ByteBuffer.allocate(MAX_COMMAND_BYTES)).writeLogEntry(logEntry);
   }
 
-  public static LogEntry decodeEntry(byte[] bytes) {
-    return new LogEntryCodec(ByteBuffer.wrap(bytes)).readEntry();
+  public static LogEntry decodeLogEntry(byte[] bytes) {
+    return new LogEntryCodec(ByteBuffer.wrap(bytes)).readLogEntry();
   }
 
   /** Returns an upper bound of the bytes that {@code command} adds to any entry. */
@@ -107,13 +107,13 @@ public final class LogEntryCodec {
     return MAX_FIXED_COMMAND_BYTES + MAX_VARINT_BYTES * elementCount;
   }
 
-  private byte[] writeEntry(LogEntry entry) {
-    var output = new FastByteArrayOutputStream(64 + 24 * entry.commands().size());
-    writeByte(FORMAT_VERSION).writeNumber(entry.term());
-    buffer.putLong(entry.epoch());
-    writeNumber(entry.sequence()).writeNumber(entry.elapsedMillis());
+  private byte[] writeLogEntry(LogEntry logEntry) {
+    var output = new FastByteArrayOutputStream(64 + 24 * logEntry.commands().size());
+    writeByte(FORMAT_VERSION).writeNumber(logEntry.term());
+    buffer.putLong(logEntry.epoch());
+    writeNumber(logEntry.sequence()).writeNumber(logEntry.elapsedMillis());
     output.write(buffer.array(), buffer.arrayOffset(), buffer.position());
-    for (Command command : entry.commands()) {
+    for (Command command : logEntry.commands()) {
       buffer.clear();
       writeCommand(command);
       output.write(buffer.array(), buffer.arrayOffset(), buffer.position());
@@ -121,18 +121,18 @@ public final class LogEntryCodec {
     return Arrays.copyOf(output.array, output.length);
   }
 
-  private LogEntry readEntry() {
+  private LogEntry readLogEntry() {
     byte formatVersion = buffer.get();
     if (formatVersion != FORMAT_VERSION) {
       throw new IllegalArgumentException(
           "log entry format version " + formatVersion + " is unsupported; upgrade this gateway");
     }
     var commands = new ArrayList<Command>();
-    var entry = new LogEntry(readNumber(), buffer.getLong(), readNumber(), readInt(), commands);
+    var logEntry = new LogEntry(readNumber(), buffer.getLong(), readNumber(), readInt(), commands);
     while (buffer.hasRemaining()) {
       commands.add(readCommand());
     }
-    return entry;
+    return logEntry;
   }
 
   private void writeCommand(Command command) {

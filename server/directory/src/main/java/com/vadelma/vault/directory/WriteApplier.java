@@ -13,7 +13,9 @@ final class WriteApplier {
   private final IdempotencyTable idempotentResults;
   private final LongSupplier clockMillis;
 
-  /** The unwritten store that is current until its successor is applied; null between entries. */
+  /**
+   * The unwritten store that is current until its successor is applied; null between log entries.
+   */
   private @Nullable UnwrittenStore supersededStore;
 
   WriteApplier(RecordTable records, IdempotencyTable idempotentResults, LongSupplier clockMillis) {

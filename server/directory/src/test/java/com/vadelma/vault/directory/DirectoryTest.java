@@ -44,14 +44,14 @@ class DirectoryTest {
   }
 
   @Test
-  void entriesOfAnotherTermOrEpochOrAfterGapAreIgnored() {
-    assertThat(directory.applyEntry(TERM + 1, new LogEntry(TERM, epoch, sequence, 0, List.of())))
+  void logEntriesOfAnotherTermOrEpochOrAfterGapAreIgnored() {
+    assertThat(directory.applyLogEntry(TERM + 1, new LogEntry(TERM, epoch, sequence, 0, List.of())))
         .isNull();
-    assertThat(directory.applyEntry(TERM, new LogEntry(TERM, epoch + 1, sequence, 0, List.of())))
+    assertThat(directory.applyLogEntry(TERM, new LogEntry(TERM, epoch + 1, sequence, 0, List.of())))
         .isNull();
-    assertThat(directory.applyEntry(TERM, new LogEntry(TERM, epoch, sequence + 1, 0, List.of())))
+    assertThat(directory.applyLogEntry(TERM, new LogEntry(TERM, epoch, sequence + 1, 0, List.of())))
         .isNull();
-    assertThat(directory.applyEntry(TERM, new LogEntry(TERM, epoch, sequence, 0, List.of())))
+    assertThat(directory.applyLogEntry(TERM, new LogEntry(TERM, epoch, sequence, 0, List.of())))
         .isEmpty();
   }
 
@@ -277,7 +277,7 @@ class DirectoryTest {
   }
 
   private List<Result> applyCommands(long elapsedMillis, Command... commands) {
-    return directory.applyEntry(
+    return directory.applyLogEntry(
         TERM, new LogEntry(TERM, epoch, sequence++, (int) elapsedMillis, List.of(commands)));
   }
 }

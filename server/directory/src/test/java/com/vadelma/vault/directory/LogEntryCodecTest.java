@@ -20,7 +20,7 @@ class LogEntryCodecTest {
       var entry =
           new LogEntry(
               random.nextLong(), random.nextLong(), random.nextLong(), random.nextInt(), commands);
-      assertThat(LogEntryCodec.decodeEntry(LogEntryCodec.encodeEntry(entry)))
+      assertThat(LogEntryCodec.decodeLogEntry(LogEntryCodec.encodeLogEntry(entry)))
           .usingRecursiveComparison()
           .isEqualTo(entry);
     }
@@ -37,24 +37,24 @@ class LogEntryCodecTest {
   }
 
   private static int countEntryBytes(Command... commands) {
-    return LogEntryCodec.encodeEntry(new LogEntry(1, 2, 3, 4, List.of(commands))).length;
+    return LogEntryCodec.encodeLogEntry(new LogEntry(1, 2, 3, 4, List.of(commands))).length;
   }
 
   @Test
   void unknownFormatVersionIsRejected() {
-    byte[] bytes = LogEntryCodec.encodeEntry(new LogEntry(1, 2, 3, 4, List.of()));
+    byte[] bytes = LogEntryCodec.encodeLogEntry(new LogEntry(1, 2, 3, 4, List.of()));
     bytes[0] = 99;
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> LogEntryCodec.decodeEntry(bytes))
+        .isThrownBy(() -> LogEntryCodec.decodeLogEntry(bytes))
         .withMessageContaining("version 99");
   }
 
   @Test
   void overlongVarintIsRejected() {
-    byte[] bytes = LogEntryCodec.encodeEntry(new LogEntry(1, 2, 3, 4, List.of()));
+    byte[] bytes = LogEntryCodec.encodeLogEntry(new LogEntry(1, 2, 3, 4, List.of()));
     Arrays.fill(bytes, 1, bytes.length, (byte) 0xff);
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> LogEntryCodec.decodeEntry(bytes))
+        .isThrownBy(() -> LogEntryCodec.decodeLogEntry(bytes))
         .withMessageContaining("longer than 10 bytes");
   }
 

@@ -131,14 +131,14 @@ final class Leader {
   }
 
   /** {@code results} is null if the directory ignored the log entry. */
-  void onLogEntryApplied(LogEntry entry, @Nullable List<Result> results) {
-    boolean isOwn = entry.epoch() == context.epoch;
+  void onLogEntryApplied(LogEntry logEntry, @Nullable List<Result> results) {
+    boolean isOwn = logEntry.epoch() == context.epoch;
     if (isOwn && results != null) {
       if (phase == Phase.BEGINNING) {
         enterPhase(Phase.CHECKING);
       }
-      store.onLogEntryApplied(entry);
-      context.runEvent(() -> proposer.onEntryApplied(results));
+      store.onLogEntryApplied(logEntry);
+      context.runEvent(() -> proposer.onLogEntryApplied(results));
     } else if (isOwn || (results != null && phase != Phase.BEGINNING)) {
       onFailure.run();
     }
@@ -164,7 +164,7 @@ final class Leader {
       store.prepareWrites();
       rounds.sendDueRounds();
     }
-    proposer.proposeEntries();
+    proposer.proposeLogEntries();
   }
 
   private void beginServing() {

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * @param keyring read again periodically; the leader moves to a new key generation by itself
  * @param membership read again periodically; the leader uses new nodes and drains others by itself
  * @param mechanisms {@link Mechanisms#DEFAULT} in production
- * @param backgroundExecutor serializes the checkpoints of the backup
+ * @param backgroundExecutor serializes the directory for full backups
  */
 public record ShardEnvironment(
     int shard,

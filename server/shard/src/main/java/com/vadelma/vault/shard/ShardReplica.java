@@ -34,7 +34,7 @@ public final class ShardReplica implements Shard {
   private static final int MAX_DRAINED_SUBMISSIONS = 1024;
 
   private final ShardEnvironment environment;
-  private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private Directory directory;
   private BackupTail backupTail = new BackupTail(0);
@@ -57,17 +57,17 @@ public final class ShardReplica implements Shard {
 
   @Override
   public void submit(Operation operation, Consumer<Outcome> callback) {
-    inbox.add(new Submission(operation, callback));
+    submissions.add(new Submission(operation, callback));
     scheduleDrain();
   }
 
   private void scheduleDrain() {
     if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
-      environment.scheduler().execute(this::drainInbox);
+      environment.scheduler().execute(this::drainSubmissions);
     }
   }
 
-  private void drainInbox() {
+  private void drainSubmissions() {
     drainScheduled.set(false);
     Leader current = leader;
     if (current == null) {
@@ -84,7 +84,7 @@ public final class ShardReplica implements Shard {
 
   private void takeSubmissions(Consumer<Submission> handler) {
     for (int count = 0; count < MAX_DRAINED_SUBMISSIONS; count++) {
-      Submission submission = inbox.poll();
+      Submission submission = submissions.poll();
       if (submission == null) {
         return;
       }
@@ -140,13 +140,13 @@ public final class ShardReplica implements Shard {
 
   @Override
   public void applyEntry(long term, byte[] bytes) {
-    LogEntry entry = LogEntryCodec.decodeEntry(bytes);
-    List<Result> results = directory.applyEntry(term, entry);
+    LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
+    List<Result> results = directory.applyLogEntry(term, logEntry);
     if (results != null) {
-      backupTail.addEntry(entry, bytes);
+      backupTail.addLogEntry(logEntry, bytes);
     }
     if (leader != null) {
-      leader.onLogEntryApplied(entry, results);
+      leader.onLogEntryApplied(logEntry, results);
     }
   }
 
@@ -158,7 +158,9 @@ public final class ShardReplica implements Shard {
     leader.start();
   }
 
-  /** Begins a new epoch, whose first entry makes the directory ignore what is left of this one. */
+  /**
+   * Begins a new epoch, whose first log entry makes the directory ignore what is left of this one.
+   */
   private void restartLeader(ReplicatedLog log, long term) {
     stopLeading();
     long expectedChanges = leadershipChanges;

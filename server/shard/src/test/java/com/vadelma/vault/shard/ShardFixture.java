@@ -289,7 +289,7 @@ public final class ShardFixture implements Scheduler {
     if (id.kind() == ItemId.KIND_BACKUP) {
       if (isWriteDropped.test(BackupName.fromItemId(id))) {
         return false;
-      } else if (node.id() == 1 && !BackupName.fromItemId(id).isCheckpoint()) {
+      } else if (node.id() == 1 && !BackupName.fromItemId(id).isFullBackup()) {
         logWriteNanos.add(nowNanos);
       }
     }

@@ -72,7 +72,7 @@ final class GatewayDisks {
   private static void addLoggedSeeds(LogEntryProto entry, List<byte[]> seeds) {
     if (entry.hasStateMachineLogEntry()) {
       byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-      for (Command command : LogEntryCodec.decodeEntry(bytes).commands()) {
+      for (Command command : LogEntryCodec.decodeLogEntry(bytes).commands()) {
         if (command instanceof Command.OpenExtent open) {
           seeds.add(open.wrappedSeed());
         }

@@ -20,13 +20,13 @@ final class StoredDataFixture {
   static final Path DIRECTORY = Path.of("tools/acceptance/src/test/fixtures");
   static final String DELETED_ID = "Patient/3";
 
-  /** A hedge made the delete of this record durable in the backup. */
-  static final String HEDGED_DELETE_ID = "Binary/1";
+  /** A fallback batch made the delete of this record durable in the backup. */
+  static final String FALLBACK_DELETE_ID = "Binary/1";
 
-  /** The only node of provider 0 that has the log batch with the hedged delete. */
+  /** The only node of provider 0 that has the log batch with that delete. */
   static final String UNPAUSED_NODE_NAME = "p0-n2";
 
-  static final Set<String> DELETED_IDS = Set.of(DELETED_ID, HEDGED_DELETE_ID);
+  static final Set<String> DELETED_IDS = Set.of(DELETED_ID, FALLBACK_DELETE_ID);
 
   /** Gives segment files of 256 KiB, so that some are full and end with a summary. */
   private static final long PROVIDER_CAPACITY_MIB = 31;

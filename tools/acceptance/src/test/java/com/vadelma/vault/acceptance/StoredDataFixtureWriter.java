@@ -22,7 +22,7 @@ class StoredDataFixtureWriter {
       KeyRotationTest.rotateKeys(cluster);
       cluster.storeRecords(StoredDataFixture.generateRecords());
       cluster.client.delete(StoredDataFixture.DELETED_ID);
-      deleteThroughHedge(cluster);
+      deleteThroughFallbackBatch(cluster);
       cluster.nodes.stopAll();
       StoredDataFixture.writeArchive(
           directory, StoredDataFixture.DIRECTORY.resolve(release + ".tar.xz"));
@@ -30,13 +30,13 @@ class StoredDataFixtureWriter {
   }
 
   /** One node answers the barrier for provider 0, but is no quorum for the log batch. */
-  private static void deleteThroughHedge(TestCluster cluster) throws IOException {
+  private static void deleteThroughFallbackBatch(TestCluster cluster) throws IOException {
     List<String> nodeNames = new ArrayList<>(cluster.nodes.getProviderNodeNames(0));
     nodeNames.remove(StoredDataFixture.UNPAUSED_NODE_NAME);
     for (String name : nodeNames) {
       cluster.nodes.pauseNode(name);
     }
-    cluster.client.delete(StoredDataFixture.HEDGED_DELETE_ID);
+    cluster.client.delete(StoredDataFixture.FALLBACK_DELETE_ID);
     cluster.nodes.killNodes(nodeNames);
   }
 }

@@ -32,7 +32,7 @@ class StoredDataTest {
       for (String name : nodes.getGatewayNames()) {
         DurableFiles.deleteRecursively(nodes.getDataDirectory(name));
       }
-      // Without UNPAUSED_NODE_NAME, only the hedge holds the last delete.
+      // Without UNPAUSED_NODE_NAME, only the fallback batch holds the last delete.
       var providerNodes =
           nodes.getNodes().stream()
               .filter(node -> !node.hasGatewayRole())

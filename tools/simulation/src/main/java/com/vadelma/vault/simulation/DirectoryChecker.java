@@ -52,8 +52,8 @@ final class DirectoryChecker {
     return releaseCount;
   }
 
-  void onEntryProposed(byte[] bytes) {
-    for (Command command : LogEntryCodec.decodeEntry(bytes).commands()) {
+  void onLogEntryProposed(byte[] bytes) {
+    for (Command command : LogEntryCodec.decodeLogEntry(bytes).commands()) {
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
         if (command instanceof Command.AddSlot add) {
           checkDurability(add.slot(), provider);
@@ -76,11 +76,11 @@ final class DirectoryChecker {
     }
   }
 
-  void onEntryCommitted(long term, byte[] bytes) {
-    LogEntry entry = LogEntryCodec.decodeEntry(bytes);
-    List<Result> results = committed.get().applyEntry(term, entry);
+  void onLogEntryCommitted(long term, byte[] bytes) {
+    LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
+    List<Result> results = committed.get().applyLogEntry(term, logEntry);
     for (int index = 0; results != null && index < results.size(); index++) {
-      Command command = entry.commands().get(index);
+      Command command = logEntry.commands().get(index);
       if (results.get(index).status() == Result.Status.REJECTED) {
         Invariant.PROPOSED_STORE_IS_DECIDED.check(
             !(command instanceof Command.Store || command instanceof Command.UnwrittenStore),
@@ -91,7 +91,8 @@ final class DirectoryChecker {
       switch (command) {
         case Command.Store store -> storedTags.add(store.tag());
         case Command.Relocate _ -> relocationCount++;
-        case Command.AdvanceExtent(long number, Extent.State state) -> checkAdvance(number, state);
+        case Command.AdvanceExtent(long number, Extent.State state) ->
+            checkStateChange(number, state);
         case Command.SetReplicas set -> checkReplicas(set);
         default -> {}
       }
@@ -113,7 +114,7 @@ final class DirectoryChecker {
     }
   }
 
-  private void checkAdvance(long number, Extent.State state) {
+  private void checkStateChange(long number, Extent.State state) {
     if (state == Extent.State.FENCED) {
       fencedExtents.add(number);
     } else if (state == Extent.State.RELEASED) {

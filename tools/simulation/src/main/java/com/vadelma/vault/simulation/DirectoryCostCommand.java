@@ -33,8 +33,8 @@ import picocli.CommandLine.Option;
     description =
         "Measure the memory, checkpoints and pauses of all shards' directories in one heap.")
 public final class DirectoryCostCommand implements Callable<Integer> {
-  private static final int STORES_PER_ENTRY = 100;
-  private static final int ENTRY_INTERVAL_MILLIS = 10;
+  private static final int STORES_PER_LOG_ENTRY = 100;
+  private static final int LOG_ENTRY_INTERVAL_MILLIS = 10;
   private static final int BUFFER_BYTES = 256 << 10;
 
   @Option(names = "--records", description = "Records in all shards.")
@@ -79,7 +79,7 @@ public final class DirectoryCostCommand implements Callable<Integer> {
       workloads[shard] =
           new DirectoryWorkload(recordCount / shardCount, pageCapacity, slotsPerRecord);
       while (!workloads[shard].isLoaded()) {
-        applyEntry("apply_while_loading_ms", directories[shard], workloads[shard]);
+        applyLogEntry("apply_while_loading_ms", directories[shard], workloads[shard]);
       }
     }
     addSample(
@@ -103,8 +103,8 @@ public final class DirectoryCostCommand implements Callable<Integer> {
     addDuration("checkpoint_capture_ms", startNanos);
     var written = CompletableFuture.runAsync(() -> writeDurably(snapshot, file));
     while (!written.isDone()) {
-      applyEntry("apply_during_checkpoint_ms", directory, workload);
-      Thread.sleep(ENTRY_INTERVAL_MILLIS);
+      applyLogEntry("apply_during_checkpoint_ms", directory, workload);
+      Thread.sleep(LOG_ENTRY_INTERVAL_MILLIS);
     }
     written.join();
     addDuration("checkpoint_write_ms", startNanos);
@@ -133,10 +133,10 @@ public final class DirectoryCostCommand implements Callable<Integer> {
     }
   }
 
-  private void applyEntry(String rowName, Directory directory, DirectoryWorkload workload) {
-    LogEntry entry = workload.createEntry(STORES_PER_ENTRY);
+  private void applyLogEntry(String rowName, Directory directory, DirectoryWorkload workload) {
+    LogEntry logEntry = workload.createLogEntry(STORES_PER_LOG_ENTRY);
     long startNanos = System.nanoTime();
-    directory.applyEntry(entry.term(), entry);
+    directory.applyLogEntry(logEntry.term(), logEntry);
     addDuration(rowName, startNanos);
   }
 

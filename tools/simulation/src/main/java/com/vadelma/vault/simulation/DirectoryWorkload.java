@@ -35,9 +35,9 @@ final class DirectoryWorkload {
   }
 
   /** The stores create the records in turn, and then replace them in the same order. */
-  LogEntry createEntry(int entryStoreCount) {
+  LogEntry createLogEntry(int newStoreCount) {
     var commands = new ArrayList<Command>();
-    for (int count = 0; count < entryStoreCount; count++) {
+    for (int count = 0; count < newStoreCount; count++) {
       addStore(commands);
     }
     while (nextSlot < storeCount * slotsPerRecord) {

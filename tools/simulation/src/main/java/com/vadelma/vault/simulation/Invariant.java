@@ -35,7 +35,7 @@ enum Invariant {
   /** No gateway, not even a deposed leader, asks for a recovery while the log is intact. */
   NO_FALSE_RECOVERY_REQUEST,
   /** No proposal exceeds the limit of the real log, at which a gateway halts. */
-  ENTRY_FITS_THE_LOG,
+  LOG_ENTRY_FITS_THE_LOG,
   /** Replicas that applied one log, through any checkpoints, hold one directory. */
   REPLICAS_AGREE,
   /** Without faults, nothing is refused. After faults end, service resumes. */

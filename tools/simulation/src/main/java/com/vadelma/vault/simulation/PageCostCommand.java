@@ -187,10 +187,10 @@ public final class PageCostCommand implements Callable<Integer> {
       entryCount += Math.max(1, Math.ceilDiv(size, pageBytes));
     }
     double liveBytes = totalBytes / SIZE_SAMPLE_COUNT * recordCount / shardCount;
-    // The entries that are ready or in flight add about a fifth to the floor.
+    // The entries that are ready or in flight add about a fifth to the waiting ones.
     double poolBytes =
         1.2
-            * createSettings().computeRelocationFloor(recordCount / shardCount)
+            * createSettings().computeRelocationPoolSize(recordCount / shardCount)
             * totalBytes
             / entryCount;
     return (long) Math.max(0, memoryFraction * liveBytes - poolBytes);

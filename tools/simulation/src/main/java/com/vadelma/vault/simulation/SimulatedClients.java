@@ -136,13 +136,14 @@ final class SimulatedClients {
     var attempt = new Attempt(request.invocation(), callback);
     SimulatedGateway gateway = cluster.drawLeader();
     cluster.events.schedule(
-        TIMEOUT_NANOS, () -> attempt.finish(Answer.createFailure(Status.UNKNOWN, "timeout")));
+        TIMEOUT_NANOS,
+        () -> attempt.finishAttempt(Answer.createFailure(Status.UNKNOWN, "timeout")));
     gateway.submitOperation(
         toOperation(request),
         outcome -> {
           Invariant.ANSWERED_AT_MOST_ONCE.check(!attempt.answered, outcome::toString);
           attempt.answered = true;
-          attempt.finish(toAnswer(gateway.getName(), outcome));
+          attempt.finishAttempt(toAnswer(gateway.getName(), outcome));
         });
   }
 
@@ -158,7 +159,7 @@ final class SimulatedClients {
       this.callback = callback;
     }
 
-    void finish(Answer answer) {
+    void finishAttempt(Answer answer) {
       if (!finished) {
         finished = true;
         if (recording) {

@@ -97,7 +97,7 @@ final class SimulatedGateway implements SimulatedNode {
 
   /** Returns the directory after applying every committed entry. */
   Directory catchUpDirectory() {
-    current.member().applyCommittedEntries();
+    current.member().applyCommittedLogEntries();
     return current.replica().getDirectory();
   }
 

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a correct Raft group may do to its state machines, without Raft's messages.
  *
- * <p>There is one true log. A leader's entries commit in order while it reaches a majority. An
- * election keeps a random prefix of the uncommitted entries. A deposed leader is told late, and not
- * at all while it is cut off; its proposals vanish. Members apply entries with a lag, take
+ * <p>There is one true log. A leader's log entries commit in order while it reaches a majority. An
+ * election keeps a random prefix of the uncommitted log entries. A deposed leader is told late, and
+ * not at all while it is cut off; its proposals vanish. Members apply log entries with a lag, take
  * checkpoints, restart from them, and install those of others.
  */
 final class SimulatedLog {
@@ -30,7 +30,7 @@ final class SimulatedLog {
   private final SimulatedNetwork network;
   private final DirectoryChecker checker;
   private final List<Member> members = new ArrayList<>();
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Proposal> logEntries = new ArrayList<>();
   private int committedCount;
   private long term;
   private @Nullable Member leader;
@@ -38,7 +38,7 @@ final class SimulatedLog {
   private @Nullable StoredCheckpoint initialCheckpoint;
   private double proposalFailureProbability;
 
-  private record Entry(long term, byte[] bytes, Member proposer, long proposedEventNumber) {}
+  private record Proposal(long term, byte[] bytes, Member proposer, long proposedEventNumber) {}
 
   private record StoredCheckpoint(int appliedCount, byte[] bytes) {}
 
@@ -75,7 +75,7 @@ final class SimulatedLog {
 
   /** Discards the log. All members must be dead; their successors start from {@code state}. */
   void restartFrom(byte[] state) {
-    entries.clear();
+    logEntries.clear();
     committedCount = 0;
     leader = null;
     initialCheckpoint = new StoredCheckpoint(0, state);
@@ -89,7 +89,9 @@ final class SimulatedLog {
     if (candidates.isEmpty()) {
       return;
     }
-    entries.subList(random.nextInt(committedCount, entries.size() + 1), entries.size()).clear();
+    logEntries
+        .subList(random.nextInt(committedCount, logEntries.size() + 1), logEntries.size())
+        .clear();
     Member elected = candidates.get(random.nextInt(candidates.size()));
     long electedTerm = ++term;
     leader = elected;
@@ -109,7 +111,7 @@ final class SimulatedLog {
 
   private void runTick() {
     if (leader != null && reachesMajority(leader)) {
-      commitEntries(term, entries.size());
+      commitLogEntries(term, logEntries.size());
     } else if (random.nextInt(ELECTION_ODDS) == 0 || term == 0) {
       electLeader();
     }
@@ -124,18 +126,18 @@ final class SimulatedLog {
     events.schedule(TICK_NANOS, this::runTick);
   }
 
-  private void commitEntries(long expectedTerm, int count) {
+  private void commitLogEntries(long expectedTerm, int count) {
     Member current = leader;
     if (expectedTerm != term || current == null || !reachesMajority(current)) {
       return;
     }
     for (; committedCount < count; committedCount++) {
-      Entry entry = entries.get(committedCount);
-      entry.proposer().lastCommittedEventNumber = entry.proposedEventNumber();
-      checker.onEntryCommitted(entry.term(), entry.bytes());
+      Proposal logEntry = logEntries.get(committedCount);
+      logEntry.proposer().lastCommittedEventNumber = logEntry.proposedEventNumber();
+      checker.onLogEntryCommitted(logEntry.term(), logEntry.bytes());
     }
     int applicableCount = committedCount;
-    current.process.execute(() -> current.applyEntries(applicableCount));
+    current.process.execute(() -> current.applyLogEntries(applicableCount));
   }
 
   /** One process's membership. */
@@ -160,28 +162,30 @@ final class SimulatedLog {
       return process.isAlive() && leadingTerm != 0;
     }
 
-    /** Returns whether an entry that this member proposed since {@code eventNumber} committed. */
+    /**
+     * Returns whether a log entry that this member proposed since {@code eventNumber} committed.
+     */
     boolean hasCommittedSince(long eventNumber) {
       return lastCommittedEventNumber >= eventNumber;
     }
 
-    void applyCommittedEntries() {
-      applyEntries(committedCount);
+    void applyCommittedLogEntries() {
+      applyLogEntries(committedCount);
     }
 
     @Override
-    public void propose(long proposalTerm, byte[] entry, Runnable onFailure) {
-      Invariant.ENTRY_FITS_THE_LOG.check(
-          entry.length <= MAX_ENTRY_BYTES, () -> "entry.length is " + entry.length);
-      checker.onEntryProposed(entry);
+    public void propose(long proposalTerm, byte[] logEntry, Runnable onFailure) {
+      Invariant.LOG_ENTRY_FITS_THE_LOG.check(
+          logEntry.length <= MAX_ENTRY_BYTES, () -> "logEntry.length is " + logEntry.length);
+      checker.onLogEntryProposed(logEntry);
       boolean fails = random.nextDouble() < proposalFailureProbability;
       if (fails || proposalTerm != leadingTerm) {
         events.schedule(network.drawLatency(), onFailure);
       }
       if (proposalTerm == term && !(fails && random.nextBoolean())) {
-        entries.add(new Entry(term, entry, this, events.getEventNumber()));
-        int count = entries.size();
-        events.schedule(2 * network.drawLatency(), () -> commitEntries(proposalTerm, count));
+        logEntries.add(new Proposal(term, logEntry, this, events.getEventNumber()));
+        int count = logEntries.size();
+        events.schedule(2 * network.drawLatency(), () -> commitLogEntries(proposalTerm, count));
       }
     }
 
@@ -193,7 +197,7 @@ final class SimulatedLog {
     }
 
     private void followLeader() {
-      // The notice that a leader is deposed may come after its successor's entries.
+      // The notice that a leader is deposed may come after its successor's log entries.
       if (leadingTerm != 0 && leadingTerm != term && random.nextBoolean()) {
         leadingTerm = 0;
         stateMachine.stopLeading();
@@ -201,13 +205,13 @@ final class SimulatedLog {
       if (leadingTerm == 0 && !equals(leader) && random.nextInt(CHECKPOINT_ODDS) == 0) {
         installCheckpoint(latestCheckpoint);
       }
-      applyCommittedEntries();
+      applyCommittedLogEntries();
     }
 
-    private void applyEntries(int count) {
+    private void applyLogEntries(int count) {
       while (appliedCount < count) {
-        Entry entry = entries.get(appliedCount++);
-        stateMachine.applyEntry(entry.term(), entry.bytes());
+        Proposal logEntry = logEntries.get(appliedCount++);
+        stateMachine.applyEntry(logEntry.term(), logEntry.bytes());
       }
     }
 

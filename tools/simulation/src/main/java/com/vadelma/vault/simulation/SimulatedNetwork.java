@@ -81,7 +81,8 @@ final class SimulatedNetwork {
       if (!nodesByName.containsKey(sender)) {
         checker.onRequestSent(member, request);
       }
-      process.schedule(timeoutNanos, () -> exchange.complete(new Response.Unreachable("timeout")));
+      process.schedule(
+          timeoutNanos, () -> exchange.completeExchange(new Response.Unreachable("timeout")));
       sendMessage(sender, member.name(), exchange::deliverRequest);
     };
   }
@@ -136,10 +137,10 @@ final class SimulatedNetwork {
     }
 
     private void sendResponse(Response response) {
-      sendMessage(member.name(), sender, () -> process.runTask(() -> complete(response)));
+      sendMessage(member.name(), sender, () -> process.runTask(() -> completeExchange(response)));
     }
 
-    void complete(Response response) {
+    void completeExchange(Response response) {
       if (!completed) {
         completed = true;
         if (response instanceof Response.Reply) {

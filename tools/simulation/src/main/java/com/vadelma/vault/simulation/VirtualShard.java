@@ -88,8 +88,8 @@ public final class VirtualShard {
 
   void startLeading(ShardReplica replica) {
     replica.startLeading(
-        (term, entry, _) ->
-            events.schedule(commitLatencyNanos, () -> replica.applyEntry(term, entry)),
+        (term, logEntry, _) ->
+            events.schedule(commitLatencyNanos, () -> replica.applyEntry(term, logEntry)),
         1);
   }
 }

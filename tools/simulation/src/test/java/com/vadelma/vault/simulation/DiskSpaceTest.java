@@ -61,7 +61,8 @@ class DiskSpaceTest {
     assertThat(clients.storeAllRecords(TIMEOUT_NANOS)).isTrue();
     clients.startClients();
     cluster.getProviderNodes(3).forEach(node -> node.stallWrites(SECONDS.toNanos(25)));
-    // The stall takes 3 s to detect, and the backup then writes hedges until its pads are spent.
+    // The stall takes 3 s to detect, and the backup then writes fallback batches until its pads are
+    // spent.
     cluster.events.runFor(SECONDS.toNanos(10));
     long usedBytes = getMaxUsedBytes();
 

@@ -11,7 +11,10 @@ import org.junit.jupiter.api.Test;
 class IdleShardTest {
   private static final int MIN_PAD_POOL_SIZE = 64;
 
-  /** The relocation floor exceeds the records, so every entry that is read stays in the pool. */
+  /**
+   * The relocation pool's minimum size exceeds the records, so every entry that is read stays in
+   * the pool.
+   */
   @Test
   void pooledEntriesDoNotPinSweptExtents() {
     var settings = new ShardSettings(512, 2, 2000, 86_400, 60, MIN_PAD_POOL_SIZE, 1000);

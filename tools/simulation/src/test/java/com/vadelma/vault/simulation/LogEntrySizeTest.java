@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Bursts of the largest commands. {@link Invariant#ENTRY_FITS_THE_LOG} checks each proposal. */
+/**
+ * Bursts of the largest commands. {@link Invariant#LOG_ENTRY_FITS_THE_LOG} checks each proposal.
+ */
 class LogEntrySizeTest {
   private static final int BURST_SIZE = 3000;
 

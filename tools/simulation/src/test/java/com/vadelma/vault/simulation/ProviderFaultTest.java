@@ -84,7 +84,7 @@ class ProviderFaultTest {
       load.pauseNode(load.cluster.getProviderNodes(provider).get(0), FOREVER_MILLIS);
     }
     load.runLoad(2000);
-    long hedgeCount = load.cluster.metrics.getCount(Counter.BACKUP_HEDGES);
+    long fallbackBatchCount = load.cluster.metrics.getCount(Counter.BACKUP_FALLBACK_BATCHES);
     for (int provider = 0; provider < 4; provider++) {
       load.pauseNode(load.cluster.getProviderNodes(provider).get(1), 500);
     }
@@ -93,7 +93,8 @@ class ProviderFaultTest {
     List<Answer> answers = load.takeAnswers();
     assertThat(answers).noneMatch(Answer::isFailure);
     assertThat(findMaxMillis(answers, Operation.class)).isLessThan(150);
-    assertThat(load.cluster.metrics.getCount(Counter.BACKUP_HEDGES)).isEqualTo(hedgeCount);
+    assertThat(load.cluster.metrics.getCount(Counter.BACKUP_FALLBACK_BATCHES))
+        .isEqualTo(fallbackBatchCount);
   }
 
   @Test

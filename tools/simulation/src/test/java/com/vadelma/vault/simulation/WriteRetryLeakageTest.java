@@ -21,9 +21,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Providers delay or reject puts, which causes repeated rounds and hedges of the backup. Neither
- * may show what the first put carried. {@link TrafficChecker} checks each put for its item size,
- * for identifiers of another provider, and for labels and shares that were sent before.
+ * Providers delay or reject puts, which causes repeated rounds and fallback batches of the backup.
+ * Neither may show what the first put carried. {@link TrafficChecker} checks each put for its item
+ * size, for identifiers of another provider, and for labels and shares that were sent before.
  */
 class WriteRetryLeakageTest {
   private static final int RECORD_BYTES = 100;
@@ -47,7 +47,7 @@ class WriteRetryLeakageTest {
   private record ObservedPut(long elapsedNanos, int labelCount) {}
 
   @Test
-  void resentPagesAndHedgesReuseNoShareAndAreSorted() {
+  void resentPagesAndFallbackBatchesReuseNoShareAndAreSorted() {
     startCluster();
     load.cluster.getProviderNodes(0).subList(1, 4).forEach(node -> load.pauseNode(node, 300));
     load.runLoad(400);
@@ -55,7 +55,7 @@ class WriteRetryLeakageTest {
     load.runLoad(400);
 
     assertThat(load.cluster.metrics.getCount(Counter.RESENT_PAGES)).isPositive();
-    assertThat(load.cluster.metrics.getCount(Counter.BACKUP_HEDGES)).isGreaterThan(1);
+    assertThat(load.cluster.metrics.getCount(Counter.BACKUP_FALLBACK_BATCHES)).isGreaterThan(1);
     assertThat(recorder.pageLabels.size() - Set.copyOf(recorder.pageLabels).size())
         .as("shares that belong to two pages")
         .isZero();
@@ -88,11 +88,11 @@ class WriteRetryLeakageTest {
    */
   @ParameterizedTest
   @ValueSource(longs = {0, 420})
-  void hedgesDoNotShowThatADeleteWaits(long putDelayMillis) {
+  void fallbackBatchesDoNotShowThatADeleteWaits(long putDelayMillis) {
     List<ObservedPut> cacheHitPuts = observeOutage(false, putDelayMillis);
     List<ObservedPut> deletePuts = observeOutage(true, putDelayMillis);
 
-    assertThat(load.cluster.metrics.getCount(Counter.BACKUP_HEDGES)).isPositive();
+    assertThat(load.cluster.metrics.getCount(Counter.BACKUP_FALLBACK_BATCHES)).isPositive();
     assertThat(deletePuts).as("puts for a delete and for a cache hit").isEqualTo(cacheHitPuts);
   }
 

@@ -21,9 +21,9 @@ public final class PrometheusShardMetrics implements ShardMetrics {
 
   public PrometheusShardMetrics(PrometheusRegistry registry, Membership membership) {
     for (Counter counter : Counter.values()) {
-      String name = counter.name().toLowerCase(Locale.ROOT);
+      String subject = counter.name().toLowerCase(Locale.ROOT).replace('_', ' ');
       counters.add(
-          createCounter(name, "Count of " + name.replace('_', ' ') + " in the shards led here")
+          createCounter(counter.getMetricName(), "Count of " + subject + " in the shards led here")
               .register(registry)
               .labelValues());
     }

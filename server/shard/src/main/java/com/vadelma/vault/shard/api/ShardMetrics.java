@@ -1,5 +1,7 @@
 package com.vadelma.vault.shard.api;
 
+import java.util.Locale;
+
 /** Receives a shard's counters and timings. Called on the shard thread. */
 public interface ShardMetrics {
   ShardMetrics NONE = new ShardMetrics() {};
@@ -23,9 +25,18 @@ public interface ShardMetrics {
     HEDGES,
     EXTENTS_DELETED,
     EXTENTS_REPAIRED,
-    BACKUP_HEDGES,
-    BACKUP_CHECKPOINTS,
-    BACKUP_PAGES
+    BACKUP_FALLBACK_BATCHES,
+    FULL_BACKUPS,
+    BACKUP_PAGES;
+
+    /** Returns the name in exported metrics. Two counters keep the names of release 0.1.0. */
+    public String getMetricName() {
+      return switch (this) {
+        case BACKUP_FALLBACK_BATCHES -> "backup_hedges";
+        case FULL_BACKUPS -> "backup_checkpoints";
+        default -> name().toLowerCase(Locale.ROOT);
+      };
+    }
   }
 
   default void addCount(Counter counter, long amount) {}

@@ -22,14 +22,14 @@ public final class Barrier {
 
   private record CommitWaiter(long ticket, Runnable action) {}
 
-  public void await(Runnable action) {
+  public void addWaiter(Runnable action) {
     lastTicket++;
     waiters.add(action);
   }
 
   /** Waits only for a log entry, which proves that this leader is current, and for no provider. */
-  public void awaitCommit(Runnable action) {
-    await(() -> {});
+  public void addCommitWaiter(Runnable action) {
+    addWaiter(() -> {});
     commitDueTicket = lastTicket;
     commitWaiters.add(new CommitWaiter(lastTicket, action));
   }
@@ -77,7 +77,7 @@ public final class Barrier {
     contactedTickets[provider] = Math.max(contactedTickets[provider], ticket);
   }
 
-  void onEntryCommitted(long ticket) {
+  void onLogEntryCommitted(long ticket) {
     Invariants.checkAtMost("the ticket of a committed log entry", ticket, "lastTicket", lastTicket);
     committedTicket = Math.max(committedTicket, ticket);
     while (!commitWaiters.isEmpty() && commitWaiters.element().ticket() <= committedTicket) {

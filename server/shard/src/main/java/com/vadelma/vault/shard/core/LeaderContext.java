@@ -80,8 +80,8 @@ public final class LeaderContext {
   }
 
   /** Returns the entries that the relocation pool retains. */
-  public int computeMinRelocationPoolSize() {
-    return settings.computeRelocationFloor(directory.getRecordCount());
+  public int computeRelocationPoolSize() {
+    return settings.computeRelocationPoolSize(directory.getRecordCount());
   }
 
   public void addCount(ShardMetrics.Counter counter, long amount) {

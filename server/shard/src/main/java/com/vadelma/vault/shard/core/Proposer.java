@@ -14,19 +14,19 @@ import java.util.function.Consumer;
 
 /** Batches a leader's commands into log entries and hands each command its result. */
 public final class Proposer {
-  /** Commands that arrive while this many entries are uncommitted share the next entry. */
-  private static final int MAX_UNCOMMITTED_ENTRIES = 2;
+  /** Commands that arrive while this many log entries are uncommitted share the next log entry. */
+  private static final int MAX_UNCOMMITTED_LOG_ENTRIES = 2;
 
   /**
-   * An entry ends once its commands may take this many bytes, but only after the placements of its
-   * last page. {@link StoreQueue} and the page size keep those under 1 MiB, so the sum stays below
-   * {@link ReplicatedLog#MAX_ENTRY_BYTES}. The smallest pad reserve of {@link BackupHedger} covers
-   * an entry of this size at the default page size.
+   * A log entry ends once its commands may take this many bytes, but only after the placements of
+   * its last page. {@link StoreQueue} and the page size keep those under 1 MiB, so the sum stays
+   * below {@link ReplicatedLog#MAX_ENTRY_BYTES}. The smallest pad reserve of {@link
+   * BackupFallbackWriter} covers a log entry of this size at the default page size.
    */
-  private static final int TARGET_ENTRY_BYTES = 144 << 10;
+  private static final int TARGET_LOG_ENTRY_BYTES = 144 << 10;
 
   /** An idle leader still advances the directory's clock this often. */
-  private static final long IDLE_ENTRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long IDLE_LOG_ENTRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LeaderContext context;
   private final ReplicatedLog log;
@@ -38,13 +38,13 @@ public final class Proposer {
   private long proposedTicket;
   private long clockNanos;
   private boolean hasAwaitedCommand;
-  private boolean entryRequired;
+  private boolean isLogEntryRequired;
 
   private record QueuedCommand(Command command, Consumer<Result> callback) {}
 
   private record Proposal(List<Consumer<Result>> callbacks, long ticket, long sentNanos) {}
 
-  /** {@code onFailure} runs when an entry may be lost, after which this leader must stop. */
+  /** {@code onFailure} runs when a log entry may be lost, after which this leader must stop. */
   public Proposer(LeaderContext context, ReplicatedLog log, long term, Runnable onFailure) {
     this.context = context;
     this.log = log;
@@ -53,42 +53,45 @@ public final class Proposer {
     clockNanos = context.nanoTime();
   }
 
-  public void enqueue(Command command) {
-    enqueue(command, _ -> {});
+  public void enqueueCommand(Command command) {
+    enqueueCommand(command, _ -> {});
   }
 
-  /** The command shares the entry that the barrier is about to need, or else causes one. */
-  public void enqueue(Command command, Consumer<Result> callback) {
+  /** The command shares the log entry that the barrier is about to need, or else causes one. */
+  public void enqueueCommand(Command command, Consumer<Result> callback) {
     hasAwaitedCommand = true;
-    enqueueForNextEntry(command, callback);
+    enqueueForNextLogEntry(command, callback);
   }
 
-  /** Makes the next call of {@link #proposeEntries} propose the queued commands without delay. */
-  public void requireEntry() {
-    entryRequired = true;
+  /**
+   * Makes the next call of {@link #proposeLogEntries} propose the queued commands without delay.
+   */
+  public void requireLogEntry() {
+    isLogEntryRequired = true;
   }
 
-  /** Enqueues a command that no request waits for, so it causes no entry of its own. */
-  public void enqueueForNextEntry(Command command, Consumer<Result> callback) {
+  /** Enqueues a command that no request waits for, so it causes no log entry of its own. */
+  public void enqueueForNextLogEntry(Command command, Consumer<Result> callback) {
     queue.add(new QueuedCommand(command, callback));
   }
 
-  /** Proposes an entry if commands or the barrier wait for one. The first begins the epoch. */
-  public void proposeEntries() {
-    while (uncommitted.size() < MAX_UNCOMMITTED_ENTRIES && needsEntry()) {
+  /** Proposes a log entry if commands or the barrier wait for one. The first begins the epoch. */
+  public void proposeLogEntries() {
+    while (uncommitted.size() < MAX_UNCOMMITTED_LOG_ENTRIES && needsLogEntry()) {
       var commands = new ArrayList<Command>();
       var callbacks = new ArrayList<Consumer<Result>>();
-      int entryBytes = 0;
-      // A page becomes readable when its entry is applied, so its placements must not come later.
+      int commandBytes = 0;
+      // A page becomes readable when its log entry is applied, so its placements must not come
+      // later.
       while (!queue.isEmpty()
-          && (entryBytes < TARGET_ENTRY_BYTES
+          && (commandBytes < TARGET_LOG_ENTRY_BYTES
               || queue.element().command() instanceof Command.Placement)) {
         QueuedCommand queued = queue.remove();
-        entryBytes += LogEntryCodec.computeMaxBytes(queued.command());
+        commandBytes += LogEntryCodec.computeMaxBytes(queued.command());
         commands.add(queued.command());
         callbacks.add(queued.callback());
       }
-      entryRequired = !queue.isEmpty();
+      isLogEntryRequired = !queue.isEmpty();
       hasAwaitedCommand = false;
       long now = context.nanoTime();
       int elapsedMillis =
@@ -96,32 +99,32 @@ public final class Proposer {
       clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
       proposedTicket = context.barrier.getLastTicket();
       uncommitted.add(new Proposal(callbacks, proposedTicket, now));
-      var entry = new LogEntry(term, context.epoch, nextSequence++, elapsedMillis, commands);
+      var logEntry = new LogEntry(term, context.epoch, nextSequence++, elapsedMillis, commands);
       context.addCount(ShardMetrics.Counter.LOG_ENTRIES, 1);
-      log.propose(term, LogEntryCodec.encodeEntry(entry), () -> context.execute(onFailure));
+      log.propose(term, LogEntryCodec.encodeLogEntry(logEntry), () -> context.execute(onFailure));
     }
   }
 
-  private boolean needsEntry() {
+  private boolean needsLogEntry() {
     return nextSequence == 0
-        || entryRequired
+        || isLogEntryRequired
         || (hasAwaitedCommand && proposedTicket == context.barrier.getLastTicket())
         || proposedTicket < context.barrier.getCommitDueTicket()
-        || context.nanoTime() - clockNanos > IDLE_ENTRY_NANOS;
+        || context.nanoTime() - clockNanos > IDLE_LOG_ENTRY_NANOS;
   }
 
-  /** Delivers the results of this leader's oldest uncommitted entry. */
-  public void onEntryApplied(List<Result> results) {
+  /** Delivers the results of this leader's oldest uncommitted log entry. */
+  public void onLogEntryApplied(List<Result> results) {
     Proposal proposal = uncommitted.remove();
     Invariants.checkEqual(
         "the result count of a log entry", results.size(), proposal.callbacks().size());
-    context.barrier.onEntryCommitted(proposal.ticket());
+    context.barrier.onLogEntryCommitted(proposal.ticket());
     for (int index = 0; index < results.size(); index++) {
       proposal.callbacks().get(index).accept(results.get(index));
     }
   }
 
-  /** Returns whether an entry has been uncommitted for more than {@code nanos}. */
+  /** Returns whether a log entry has been uncommitted for more than {@code nanos}. */
   public boolean isStalledFor(long nanos) {
     return !uncommitted.isEmpty() && context.nanoTime() - uncommitted.element().sentNanos() > nanos;
   }

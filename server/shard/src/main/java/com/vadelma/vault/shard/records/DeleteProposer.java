@@ -33,7 +33,7 @@ final class DeleteProposer {
   }
 
   void addDelete(PendingOperation pending, Operation.Delete delete) {
-    barrier.await(() -> backup.admitDelete(() -> proposeDelete(pending, delete)));
+    barrier.addWaiter(() -> backup.admitDelete(() -> proposeDelete(pending, delete)));
   }
 
   private void proposeDelete(PendingOperation pending, Operation.Delete delete) {

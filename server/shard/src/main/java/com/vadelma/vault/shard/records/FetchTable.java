@@ -46,7 +46,7 @@ public final class FetchTable {
 
   /** Receives the pages that fetches need. */
   public interface PageRequester {
-    boolean hasRoom();
+    boolean canRequestPage();
 
     void requestPage(long slot, RecordTag tag, int fragmentCount);
   }
@@ -80,7 +80,7 @@ public final class FetchTable {
   }
 
   void addFetch(PendingOperation pending, Operation.Fetch fetch) {
-    context.barrier.await(
+    context.barrier.addWaiter(
         () -> {
           pending.passedBarrier = true;
           answerIfReady(pending);
@@ -143,7 +143,7 @@ public final class FetchTable {
    */
   public int requestPages(int fragmentQuota, PageRequester requester) {
     var served = new ArrayList<RecordRead>();
-    while (requester.hasRoom() && size() > 0) {
+    while (requester.canRequestPage() && size() > 0) {
       RecordRead read = queue.remove();
       if (read.nextIndex == 0
           && delayLimit.shouldDrop(read.waiters.getFirst().arrivalNanos, context.nanoTime())) {

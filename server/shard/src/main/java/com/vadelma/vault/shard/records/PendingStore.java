@@ -177,7 +177,7 @@ final class PendingStore implements LargeTransfers.Transfer {
     detachStores(storesBefore, PendingStore::requestRound);
     detachStores(storesAfter, PendingStore::requestRound);
     if (stagedCount > 0) {
-      leader.proposer().enqueue(new Command.AbortStore(version));
+      leader.proposer().enqueueCommand(new Command.AbortStore(version));
     }
   }
 
@@ -203,7 +203,7 @@ final class PendingStore implements LargeTransfers.Transfer {
     pending.lastProgressNanos = leader.context().nanoTime();
     leader
         .proposer()
-        .enqueue(
+        .enqueueCommand(
             new Command.StageFragment(request.tag(), version, entry.entry.fragmentIndex(), slot),
             result -> {
               if (result.status() == Status.REJECTED) {

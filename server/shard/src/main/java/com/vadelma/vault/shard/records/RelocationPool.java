@@ -64,7 +64,7 @@ public class RelocationPool {
 
   /** Returns the number of entries that wait before one becomes ready. */
   protected int getMinSize() {
-    return context.computeMinRelocationPoolSize();
+    return context.computeRelocationPoolSize();
   }
 
   protected int getPackingSlackPages() {
@@ -227,7 +227,7 @@ public class RelocationPool {
 
     @Override
     public void onPageDurable(long slot) {
-      proposer.enqueue(
+      proposer.enqueueCommand(
           new Command.Relocate(key.tag(), key.version(), key.fragmentIndex(), slot),
           result -> {
             if (result.status() == Result.Status.REJECTED) {

@@ -138,7 +138,7 @@ public final class RetiredPages implements PageReader.Listener {
     unansweredPages.remove(slot);
     rereadQueue.remove(slot);
     if (quarantinedPages.remove(slot)) {
-      proposer.enqueue(new Command.RetirePage(slot));
+      proposer.enqueueCommand(new Command.RetirePage(slot));
       // Each success starts another retry, so the quarantine drains at the speed of the link.
       queueQuarantinedPages(1);
     }
@@ -187,7 +187,7 @@ public final class RetiredPages implements PageReader.Listener {
           quarantinedPages.size());
     }
     if (context.pages.hasLiveEntry(slot)) {
-      proposer.enqueue(new Command.QuarantinePage(slot));
+      proposer.enqueueCommand(new Command.QuarantinePage(slot));
     }
   }
 

@@ -71,7 +71,7 @@ final class WriteProposer {
       unappliedKeys.add(key.withoutFingerprint());
     }
     pending.markProposed(context.nanoTime());
-    proposer.enqueue(
+    proposer.enqueueCommand(
         command,
         result -> {
           lastChanges.remove(write.tag(), change);

@@ -32,7 +32,7 @@ public record ReadPlan(
    * The state from which reads are planned.
    *
    * @param isWritable whether the round also writes; the sweep needs that
-   * @param poolRoomPages the pages whose entries still fit in the relocation pool
+   * @param freePoolPages the pages whose entries still fit in the relocation pool
    * @param sweptPages those that the leading sweep has taken
    * @param backlogPages the sweep's backlog, with the slots in flight
    * @param urgentPagesPerRound what each round must sweep to meet the erasure deadline
@@ -41,7 +41,7 @@ public record ReadPlan(
    */
   public record Inputs(
       boolean isWritable,
-      int poolRoomPages,
+      int freePoolPages,
       int sweptPages,
       int waitingFetches,
       boolean hasStores,

@@ -81,7 +81,7 @@ final class ReadSelector implements FetchTable.PageRequester {
   }
 
   @Override
-  public boolean hasRoom() {
+  public boolean canRequestPage() {
     return batch.size() < requestLimit;
   }
 

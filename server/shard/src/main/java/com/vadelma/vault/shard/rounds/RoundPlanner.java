@@ -76,37 +76,39 @@ public class RoundPlanner {
   }
 
   /**
-   * Returns what a busy round sweeps before it reads for clients. Above {@code backlogCeiling} the
+   * Returns what a busy round sweeps before it reads for clients. Above {@code backlogLimit} the
    * sweep outpaces the writes, or disk use would be unbounded.
    */
   final List<SweepStep> planLeadingSweep(
-      int poolRoomPages, int lastWrittenPages, long slackPages, long backlogCeiling) {
+      int freePoolPages, int lastWrittenPages, long slackPages, long backlogLimit) {
     var steps = new ArrayList<SweepStep>(2);
-    if (poolRoomPages > -SWEEP_RESERVE_PAGES) {
-      steps.add(SweepStep.addPages(lastWrittenPages + (long) GROUP_PAGES, backlogCeiling, false));
+    if (freePoolPages > -SWEEP_RESERVE_PAGES) {
+      steps.add(SweepStep.addPages(lastWrittenPages + (long) GROUP_PAGES, backlogLimit, false));
     }
-    if (poolRoomPages > 0) {
+    if (freePoolPages > 0) {
       steps.add(SweepStep.addPages(GROUP_PAGES, slackPages, true));
     }
     return steps;
   }
 
   public ReadPlan planReads(RoundShape shape, ReadPlan.Inputs inputs) {
-    int room = Math.clamp(inputs.poolRoomPages() - (long) inputs.sweptPages(), 0, MAX_ROUND_PAGES);
-    int expectedPages = inputs.sweptPages() + Math.min(room, inputs.waitingFetches());
+    int freePages =
+        Math.clamp(inputs.freePoolPages() - (long) inputs.sweptPages(), 0, MAX_ROUND_PAGES);
+    int expectedPages = inputs.sweptPages() + Math.min(freePages, inputs.waitingFetches());
     return new ReadPlan(
-        room,
+        freePages,
         computeFragmentQuota(Math.max(shape.floorPages(), expectedPages)),
         MIN_ANONYMOUS_PAGES,
         // The sweep's group would not do as cover, because a provider recognizes it by its age.
         shape.isQuiet() && inputs.isWritable() && inputs.hasStores() ? 1 : 0,
-        inputs.isWritable() ? planTrailingSweep(shape, inputs, room) : List.of(),
+        inputs.isWritable() ? planTrailingSweep(shape, inputs, freePages) : List.of(),
         planStaggering(shape, inputs));
   }
 
-  private List<SweepStep> planTrailingSweep(RoundShape shape, ReadPlan.Inputs inputs, int room) {
+  private List<SweepStep> planTrailingSweep(
+      RoundShape shape, ReadPlan.Inputs inputs, int freePages) {
     var steps = new ArrayList<SweepStep>(3);
-    boolean canAddGroups = shape.isQuiet() && room > 0;
+    boolean canAddGroups = shape.isQuiet() && freePages > 0;
     // The sweep takes the place of cover. A quiet round adds a group if the sweep is behind.
     int addedPages = canAddGroups && inputs.backlogPages() > sweepSlackPages ? GROUP_PAGES : 0;
     steps.add(new SweepStep(shape.floorPages(), addedPages, Integer.MAX_VALUE, 0, true));
@@ -116,7 +118,7 @@ public class RoundPlanner {
           new SweepStep(
               0,
               inputs.urgentPagesPerRound() - GROUP_PAGES,
-              Math.min(MAX_ROUND_PAGES, inputs.poolRoomPages()),
+              Math.min(MAX_ROUND_PAGES, inputs.freePoolPages()),
               Long.MAX_VALUE,
               true));
     }
@@ -124,7 +126,11 @@ public class RoundPlanner {
     if (canAddGroups) {
       steps.add(
           new SweepStep(
-              FULL_ROUND_PAGES, 0, room, computeIdleBacklogLimit(inputs.refusesStores()), false));
+              FULL_ROUND_PAGES,
+              0,
+              freePages,
+              computeIdleBacklogLimit(inputs.refusesStores()),
+              false));
     }
     return steps;
   }

@@ -52,7 +52,7 @@ final class RoundReads {
         sweeper.hasWriteCredit()
             ? planner.computeIdleBacklogLimit(sweeper.isSpaceLow())
             : Long.MAX_VALUE;
-    return getPoolRoom() > 0 && sweeper.findNextPage(minBacklog, true) != Slots.NONE;
+    return countFreePoolPages() > 0 && sweeper.findNextPage(minBacklog, true) != Slots.NONE;
   }
 
   boolean isFull() {
@@ -61,7 +61,7 @@ final class RoundReads {
   }
 
   private boolean hasWaitingReads() {
-    return (hasRereads() || fetches.size() > 0) && getPoolRoom() > 0;
+    return (hasRereads() || fetches.size() > 0) && countFreePoolPages() > 0;
   }
 
   private boolean hasRereads() {
@@ -69,7 +69,7 @@ final class RoundReads {
   }
 
   /** Returns how many more pages may be read: their entries must fit in the relocation pool. */
-  private int getPoolRoom() {
+  private int countFreePoolPages() {
     return records.getPool().getFreePages() - reader.getPagesInFlight();
   }
 
@@ -81,14 +81,15 @@ final class RoundReads {
     int slotsInFlight = store.getWriter().getSlotsInFlight();
     if (writable && !shape.isQuiet()) {
       long slackPages = planner.computeSweepSlack(slotsInFlight, sweeper.getDeferrablePages());
-      long backlogCeiling = sweeper.updateBacklogCeiling(slackPages);
+      long backlogLimit = sweeper.updateBacklogLimit(slackPages);
       selector.addSweepPages(
-          planner.planLeadingSweep(getPoolRoom(), lastWrittenPages, slackPages, backlogCeiling));
+          planner.planLeadingSweep(
+              countFreePoolPages(), lastWrittenPages, slackPages, backlogLimit));
     }
     var inputs =
         new ReadPlan.Inputs(
             writable,
-            getPoolRoom(),
+            countFreePoolPages(),
             selector.size(),
             fetches.size(),
             hasStores,
@@ -105,9 +106,9 @@ final class RoundReads {
 
   /** A provider recognizes labels that were read before, so they do not count towards the floor. */
   private void sendRereads() {
-    if (getPoolRoom() > 0 && hasRereads()) {
+    if (countFreePoolPages() > 0 && hasRereads()) {
       var slots = new LongLinkedOpenHashSet();
-      retiredPages.takeRereads(slots, Math.min(RoundSizes.MAX_ROUND_PAGES, getPoolRoom()));
+      retiredPages.takeRereads(slots, Math.min(RoundSizes.MAX_ROUND_PAGES, countFreePoolPages()));
       slots.forEach(slot -> context.observer.onPageRead(context.shard, slot, List.of(), false));
       context.addCount(Counter.COVER_READS, slots.size());
       reader.rereadPages(slots, retiredPages);

@@ -128,7 +128,7 @@ public final class RoundScheduler {
     if (writable) {
       // Aligning the end of the round may add up to one group to its floor.
       int minSlots = shape.floorPages() + RoundSizes.GROUP_PAGES;
-      target = writer.findTarget(minSlots);
+      target = writer.findTargetExtent(minSlots);
       if (target == null) {
         return false;
       }

@@ -41,7 +41,7 @@ final class ControlPlanner extends RoundPlanner {
             shape,
             new ReadPlan.Inputs(
                 inputs.isWritable(),
-                inputs.poolRoomPages(),
+                inputs.freePoolPages(),
                 inputs.sweptPages(),
                 inputs.waitingFetches(),
                 inputs.hasStores() && hasFloor && !disabled.contains(Mechanism.STORE_COVER),

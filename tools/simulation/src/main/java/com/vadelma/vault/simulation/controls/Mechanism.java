@@ -6,7 +6,10 @@ public enum Mechanism {
   CACHE,
   /** Relocates the live entries of each page that is read, so that no label is read twice. */
   READ_ONCE,
-  /** Delays each relocation by a random number of rounds. */
+  /**
+   * Delays each relocation by a random number of rounds. Command-line options use this name, which
+   * is that of the setting for the relocation pool's minimum size.
+   */
   RELOCATION_FLOOR,
   /** Writes pads long before the page that uses them. */
   PAD_POOL,

@@ -103,7 +103,7 @@ final class BackupExtent {
                         >= nodes.computeQuorum(set.size()));
   }
 
-  /** Nothing relies on a failed batch, so the loss of only that one needs no new checkpoint. */
+  /** Nothing relies on a failed batch, so the loss of only that one needs no new full backup. */
   private boolean isIncomplete(StorageNode node) {
     return firstMissingBatches.getOrDefault(node, Long.MAX_VALUE)
         < nextBatchIndex - (hasFailed ? 1 : 0);
@@ -136,11 +136,12 @@ final class BackupExtent {
   }
 
   /**
-   * Writes the only batch of a hedge to {@code provider}, with one of {@code padSlots} per page.
+   * Writes the only batch of a fallback batch to {@code provider}, with one of {@code padSlots} per
+   * page.
    */
-  void writeHedge(
+  void writeFallbackBatch(
       byte[] batch, int provider, List<List<Share>> padSlots, BooleanConsumer onComplete) {
-    writeShares(splitter.splitHedge(sealNextBatch(batch), provider, padSlots), onComplete);
+    writeShares(splitter.splitFallbackBatch(sealNextBatch(batch), provider, padSlots), onComplete);
   }
 
   /** Writes only pads, and gives {@code onComplete} their slots, or none if the write failed. */
@@ -167,7 +168,7 @@ final class BackupExtent {
     for (int provider : missingProviders.stream().toArray()) {
       int[] replicaIds = replicas.get(provider).stream().mapToInt(StorageNode::getId).toArray();
       latestWrites.add(
-          QuorumWrite.send(
+          QuorumWrite.sendPut(
               nodes,
               replicaIds,
               createPut(provider, shares.get(provider)),
@@ -230,8 +231,8 @@ final class BackupExtent {
   }
 
   private boolean isReplaceable(StorageNode node) {
-    long awayNanos = context.nanoTime() - node.getLastReplyNanos();
-    return awayNanos > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds())
+    long silentNanos = context.nanoTime() - node.getLastReplyNanos();
+    return silentNanos > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds())
         && nodes.getNodes(node.getProvider()).stream()
             .anyMatch(
                 spare ->

@@ -19,15 +19,15 @@ import org.jspecify.annotations.Nullable;
  * Turns the batches of one backup extent into pages and back.
  *
  * <p>An extent is a sequence of batches, each sent only after the one before it is durable. A batch
- * is a byte string, cut into ordinary pages of one entry each. A checkpoint's batches concatenate
+ * is a byte string, cut into ordinary pages of one entry each. A full backup's batches concatenate
  * to the directory's snapshot, and an empty batch ends it. Pages and entries carry the format
  * versions.
  *
  * <p>Each page adds one slot, named by the page id, with one share at each provider. The first
  * batch also has the slots that fill the {@link BackupPadPool}.
  *
- * <p>An extent of hedge pads has only those slots. A hedge has only batch 0, at one provider, and
- * each of its pages takes its other three shares from any one slot of hedge pads.
+ * <p>An extent of fallback pads has only those slots. A fallback batch has only batch 0, at one
+ * provider, and each of its pages takes its other three shares from any one slot of fallback pads.
  *
  * <pre>
  * page id (nonce, and share sequence): batch index (32 bits) | page index (16 bits)

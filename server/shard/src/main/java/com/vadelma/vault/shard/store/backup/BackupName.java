@@ -10,8 +10,8 @@ import com.vadelma.vault.crypto.ItemId;
  * </pre>
  *
  * @param epoch random for each extent; it selects the page key and the share labels
- * @param position that of a checkpoint's last entry, of the first entry of a log segment or hedge,
- *     or 0 for pads
+ * @param position that of a full backup's last log entry, of the first log entry of a log segment
+ *     or fallback batch, or 0 for pads
  */
 public record BackupName(int shard, long epoch, long position, Kind kind) {
   private static final int POSITION_BITS = 46;
@@ -19,13 +19,13 @@ public record BackupName(int shard, long epoch, long position, Kind kind) {
   /** What an extent holds. The ordinals are stored. */
   public enum Kind {
     SEGMENT,
-    CHECKPOINT,
+    FULL_BACKUP,
 
     /** The closing shares of one batch of the log, all at one provider. */
-    HEDGE,
+    FALLBACK_BATCH,
 
-    /** The pads of hedges. */
-    HEDGE_PADS
+    /** The pads of fallback batches. */
+    FALLBACK_PADS
   }
 
   public static BackupName fromItemId(ItemId id) {
@@ -40,7 +40,7 @@ public record BackupName(int shard, long epoch, long position, Kind kind) {
     return new ItemId(ItemId.KIND_BACKUP, shard, epoch, sequence);
   }
 
-  public boolean isCheckpoint() {
-    return kind == Kind.CHECKPOINT;
+  public boolean isFullBackup() {
+    return kind == Kind.FULL_BACKUP;
   }
 }

@@ -61,7 +61,7 @@ final class BackupReader {
     this.code = code;
     this.source = source;
     // Backup shares have no MAC, so a node can return one for a label that was never written.
-    requiredProviderCount = name.kind() == BackupName.Kind.HEDGE ? 1 : 2;
+    requiredProviderCount = name.kind() == BackupName.Kind.FALLBACK_BATCH ? 1 : 2;
   }
 
   /** Returns whether any requested page was present, which proves the format's key generation. */
@@ -78,14 +78,17 @@ final class BackupReader {
         : BackupFormat.PAD_SLOT_IDS.stream().map(this::getSlot).toList();
   }
 
-  /** Reads a hedge. Nothing records which of {@code padSlots} a page took, so each is tried. */
-  Contents readHedge(List<List<List<byte[]>>> padSlots) throws IOException {
+  /**
+   * Reads a fallback batch. Nothing records which of {@code padSlots} a page took, so each is
+   * tried.
+   */
+  Contents readFallbackBatch(List<List<List<byte[]>>> padSlots) throws IOException {
     fetchSlots(listPageIds(0, 1));
-    Batch batch = readBatch(0, pageId -> openHedgePage(pageId, padSlots));
+    Batch batch = readBatch(0, pageId -> openFallbackPage(pageId, padSlots));
     return new Contents(batch == null ? List.of() : List.of(batch), false);
   }
 
-  private @Nullable Page openHedgePage(long pageId, List<List<List<byte[]>>> padSlots) {
+  private @Nullable Page openFallbackPage(long pageId, List<List<List<byte[]>>> padSlots) {
     int closingProvider = holders.getFirst().provider();
     for (List<List<byte[]>> padSlot : padSlots) {
       var pieces = new ArrayList<>(padSlot);
@@ -98,7 +101,7 @@ final class BackupReader {
     return null;
   }
 
-  /** Reads a checkpoint or a log segment. */
+  /** Reads a full backup or a log segment. */
   Contents readExtent() throws IOException {
     readPadSlots().forEach(padPool::addSlot);
     var batches = new ArrayList<Batch>();

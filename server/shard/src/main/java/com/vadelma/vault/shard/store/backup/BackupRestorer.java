@@ -35,7 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds one shard's directory from the keys and the providers. Blocks, and only reads. */
 public final class BackupRestorer {
-  /** Exceeds the entries and extents that the old cluster can have used without leaving a trace. */
+  /**
+   * Exceeds the log entries and extents that the old cluster can have used without leaving a trace.
+   */
   private static final long POSITION_MARGIN = 1L << 32;
 
   private static final long EXTENT_NUMBER_MARGIN = 1024;
@@ -70,7 +72,7 @@ public final class BackupRestorer {
               .thenComparingLong(BackupName::epoch));
 
   private final List<String> damage = new ArrayList<>();
-  private final List<List<List<byte[]>>> hedgePadSlots = new ArrayList<>();
+  private final List<List<List<byte[]>>> fallbackPadSlots = new ArrayList<>();
 
   /** The other listed extents: invented ones, and those of one provider under an unknown key. */
   private final List<BackupName> unprovenExtents = new ArrayList<>();
@@ -79,7 +81,7 @@ public final class BackupRestorer {
   private final Set<BackupName> unknownKeyExtents = new HashSet<>();
 
   private Directory directory;
-  private long checkpointPosition;
+  private long fullBackupPosition;
   private long confirmedPosition;
   private int keyGeneration;
   private long position;
@@ -107,7 +109,7 @@ public final class BackupRestorer {
       throws IOException {
     var restorer = new BackupRestorer(shard, settings, keyring, transport);
     restorer.listExtents(membership);
-    restorer.loadCheckpoint();
+    restorer.loadFullBackup();
     restorer.replayLog();
     restorer.reportUnknownKeys();
     return restorer.prepareShard();
@@ -130,10 +132,10 @@ public final class BackupRestorer {
     }
   }
 
-  /** Loads the newest complete checkpoint. Without one, the log must begin at position 1. */
-  private void loadCheckpoint() throws IOException {
+  /** Loads the newest complete full backup. Without one, the log must begin at position 1. */
+  private void loadFullBackup() throws IOException {
     for (BackupName name : extents.descendingSet()) {
-      List<Batch> batches = name.isCheckpoint() ? readExtent(name).batches() : List.of();
+      List<Batch> batches = name.isFullBackup() ? readExtent(name).batches() : List.of();
       if (!batches.isEmpty() && batches.getLast().data().length == 0) {
         var streams =
             batches.stream().map(batch -> new ByteArrayInputStream(batch.data())).toList();
@@ -141,7 +143,7 @@ public final class BackupRestorer {
             new Directory(
                 new DataInputStream(new SequenceInputStream(Collections.enumeration(streams))));
         position = name.position();
-        checkpointPosition = position;
+        fullBackupPosition = position;
         backupTime = Instant.ofEpochMilli(batches.getFirst().timeMillis());
         return;
       }
@@ -152,15 +154,15 @@ public final class BackupRestorer {
     // The position that a damaged segment ends at; harmless if another segment goes beyond it.
     long damagedPosition = -1;
     for (BackupName name : extents) {
-      if (name.isCheckpoint()) {
+      if (name.isFullBackup()) {
         continue;
-      } else if (name.kind() == Kind.HEDGE_PADS) {
-        // Their position is 0, so they precede every hedge.
-        readHedgePads(name);
+      } else if (name.kind() == Kind.FALLBACK_PADS) {
+        // Their position is 0, so they precede every fallback batch.
+        readFallbackPads(name);
         continue;
       } else if (name.position() > position + 1) {
         damage.add(
-            "entries "
+            "log entries "
                 + (position + 1)
                 + " to "
                 + (name.position() - 1)
@@ -168,33 +170,35 @@ public final class BackupRestorer {
         return;
       }
       Contents contents = readExtent(name);
-      long entryPosition = name.position();
+      long logPosition = name.position();
       for (Batch batch : contents.batches()) {
         for (byte[] bytes : BackupFormat.decodeLogBatch(batch.data())) {
-          if (entryPosition++ > position) {
-            LogEntry entry = LogEntryCodec.decodeEntry(bytes);
-            if (!checkKeysOf(entry)) {
+          if (logPosition++ > position) {
+            LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
+            if (!checkKeysOf(logEntry)) {
               return;
             }
-            applyEntry(entry);
+            applyLogEntry(logEntry);
             backupTime = Instant.ofEpochMilli(batch.timeMillis());
           }
         }
       }
       damagedPosition =
-          contents.isDamaged() ? Math.max(damagedPosition, entryPosition - 1) : damagedPosition;
+          contents.isDamaged() ? Math.max(damagedPosition, logPosition - 1) : damagedPosition;
     }
     if (damagedPosition >= position) {
-      damage.add("the backup is unreadable after entry " + position + ", but continues");
+      damage.add("the backup is unreadable after log entry " + position + ", but continues");
     } else if (position == 0) {
       // Every leader starts with a backup, so the keyring may belong to another cluster.
       damage.add("the providers hold no backup that the keyring opens");
     }
   }
 
-  /** Reports damage and returns false if {@code entry} needs a generation after the keyring's. */
-  private boolean checkKeysOf(LogEntry entry) {
-    for (Command command : entry.commands()) {
+  /**
+   * Reports damage and returns false if {@code logEntry} needs a generation after the keyring's.
+   */
+  private boolean checkKeysOf(LogEntry logEntry) {
+    for (Command command : logEntry.commands()) {
       if (command instanceof Command.OpenExtent open) {
         if (open.keyGeneration() > keyring.getNewestGeneration()) {
           damage.add("the keyring lacks key generation " + open.keyGeneration());
@@ -210,10 +214,10 @@ public final class BackupRestorer {
 
   /**
    * Reports the extents under unknown keys, except garbage under a retired key. No later leader
-   * starts an extent at or before a confirmed checkpoint, so those extents are garbage.
+   * starts an extent at or before a confirmed full backup, so those extents are garbage.
    */
   private void reportUnknownKeys() {
-    long garbagePosition = Math.min(checkpointPosition, confirmedPosition);
+    long garbagePosition = Math.min(fullBackupPosition, confirmedPosition);
     // An invented position is random, so it practically never lies among those of the replay.
     unprovenExtents.stream()
         .filter(name -> name.position() <= position + 1)
@@ -227,14 +231,14 @@ public final class BackupRestorer {
     }
   }
 
-  private void applyEntry(LogEntry entry) throws IOException {
-    if (directory.applyEntry(entry.term(), entry) == null) {
+  private void applyLogEntry(LogEntry logEntry) throws IOException {
+    if (directory.applyLogEntry(logEntry.term(), logEntry) == null) {
       throw new IOException(
-          "entry "
+          "log entry "
               + (position + 1)
               + " of the backup of shard "
               + shard
-              + " does not continue its checkpoint");
+              + " does not continue its full backup");
     }
     position++;
   }
@@ -248,7 +252,7 @@ public final class BackupRestorer {
           .forEach(provider -> commands.add(new Command.DropPads(extent.getNumber(), provider)));
     }
     // No leader draws a negative epoch.
-    applyEntry(new LogEntry(0, -1 - position, 0, 0, commands));
+    applyLogEntry(new LogEntry(0, -1 - position, 0, 0, commands));
     directory.getPages().skipExtentNumbersBelow(lastDataExtent + EXTENT_NUMBER_MARGIN);
     var tail =
         new BackupTail(
@@ -270,7 +274,9 @@ public final class BackupRestorer {
     for (int generation : keyring.getGenerations()) {
       BackupReader reader = createReader(name, generation);
       Contents contents =
-          name.kind() == Kind.HEDGE ? reader.readHedge(hedgePadSlots) : reader.readExtent();
+          name.kind() == Kind.FALLBACK_BATCH
+              ? reader.readFallbackBatch(fallbackPadSlots)
+              : reader.readExtent();
       if (contents.isDamaged() || !contents.batches().isEmpty()) {
         keyGeneration = Math.max(keyGeneration, generation);
         return contents;
@@ -283,9 +289,9 @@ public final class BackupRestorer {
     return new Contents(List.of(), false);
   }
 
-  private void readHedgePads(BackupName name) throws IOException {
+  private void readFallbackPads(BackupName name) throws IOException {
     for (int generation : keyring.getGenerations()) {
-      hedgePadSlots.addAll(createReader(name, generation).readPadSlots());
+      fallbackPadSlots.addAll(createReader(name, generation).readPadSlots());
     }
   }
 

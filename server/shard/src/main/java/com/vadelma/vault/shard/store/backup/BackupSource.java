@@ -111,7 +111,8 @@ final class BackupSource {
 
   /**
    * Returns whether the listings suggest that a write to {@code name} was acknowledged. One node's
-   * false listing changes nothing: a hedge needs a quorum of one provider, and others all four.
+   * false listing changes nothing: a fallback batch needs a quorum of one provider, and others all
+   * four.
    */
   boolean mayHoldAcknowledgedShares(BackupName name) {
     List<StorageMember> holders =
@@ -119,7 +120,7 @@ final class BackupSource {
             .filter(count -> count.getValue() > 0)
             .map(Map.Entry::getKey)
             .toList();
-    return name.kind() == BackupName.Kind.HEDGE
+    return name.kind() == BackupName.Kind.FALLBACK_BATCH
         ? holders.size() > 1 || !holders.stream().allMatch(this::isRedundant)
         : holders.stream().mapToInt(StorageMember::provider).distinct().count()
             >= Membership.PROVIDER_COUNT - 1;

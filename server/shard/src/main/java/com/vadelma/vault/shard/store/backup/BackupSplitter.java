@@ -43,7 +43,7 @@ final class BackupSplitter {
   }
 
   /** Returns the closing shares of {@code pages}, each of which takes one of {@code padSlots}. */
-  List<SortedMap<Label, byte[]>> splitHedge(
+  List<SortedMap<Label, byte[]>> splitFallbackBatch(
       List<byte[]> pages, int closingProvider, List<List<Share>> padSlots) {
     List<SortedMap<Label, byte[]>> output = createOutput();
     for (int index = 0; index < pages.size(); index++) {

@@ -15,22 +15,24 @@ import java.util.List;
 
 /**
  * The applied log entries that are not yet known to be backed up. Every replica keeps them, so a
- * new leader continues the backup without waiting for a checkpoint. Confined to the shard thread.
+ * new leader continues the backup without waiting for a full backup. Confined to the shard thread.
  *
- * <p>An entry's <em>position</em> counts the entries that the directory has applied, from 1.
+ * <p>A log entry's <em>position</em> counts the log entries that the directory has applied, from 1.
  *
  * <pre>
  * version (1) | position (8) | confirmed position (8) | key generation (4) | count (4)
- * | count x [length (4) | entry]
+ * | count x [length (4) | log entry]
  * </pre>
  */
 public final class BackupTail {
   private static final byte FORMAT_VERSION = 1;
 
-  /** Beyond this the oldest entries are dropped, and only a checkpoint can continue the backup. */
+  /**
+   * Beyond this the oldest log entries are dropped, and only a full backup can continue the backup.
+   */
   private static final int MAX_BYTES = 32 << 20;
 
-  private final ArrayDeque<byte[]> entries = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> logEntries = new ArrayDeque<>();
   private long byteCount;
   private long position;
   private long confirmedPosition;
@@ -51,8 +53,8 @@ public final class BackupTail {
     tail.confirmedPosition = input.readLong();
     tail.keyGeneration = input.readInt();
     for (int count = input.readInt(); count > 0; count--) {
-      tail.entries.add(input.readNBytes(input.readInt()));
-      tail.byteCount += tail.entries.getLast().length;
+      tail.logEntries.add(input.readNBytes(input.readInt()));
+      tail.byteCount += tail.logEntries.getLast().length;
     }
     return tail;
   }
@@ -70,7 +72,7 @@ public final class BackupTail {
   }
 
   private Snapshot createSnapshot() {
-    List<byte[]> frozenEntries = List.copyOf(entries);
+    List<byte[]> frozenLogEntries = List.copyOf(logEntries);
     long frozenPosition = position;
     long frozenConfirmedPosition = confirmedPosition;
     int frozenGeneration = keyGeneration;
@@ -79,20 +81,20 @@ public final class BackupTail {
       output.writeLong(frozenPosition);
       output.writeLong(frozenConfirmedPosition);
       output.writeInt(frozenGeneration);
-      output.writeInt(frozenEntries.size());
-      for (byte[] entry : frozenEntries) {
-        output.writeInt(entry.length);
-        output.write(entry);
+      output.writeInt(frozenLogEntries.size());
+      for (byte[] logEntry : frozenLogEntries) {
+        output.writeInt(logEntry.length);
+        output.write(logEntry);
       }
     };
   }
 
-  /** Returns the position of the last applied entry. */
+  /** Returns the position of the last applied log entry. */
   long getPosition() {
     return position;
   }
 
-  /** Returns whether the backup extent {@code id} starts after the last applied entry. */
+  /** Returns whether the backup extent {@code id} starts after the last applied log entry. */
   public boolean isBeyondPosition(ItemId id) {
     return BackupName.fromItemId(id).position() > position;
   }
@@ -107,41 +109,41 @@ public final class BackupTail {
     return keyGeneration;
   }
 
-  /** Returns whether every entry after {@code afterPosition} is still here. */
-  boolean hasEntriesAfter(long afterPosition) {
-    return position - entries.size() <= afterPosition;
+  /** Returns whether every log entry after {@code afterPosition} is still here. */
+  boolean hasLogEntriesAfter(long afterPosition) {
+    return position - logEntries.size() <= afterPosition;
   }
 
-  /** Adds an entry that the directory has applied, given both decoded and as {@code bytes}. */
-  public void addEntry(LogEntry entry, byte[] bytes) {
+  /** Adds a log entry that the directory has applied, given both decoded and as {@code bytes}. */
+  public void addLogEntry(LogEntry logEntry, byte[] bytes) {
     position++;
-    entries.add(bytes);
+    logEntries.add(bytes);
     byteCount += bytes.length;
-    for (Command command : entry.commands()) {
+    for (Command command : logEntry.commands()) {
       if (command instanceof Command.ConfirmBackup confirmation) {
         confirmedPosition = confirmation.position();
         keyGeneration = confirmation.keyGeneration();
       }
     }
-    while (byteCount > MAX_BYTES || position - entries.size() < confirmedPosition) {
-      byteCount -= entries.remove().length;
+    while (byteCount > MAX_BYTES || position - logEntries.size() < confirmedPosition) {
+      byteCount -= logEntries.remove().length;
     }
   }
 
   /**
-   * Returns the entries after {@code afterPosition} through {@code lastPosition}, until they reach
-   * {@code targetBytes}.
+   * Returns the log entries after {@code afterPosition} through {@code lastPosition}, until they
+   * reach {@code targetBytes}.
    */
-  List<byte[]> getEntries(long afterPosition, long lastPosition, int targetBytes) {
+  List<byte[]> getLogEntries(long afterPosition, long lastPosition, int targetBytes) {
     var selected = new ArrayList<byte[]>();
-    long entryPosition = position - entries.size();
+    long logPosition = position - logEntries.size();
     int selectedBytes = 0;
-    for (byte[] entry : entries) {
-      if (++entryPosition > lastPosition || selectedBytes >= targetBytes) {
+    for (byte[] logEntry : logEntries) {
+      if (++logPosition > lastPosition || selectedBytes >= targetBytes) {
         break;
-      } else if (entryPosition > afterPosition) {
-        selected.add(entry);
-        selectedBytes += entry.length;
+      } else if (logPosition > afterPosition) {
+        selected.add(logEntry);
+        selectedBytes += logEntry.length;
       }
     }
     return selected;

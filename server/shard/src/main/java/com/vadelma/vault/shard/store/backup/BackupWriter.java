@@ -10,7 +10,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.DirectoryBackup;
-import com.vadelma.vault.shard.core.HedgeDelay;
+import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.backup.BackupName.Kind;
@@ -28,15 +28,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Backs up the directory to the providers: the log continuously, and now and then a checkpoint that
- * makes everything before it garbage. journal/directory-backup.md gives the reasons.
+ * Backs up the directory to the providers: the log continuously, and now and then a full backup
+ * that makes everything before it garbage. journal/directory-backup.md gives the reasons.
  *
  * <p>A batch of the log leaves at a fixed period while the shard answers requests of any type, so
  * its timing does not show that a delete waits for it. A log segment is opened only when all
  * earlier positions are durable, so recovery can tell a damaged backup from the end of one. While a
- * batch is late or has failed, {@link BackupHedger} writes the entries too, at the same period.
+ * batch is late or has failed, {@link BackupFallbackWriter} writes the log entries too, at the same
+ * period.
  *
- * <p>Backup extents are not repaired. A new checkpoint replaces them when a copy is incomplete, a
+ * <p>Backup extents are not repaired. A new full backup replaces them when a copy is incomplete, a
  * node drains or the key changes, and each leader begins with one, so it tracks only its own.
  */
 public final class BackupWriter implements DirectoryBackup {
@@ -50,9 +51,9 @@ public final class BackupWriter implements DirectoryBackup {
   private static final long COMMIT_MARGIN_NANOS = MILLISECONDS.toNanos(300);
 
   private static final int TARGET_BATCH_BYTES = 512 << 10;
-  private static final int MAX_IDLE_ENTRY_COUNT = 256;
+  private static final int MAX_IDLE_LOG_ENTRY_COUNT = 256;
 
-  /** A checkpoint is due after this many pages of log, and twice the pages of the last one. */
+  /** A full backup is due after this many pages of log, and twice the pages of the last one. */
   private static final int MIN_LOG_PAGE_COUNT = 256;
 
   private static final long MIN_SEGMENT_LIFETIME_NANOS = MILLISECONDS.toNanos(500);
@@ -66,32 +67,32 @@ public final class BackupWriter implements DirectoryBackup {
   private final Inventory inventory;
   private final Proposer proposer;
   private final BackupTail tail;
-  private final BackupHedger hedger;
-  private final CheckpointPacer pacer;
+  private final BackupFallbackWriter fallbackWriter;
+  private final FullBackupPacer pacer;
   private final InheritedBackup inheritedBackup;
-  private final HedgeDelay hedgeDelay = new HedgeDelay();
+  private final LatencyThreshold lateThreshold = new LatencyThreshold();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deleteProposals = new ArrayDeque<>();
 
-  /** This leader's last complete checkpoint, and its log segments that are not garbage. */
+  /** This leader's last complete full backup, and its log segments that are not garbage. */
   private final List<BackupExtent> liveExtents = new ArrayList<>();
 
   private @Nullable BackupExtent segment;
-  private @Nullable BackupExtent checkpoint;
+  private @Nullable BackupExtent fullBackup;
 
-  /** The last position in a log segment or checkpoint. */
+  /** The last position in a log segment or full backup. */
   private long durablePosition;
 
-  /** The last position that a recovery would restore, hedges included. */
+  /** The last position that a recovery would restore, fallback batches included. */
   private long recoverablePosition;
 
   private long batchNanos;
   private boolean isWritingBatch;
 
-  /** The position of the last checkpoint that was started. No log segment continues past it. */
+  /** The position of the last full backup that was started. No log segment continues past it. */
   private long boundaryPosition = -1;
 
-  /** The position that must be backed up soon; later entries change nothing but the clock. */
+  /** The position that must be backed up soon; later log entries change nothing but the clock. */
   private long requiredPosition;
 
   /** The required position at the last tick at which every provider had replied recently. */
@@ -112,14 +113,14 @@ public final class BackupWriter implements DirectoryBackup {
     this.inventory = inventory;
     this.proposer = proposer;
     tail = backup.tail();
-    hedger = new BackupHedger(backup);
-    pacer = new CheckpointPacer(context.nanoTime());
+    fallbackWriter = new BackupFallbackWriter(backup);
+    pacer = new FullBackupPacer(context.nanoTime());
     inheritedBackup =
         new InheritedBackup(tail.getConfirmedPosition(), context.settings.dataPieces());
     inventory.addListener(this::onNodeListed);
   }
 
-  /** Call once the epoch's first entry is applied and the providers are checked. */
+  /** Call once the epoch's first log entry is applied and the providers are checked. */
   public void start() {
     durablePosition = tail.getConfirmedPosition();
     recoverablePosition = durablePosition;
@@ -129,8 +130,8 @@ public final class BackupWriter implements DirectoryBackup {
     context.runPeriodically(PERIOD_NANOS, this::runTick);
   }
 
-  public void onEntryApplied(LogEntry entry) {
-    if (entry.commands().stream()
+  public void onLogEntryApplied(LogEntry logEntry) {
+    if (logEntry.commands().stream()
         .anyMatch(command -> !(command instanceof Command.ConfirmBackup))) {
       requiredPosition = tail.getPosition();
     }
@@ -164,7 +165,7 @@ public final class BackupWriter implements DirectoryBackup {
   private void admitWaitingDeletes() {
     while (!deleteProposals.isEmpty()
         && !isInterrupted()
-        && (!isSegmentLate() || hedger.hasEnoughPads())) {
+        && (!isSegmentLate() || fallbackWriter.hasEnoughPads())) {
       deleteProposals.remove().run();
     }
   }
@@ -174,25 +175,25 @@ public final class BackupWriter implements DirectoryBackup {
     return context.nanoTime() - completeNanos < MAX_LAG_NANOS - COMMIT_MARGIN_NANOS;
   }
 
-  /** Returns whether the backup can continue only with a checkpoint, as after a recovery. */
+  /** Returns whether the backup can continue only with a full backup, as after a recovery. */
   public boolean isInterrupted() {
-    return !tail.hasEntriesAfter(durablePosition);
+    return !tail.hasLogEntriesAfter(durablePosition);
   }
 
   /** Returns how many backup extents need {@code node}; those of earlier leaders count as one. */
   public int countExtentsOn(StorageNode node) {
-    return (checkpoint == null ? 1 : 0)
+    return (fullBackup == null ? 1 : 0)
         + (int) streamNeededExtents().filter(extent -> extent.isStoredOn(node)).count();
   }
 
-  /** Returns the number of log segments and checkpoints that lack a copy. */
+  /** Returns the number of log segments and full backups that lack a copy. */
   public int countBacklog() {
-    long inheritedCount = checkpoint == null ? inheritedBackup.countBacklog() : 0;
+    long inheritedCount = fullBackup == null ? inheritedBackup.countBacklog() : 0;
     return (int) (inheritedCount + liveExtents.stream().filter(BackupExtent::lacksCopy).count());
   }
 
   private Stream<BackupExtent> streamNeededExtents() {
-    return Stream.concat(liveExtents.stream(), hedger.streamExtents());
+    return Stream.concat(liveExtents.stream(), fallbackWriter.streamExtents());
   }
 
   private void runTick() {
@@ -200,7 +201,7 @@ public final class BackupWriter implements DirectoryBackup {
       return;
     }
     if (sentTicket < context.barrier.getLastTicket()
-        || tail.getPosition() - durablePosition > MAX_IDLE_ENTRY_COUNT) {
+        || tail.getPosition() - durablePosition > MAX_IDLE_LOG_ENTRY_COUNT) {
       sentTicket = context.barrier.getLastTicket();
       requiredPosition = tail.getPosition();
     }
@@ -209,31 +210,31 @@ public final class BackupWriter implements DirectoryBackup {
     }
     if (requiredPosition <= recoverablePosition) {
       completeNanos = context.nanoTime();
-    } else if (isHedgeDue()) {
-      hedger.writeHedge(
+    } else if (isFallbackBatchDue()) {
+      fallbackWriter.writeFallbackBatch(
           recoverablePosition,
-          getEntriesAfter(recoverablePosition),
+          getLogEntriesAfter(recoverablePosition),
           this::isProviderLate,
           createBatchCallback());
     }
-    hedger.renewPads(durablePosition);
+    fallbackWriter.renewPads(durablePosition);
     admitWaitingDeletes();
     if (nodes.isWritable()) {
       closeBadlyPlacedSegment();
       writeLogBatch();
-      if (pacer.canStartCheckpoint(context.nanoTime()) && isCheckpointDue()) {
-        writeCheckpoint();
+      if (pacer.canStartFullBackup(context.nanoTime()) && isFullBackupDue()) {
+        writeFullBackup();
       }
     }
   }
 
-  /** The next segment repeats the entries of a batch that is still being written. */
+  /** The next segment repeats the log entries of a batch that is still being written. */
   private void closeBadlyPlacedSegment() {
     BackupExtent current = segment;
     if (current == null || isGatewayLate()) {
       return;
     }
-    if (isWritingBatch && context.nanoTime() - batchNanos > HedgeDelay.MAX_NANOS) {
+    if (isWritingBatch && context.nanoTime() - batchNanos > LatencyThreshold.MAX_NANOS) {
       current.markStalled(batchNanos);
     }
     if (current.getAgeNanos() > MIN_SEGMENT_LIFETIME_NANOS && current.hasBetterPlacement()) {
@@ -251,7 +252,7 @@ public final class BackupWriter implements DirectoryBackup {
     return !nodes.isWritable()
         || durablePosition < recoverablePosition
         || (segment != null && segment.hasFailed())
-        || (isWritingBatch && context.nanoTime() - batchNanos > hedgeDelay.getNanos());
+        || (isWritingBatch && context.nanoTime() - batchNanos > lateThreshold.getNanos());
   }
 
   private boolean isProviderLate(int provider) {
@@ -259,12 +260,13 @@ public final class BackupWriter implements DirectoryBackup {
         || nodes.getUnreachableProviders().contains(provider);
   }
 
-  private boolean isHedgeDue() {
+  private boolean isFallbackBatchDue() {
     if (!isSegmentLate() || isInterrupted() || isGatewayLate()) {
       return false;
     }
     // No write is proposed while a provider is silent, so the pads are kept for its return.
-    // Earlier entries are hedged whatever they hold, or a hedge would show that a write waits.
+    // Earlier log entries are written whatever they hold, or a fallback batch would show that a
+    // write waits.
     return recoverablePosition < contactPosition || !waiters.isEmpty();
   }
 
@@ -273,9 +275,9 @@ public final class BackupWriter implements DirectoryBackup {
         .anyMatch(node -> context.nanoTime() - node.getLastReplyNanos() < COMMIT_MARGIN_NANOS);
   }
 
-  private List<byte[]> getEntriesAfter(long position) {
+  private List<byte[]> getLogEntriesAfter(long position) {
     long lastPosition = position < boundaryPosition ? boundaryPosition : tail.getPosition();
-    return tail.getEntries(position, lastPosition, TARGET_BATCH_BYTES);
+    return tail.getLogEntries(position, lastPosition, TARGET_BATCH_BYTES);
   }
 
   /** Returns what to call with the last position of a batch that leaves now, once it is durable. */
@@ -295,11 +297,11 @@ public final class BackupWriter implements DirectoryBackup {
       return;
     }
     BackupExtent extent = findOrOpenSegment();
-    List<byte[]> entries = getEntriesAfter(durablePosition);
-    long batchPosition = durablePosition + entries.size();
+    List<byte[]> logEntries = getLogEntriesAfter(durablePosition);
+    long batchPosition = durablePosition + logEntries.size();
     boolean isWholeTail = batchPosition == tail.getPosition();
-    byte[] batch = BackupFormat.encodeLogBatch(entries);
-    hedger.recordBatchSize(batch.length);
+    byte[] batch = BackupFormat.encodeLogBatch(logEntries);
+    fallbackWriter.recordBatchSize(batch.length);
     LongConsumer onDurable = createBatchCallback();
     batchNanos = context.nanoTime();
     isWritingBatch = true;
@@ -311,8 +313,8 @@ public final class BackupWriter implements DirectoryBackup {
           }
           isWritingBatch = false;
           if (isDurable) {
-            hedgeDelay.recordLatency(
-                Math.min(context.nanoTime() - batchNanos, hedgeDelay.getNanos()));
+            lateThreshold.recordLatency(
+                Math.min(context.nanoTime() - batchNanos, lateThreshold.getNanos()));
             onDurable.accept(batchPosition);
             advanceDurablePosition(batchPosition);
             if (!isWholeTail && nodes.isWritable()) {
@@ -340,12 +342,12 @@ public final class BackupWriter implements DirectoryBackup {
     durablePosition = Math.max(durablePosition, position);
     if (context.nanoTime() - confirmationNanos >= CONFIRMATION_PERIOD_NANOS) {
       confirmationNanos = context.nanoTime();
-      int inheritedGeneration = checkpoint == null ? tail.getKeyGeneration() : Integer.MAX_VALUE;
+      int inheritedGeneration = fullBackup == null ? tail.getKeyGeneration() : Integer.MAX_VALUE;
       int keyGeneration =
           liveExtents.stream()
               .mapToInt(extent -> extent.keyGeneration)
               .reduce(inheritedGeneration, Math::min);
-      proposer.enqueue(new Command.ConfirmBackup(durablePosition, keyGeneration));
+      proposer.enqueueCommand(new Command.ConfirmBackup(durablePosition, keyGeneration));
     }
     advanceRecoverablePosition(position);
   }
@@ -357,47 +359,47 @@ public final class BackupWriter implements DirectoryBackup {
     }
   }
 
-  private boolean isCheckpointDue() {
-    // A checkpoint lets older keys be retired, so no hedge after it may need them.
-    if (hedger.hasPadsOfOldKey()) {
+  private boolean isFullBackupDue() {
+    // A full backup lets older keys be retired, so no fallback batch after it may need them.
+    if (fallbackWriter.hasPadsOfOldKey()) {
       return false;
     }
-    if (checkpoint == null || isInterrupted()) {
+    if (fullBackup == null || isInterrupted()) {
       return true;
     }
     long pageCount = liveExtents.stream().mapToLong(BackupExtent::getDurablePageCount).sum();
-    long logPageCount = pageCount - checkpoint.getDurablePageCount();
+    long logPageCount = pageCount - fullBackup.getDurablePageCount();
     return tail.getPosition() > boundaryPosition
-        && (logPageCount > Math.max(MIN_LOG_PAGE_COUNT, 2L * checkpoint.getDurablePageCount())
-            || checkpoint.isExpired()
-            || checkpoint.hasOldKey()
+        && (logPageCount > Math.max(MIN_LOG_PAGE_COUNT, 2L * fullBackup.getDurablePageCount())
+            || fullBackup.isExpired()
+            || fullBackup.hasOldKey()
             || liveExtents.stream().anyMatch(BackupExtent::needsRewrite));
   }
 
-  private void writeCheckpoint() {
-    context.addCount(ShardMetrics.Counter.BACKUP_CHECKPOINTS, 1);
+  private void writeFullBackup() {
+    context.addCount(ShardMetrics.Counter.FULL_BACKUPS, 1);
     boundaryPosition = tail.getPosition();
-    var extent = new BackupExtent(backup, boundaryPosition, Kind.CHECKPOINT);
-    pacer.onCheckpointStarted(extent.name, context.nanoTime());
-    BackupCheckpoint.start(
+    var extent = new BackupExtent(backup, boundaryPosition, Kind.FULL_BACKUP);
+    pacer.onFullBackupStarted(extent.name, context.nanoTime());
+    FullBackupWriter.writeSnapshot(
         backup,
         extent,
         pacer,
         isDurable -> {
           long now = context.nanoTime();
           if (!isDurable) {
-            pacer.onCheckpointFailed(now);
+            pacer.onFullBackupFailed(now);
             return;
           }
-          pacer.onCheckpointCompleted(extent.name, now);
-          checkpoint = extent;
+          pacer.onFullBackupCompleted(extent.name, now);
+          fullBackup = extent;
 
           liveExtents.removeIf(live -> live.name.position() <= extent.name.position());
           liveExtents.add(extent);
           confirmationNanos = now;
           advanceDurablePosition(extent.name.position());
-          // Garbage is deleted only once a segment follows the checkpoint, so one is written now.
-          proposer.enqueue(
+          // Garbage is deleted only once a segment follows the full backup, so one is written now.
+          proposer.enqueueCommand(
               new Command.ConfirmBackup(durablePosition, extent.keyGeneration),
               _ -> awaitBackup(() -> {}));
         });
@@ -407,10 +409,10 @@ public final class BackupWriter implements DirectoryBackup {
     pacer.onNodeListed(listing);
     inheritedBackup.onNodeListed(node, listing);
     streamNeededExtents().forEach(extent -> extent.checkListing(node, listing));
-    BackupExtent current = checkpoint;
+    BackupExtent current = fullBackup;
     if (current == null
         || liveExtents.stream()
-            .noneMatch(live -> !live.name.isCheckpoint() && live.getDurablePageCount() > 0)) {
+            .noneMatch(live -> !live.name.isFullBackup() && live.getDurablePageCount() > 0)) {
       return;
     }
     List<Label> garbage =
@@ -424,7 +426,8 @@ public final class BackupWriter implements DirectoryBackup {
     if (!garbage.isEmpty()) {
       // The barrier shows that no later leader wrote any of them; its first segment may start
       // early.
-      context.barrier.await(() -> nodes.send(node, new Request.Delete(garbage), _ -> {}));
+      context.barrier.addWaiter(
+          () -> nodes.sendRequest(node, new Request.Delete(garbage), _ -> {}));
     }
   }
 }

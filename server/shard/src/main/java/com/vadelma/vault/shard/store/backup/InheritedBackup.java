@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Counts, from listings, the copies of the log segments and checkpoints that earlier leaders wrote.
- * A recovery needs them until this leader's first checkpoint. Garbage that was partly deleted also
- * counts as lacking a copy.
+ * Counts, from listings, the copies of the log segments and full backups that earlier leaders
+ * wrote. A recovery needs them until this leader's first full backup. Garbage that was partly
+ * deleted also counts as lacking a copy.
  */
 final class InheritedBackup {
   private final long lastPosition;
@@ -43,7 +43,7 @@ final class InheritedBackup {
       return false;
     }
     BackupName name = BackupName.fromItemId(id);
-    return name.position() <= lastPosition && (name.isCheckpoint() || name.kind() == Kind.SEGMENT);
+    return name.position() <= lastPosition && (name.isFullBackup() || name.kind() == Kind.SEGMENT);
   }
 
   /** Returns the number of extents that lack a copy at some provider. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Shares of failed rounds can hide a gap from the committed count, but not from a peer's
  * listing. They may also have too few pieces to be rebuilt, so listings need not converge. A copy
- * that differs from a peer's is therefore refilled once and then checked label by label.
+ * that differs from a peer's is therefore recopied once and then checked label by label.
  */
 public final class CopyChecker {
   private final LeaderContext context;
@@ -91,14 +91,14 @@ public final class CopyChecker {
           || !node.isReachable()
           || !node.isVerified()
           || node.getMember().draining()
-          || needsRefill(extent, node)) {
+          || needsRecopy(extent, node)) {
         return true;
       }
     }
     return false;
   }
 
-  boolean needsRefill(Extent extent, StorageNode node) {
+  boolean needsRecopy(Extent extent, StorageNode node) {
     long number = extent.getNumber();
     if (inventory.isIncomplete(number, node.getId())) {
       return true;
@@ -121,7 +121,7 @@ public final class CopyChecker {
   /** Tells {@code callback} whether {@code node} lists every committed share of {@code extent}. */
   void checkCopy(Extent extent, StorageNode node, BooleanConsumer callback) {
     int provider = node.getProvider();
-    nodes.send(
+    nodes.sendRequest(
         node,
         new Request.ListLabels(keys.computeExtentLabel(provider, extent)),
         response ->

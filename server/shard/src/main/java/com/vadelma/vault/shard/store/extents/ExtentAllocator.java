@@ -33,7 +33,7 @@ public final class ExtentAllocator {
   private static final int READY_EXTENTS = 3;
 
   /** Space is freed an extent at a time, so an extent is this fraction of the stored pages. */
-  private static final int EXTENTS_PER_STORE = 32;
+  private static final int EXTENTS_PER_SHARD = 32;
 
   private static final int MIN_CAPACITY = 2 * RoundSizes.BULK_FLOOR_PAGES;
 
@@ -98,7 +98,7 @@ public final class ExtentAllocator {
 
     private void closeIfFinished() {
       if (abandoned && roundsInFlight == 0) {
-        proposer.enqueue(
+        proposer.enqueueCommand(
             new Command.AdvanceExtent(extent.getNumber(), Extent.State.CLOSED),
             _ -> extentsInUse.remove(extent.getNumber()));
       }
@@ -150,7 +150,7 @@ public final class ExtentAllocator {
       int minCapacity =
           Math.clamp(context.settings.minPadPoolSize() / 4, MIN_CAPACITY, Slots.MAX_EXTENT_SLOTS);
       int capacity =
-          Math.clamp(allowedPages / EXTENTS_PER_STORE, minCapacity, Slots.MAX_EXTENT_SLOTS);
+          Math.clamp(allowedPages / EXTENTS_PER_SHARD, minCapacity, Slots.MAX_EXTENT_SLOTS);
       openExtent(capacity - capacity % RoundSizes.GROUP_PAGES, replicas);
     }
   }
@@ -162,7 +162,7 @@ public final class ExtentAllocator {
     int generation = keyring.getCurrentGeneration();
     byte[] wrappedSeed = PadGenerator.generate(secureRandom).wrapSeed(keyring, generation);
     uncommittedCount++;
-    proposer.enqueue(
+    proposer.enqueueCommand(
         new Command.OpenExtent(number, generation, capacity, wrappedSeed, replicas),
         _ -> {
           uncommittedCount--;
@@ -197,7 +197,7 @@ public final class ExtentAllocator {
         context.addCount(ShardMetrics.Counter.STALLED_EXTENTS, 1);
         ready.remove(open);
         abandonExtent(open);
-        proposer.requireEntry();
+        proposer.requireLogEntry();
       }
     }
   }

@@ -46,7 +46,7 @@ public final class ExtentDeleter {
       var delete = new Request.Delete(List.of(keys.computeExtentLabel(provider, extent)));
       nodes
           .findNodes(extent.getReplicas(provider))
-          .forEach(node -> nodes.send(node, delete, _ -> {}));
+          .forEach(node -> nodes.sendRequest(node, delete, _ -> {}));
     }
   }
 }

@@ -181,7 +181,7 @@ public final class Inventory {
   public void markDegraded(Extent extent, int provider) {
     long number = extent.getNumber();
     if (extent.getWrappedSeed() != null && degradedParts.add(new ExtentPart(number, provider))) {
-      proposer.enqueue(new Command.DropPads(number, provider));
+      proposer.enqueueCommand(new Command.DropPads(number, provider));
       degradationListener.run();
     }
   }
@@ -295,7 +295,7 @@ public final class Inventory {
         closedExtents.add(extent.getNumber());
       }
     }
-    nodes.send(
+    nodes.sendRequest(
         node,
         new Request.ListExtents(keys.getOwner(node.getProvider())),
         response -> {

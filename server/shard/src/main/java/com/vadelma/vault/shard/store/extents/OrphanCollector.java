@@ -43,7 +43,8 @@ public final class OrphanCollector {
             .toList();
     if (!orphans.isEmpty()) {
       // The barrier keeps a deposed leader from acting on replica sets that have changed since.
-      context.barrier.await(() -> backup.awaitBackup(() -> deleteRemainingOrphans(node, orphans)));
+      context.barrier.addWaiter(
+          () -> backup.awaitBackup(() -> deleteRemainingOrphans(node, orphans)));
     }
   }
 
@@ -55,7 +56,7 @@ public final class OrphanCollector {
             .map(id -> keys.computeExtentLabel(node.getProvider(), id))
             .toList();
     if (!labels.isEmpty()) {
-      nodes.send(node, new Request.Delete(labels), _ -> {});
+      nodes.sendRequest(node, new Request.Delete(labels), _ -> {});
     }
   }
 

@@ -68,7 +68,7 @@ public class PadPool {
     targetSize = (int) Math.max(getMinSize(), allowedPages * context.settings.padPoolFraction());
   }
 
-  /** Returns the size below which the pool is refilled even without traffic. */
+  /** Returns the size below which the pool is replenished even without traffic. */
   public int getMinSize() {
     return Math.max(RoundSizes.BULK_FLOOR_PAGES * 2, context.settings.minPadPoolSize());
   }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Brings each extent back to a full set of copies. Nodes copy shares from their peers; the leader
  * only says which, so repair cannot bring back an extent that the directory has released.
  *
- * <p>A replica in which {@link CopyChecker} finds a gap is refilled. One that drains, has left or
+ * <p>A replica in which {@link CopyChecker} finds a gap is recopied. One that drains, has left or
  * stays away is replaced by a spare node of the same operator, which receives its copy before the
  * directory names it. If the sources of a share disagree, only a gateway can tell which is
  * authentic, so the sweep rewrites the extent.
@@ -123,7 +123,7 @@ public final class Repairer {
         return true;
       }
       if (node != null
-          && checker.needsRefill(extent, node)
+          && checker.needsRecopy(extent, node)
           && startCopy(new Task(extent, node), null)) {
         return true;
       }
@@ -132,9 +132,9 @@ public final class Repairer {
   }
 
   private boolean shouldReplace(StorageNode node) {
-    long awayNanos = node.isReachable() ? 0 : context.nanoTime() - node.getLastReplyNanos();
+    long silentNanos = node.isReachable() ? 0 : context.nanoTime() - node.getLastReplyNanos();
     return node.getMember().draining()
-        || awayNanos > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds());
+        || silentNanos > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds());
   }
 
   private boolean startReplacement(Extent extent, int provider, int replacedIndex) {
@@ -186,7 +186,7 @@ public final class Repairer {
             sources,
             nodes.getCode().getDataPieceCount(),
             nodes.getCode().getRepairRow(target.getId()));
-    nodes.send(
+    nodes.sendRequest(
         target,
         repair,
         REPAIR_TIMEOUT_NANOS,
@@ -216,7 +216,7 @@ public final class Repairer {
           isComplete -> {
             if (isComplete && replacement != null) {
               // The task lasts until the new set is applied, so that none is derived from the old.
-              proposer.enqueue(replacement, _ -> endTask(task));
+              proposer.enqueueCommand(replacement, _ -> endTask(task));
             } else {
               endTask(task);
             }
@@ -247,7 +247,7 @@ public final class Repairer {
 
   /** The barrier keeps a deposed leader from starting further repairs. */
   private void endTask(Task task) {
-    context.barrier.await(
+    context.barrier.addWaiter(
         () -> {
           running.remove(task);
           attempted.add(task);

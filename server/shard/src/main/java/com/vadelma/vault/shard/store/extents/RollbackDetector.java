@@ -97,7 +97,7 @@ final class RollbackDetector {
 
   private void requestProof(StorageNode node, ItemId id) {
     int provider = node.getProvider();
-    nodes.send(
+    nodes.sendRequest(
         node,
         new Request.ListLabels(keys.computeExtentLabel(provider, id)),
         response -> {
@@ -111,7 +111,7 @@ final class RollbackDetector {
 
   private void onExtentProven(StorageNode node) {
     foundUnknownExtent = true;
-    context.barrier.awaitCommit(
+    context.barrier.addCommitWaiter(
         () -> {
           recoveryRequired = true;
           LOG.error(

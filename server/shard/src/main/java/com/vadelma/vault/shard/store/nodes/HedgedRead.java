@@ -86,7 +86,7 @@ public final class HedgedRead {
     unansweredCount = shares.size();
   }
 
-  public void start(Comparator<Label> labelOrder, long hedgeDelayNanos) {
+  public void sendRequests(Comparator<Label> labelOrder, long hedgeDelayNanos) {
     shares.sort(Comparator.comparing(share -> share.label, labelOrder));
     int pieceCount = nodes.getCode().getDataPieceCount();
     // A get to silent nodes would hold its page's room in the relocation pool until it times out.
@@ -138,7 +138,8 @@ public final class HedgedRead {
 
   private void sendBatch(StorageNode node, List<ShareRead> batch) {
     List<Label> labels = batch.stream().map(share -> share.label).toList();
-    nodes.send(node, new Request.Get(labels), response -> handleResponse(node, batch, response));
+    nodes.sendRequest(
+        node, new Request.Get(labels), response -> handleResponse(node, batch, response));
   }
 
   private void handleResponse(StorageNode node, List<ShareRead> batch, Response response) {

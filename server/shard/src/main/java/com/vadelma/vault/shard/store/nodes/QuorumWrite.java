@@ -41,7 +41,7 @@ public final class QuorumWrite {
    * @param onComplete called once, with whether the shares are durable
    * @param onNodeFailed called for each node that may lack the shares, even after completion
    */
-  public static QuorumWrite send(
+  public static QuorumWrite sendPut(
       StorageNodes nodes,
       int[] replicaIds,
       Request.Put put,

@@ -184,7 +184,7 @@ public final class StorageNodes implements ProviderHealth {
       StorageNode node = findNode(replicaIds[row]);
       if (node != null) {
         byte[] pieces = code.encodePieces(put.shares(), put.labels().size(), row);
-        send(
+        sendRequest(
             node,
             new Request.Put(put.owner(), put.extent(), put.labels(), pieces),
             response -> callback.accept(node, response));
@@ -192,11 +192,11 @@ public final class StorageNodes implements ProviderHealth {
     }
   }
 
-  public void send(StorageNode node, Request request, Consumer<Response> callback) {
-    send(node, request, REQUEST_TIMEOUT_NANOS, callback);
+  public void sendRequest(StorageNode node, Request request, Consumer<Response> callback) {
+    sendRequest(node, request, REQUEST_TIMEOUT_NANOS, callback);
   }
 
-  public void send(
+  public void sendRequest(
       StorageNode node, Request request, long timeoutNanos, Consumer<Response> callback) {
     long ticket = context.barrier.getLastTicket();
     long sentNanos = context.nanoTime();
@@ -274,7 +274,7 @@ public final class StorageNodes implements ProviderHealth {
       providerNodes.stream()
           .sorted(Comparator.comparingInt(StorageNode::getReadPenalty))
           .limit(BARRIER_PROBE_NODES)
-          .forEach(node -> send(node, new Request.Probe(), _ -> {}));
+          .forEach(node -> sendRequest(node, new Request.Probe(), _ -> {}));
     }
   }
 
@@ -303,7 +303,7 @@ public final class StorageNodes implements ProviderHealth {
     node.probing = true;
     node.lastProbeNanos = context.nanoTime();
     boolean checksWriteQueue = node.hasHungWrites && node.reachable;
-    send(
+    sendRequest(
         node,
         checksWriteQueue ? WRITE_QUEUE_PROBE : new Request.Probe(),
         response -> {

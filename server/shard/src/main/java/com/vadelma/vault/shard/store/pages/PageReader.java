@@ -8,8 +8,8 @@ import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.api.ShardMetrics;
-import com.vadelma.vault.shard.core.HedgeDelay;
 import com.vadelma.vault.shard.core.Invariants;
+import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.extents.Inventory;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
@@ -46,8 +46,8 @@ public final class PageReader {
   private final ShardKeys keys;
   private final Inventory inventory;
   private final Comparator<Label> labelOrder;
-  private final List<HedgeDelay> hedgeDelays =
-      Stream.generate(HedgeDelay::new).limit(Membership.PROVIDER_COUNT).toList();
+  private final List<LatencyThreshold> hedgeDelays =
+      Stream.generate(LatencyThreshold::new).limit(Membership.PROVIDER_COUNT).toList();
 
   /** The reads with a share that is deferred or in flight. */
   private final Long2ObjectMap<PageRead> activeReads = new Long2ObjectOpenHashMap<>();
@@ -135,7 +135,7 @@ public final class PageReader {
         shares.add(read.requestShare(provider));
       }
     }
-    sendShareReads(provider, shares, HedgeDelay.MAX_NANOS);
+    sendShareReads(provider, shares, LatencyThreshold.MAX_NANOS);
   }
 
   private PageRead resumeRead(long slot, Listener listener) {
@@ -156,7 +156,7 @@ public final class PageReader {
         };
 
     new HedgedRead(context, nodes, shares, recordLatency)
-        .start(labelOrder, Math.max(minHedgeNanos, hedgeDelays.get(provider).getNanos()));
+        .sendRequests(labelOrder, Math.max(minHedgeNanos, hedgeDelays.get(provider).getNanos()));
   }
 
   private final class PageRead {

@@ -184,8 +184,8 @@ public final class PageStore {
     return padPool.getAvailablePages() > 0 && !backup.isInterrupted();
   }
 
-  public void onLogEntryApplied(LogEntry entry) {
-    backup.onEntryApplied(entry);
+  public void onLogEntryApplied(LogEntry logEntry) {
+    backup.onLogEntryApplied(logEntry);
   }
 
   public void refreshMembership() {

@@ -58,7 +58,7 @@ public final class PageWriter {
    * Returns the extent for a round of at least {@code minSlots}, or null if the round must wait for
    * an extent, a deletion or the window.
    */
-  public @Nullable OpenExtent findTarget(int minSlots) {
+  public @Nullable OpenExtent findTargetExtent(int minSlots) {
     OpenExtent target = allocator.findExtent(minSlots);
     boolean isAdmitted =
         target != null

@@ -5,8 +5,8 @@ import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.core.DirectoryBackup;
-import com.vadelma.vault.shard.core.HedgeDelay;
 import com.vadelma.vault.shard.core.Invariants;
+import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator;
@@ -44,7 +44,7 @@ final class RoundCommitter {
   private final Inventory inventory;
   private final PadPool padPool;
   private final Proposer proposer;
-  private final HedgeDelay lateDelay = new HedgeDelay();
+  private final LatencyThreshold lateThreshold = new LatencyThreshold();
 
   /** The rounds that have not been late, oldest first. */
   private final ArrayDeque<PendingRound> recentRounds = new ArrayDeque<>();
@@ -105,11 +105,11 @@ final class RoundCommitter {
    */
   void proposePagesOfLateRounds(DirectoryBackup backup) {
     while (!recentRounds.isEmpty()
-        && recentRounds.element().isFinishedOrOlderThan(lateDelay.getNanos())) {
+        && recentRounds.element().isFinishedOrOlderThan(lateThreshold.getNanos())) {
       PendingRound round = recentRounds.remove();
       if (!round.finished) {
         lateRounds.add(round);
-        context.barrier.await(
+        context.barrier.addWaiter(
             () -> {
               if (backup.canAnswerNewStore()
                   && round.streamLateProviders().noneMatch(nodes::hasSpareNode)) {
@@ -125,7 +125,7 @@ final class RoundCommitter {
     while (!lateRounds.isEmpty()
         && lateRounds
             .element()
-            .isFinishedOrOlderThan(STALL_DELAY_MULTIPLE * lateDelay.getNanos())) {
+            .isFinishedOrOlderThan(STALL_DELAY_MULTIPLE * lateThreshold.getNanos())) {
       PendingRound round = lateRounds.remove();
       int[] lateProviders = round.streamLateProviders().toArray();
       // If most providers are late, the gateway or its link is the cause.
@@ -135,7 +135,7 @@ final class RoundCommitter {
       round.writes.forEach(write -> write.markStalled(context, round.startNanos));
       allocator.abandonStalledExtents();
       if (Arrays.stream(lateProviders).noneMatch(allocator::isNextExtentStalled)) {
-        round.releaseEntries();
+        round.failUnsettledPages();
       }
     }
   }
@@ -183,7 +183,7 @@ final class RoundCommitter {
     }
 
     /** If the round still becomes durable, these pages are committed without live entries. */
-    private void releaseEntries() {
+    private void failUnsettledPages() {
       requestRepeat();
       for (int index = 0; index < slots.size(); index++) {
         OutgoingPage page = findUnsettledPage(index);
@@ -204,7 +204,7 @@ final class RoundCommitter {
       long latencyNanos = context.nanoTime() - startNanos;
       context.metrics.recordProviderLatency(provider, true, latencyNanos);
       // The many rounds of one stall must not hide the next stall.
-      lateDelay.recordLatency(Math.min(latencyNanos, lateDelay.getNanos()));
+      lateThreshold.recordLatency(Math.min(latencyNanos, lateThreshold.getNanos()));
       Invariants.checkAtMost(
           "the answered puts", 1, "the pending puts of their provider", pendingPutCounts[provider]);
       pendingPutCounts[provider]--;
@@ -224,8 +224,8 @@ final class RoundCommitter {
             && !hasUnusablePad(sent)) {
           settledPages.set(index);
           context.addCount(Counter.EARLY_PAGES, 1);
-          proposer.requireEntry();
-          proposer.enqueue(new Command.AddPage(sent.slot(), shareSlots));
+          proposer.requireLogEntry();
+          proposer.enqueueCommand(new Command.AddPage(sent.slot(), shareSlots));
           page.onDurable(sent.slot());
         }
       }
@@ -273,8 +273,8 @@ final class RoundCommitter {
     }
 
     private void proposeSlot(SentSlot sent) {
-      proposer.requireEntry();
-      proposer.enqueue(
+      proposer.requireLogEntry();
+      proposer.enqueueCommand(
           new Command.AddSlot(sent.slot(), sent.shareSlots()),
           _ -> {
             slotsInFlight--;

@@ -188,7 +188,7 @@ final class ShareWriter {
       int provider = batch.provider();
 
       round.addWrite(
-          QuorumWrite.send(
+          QuorumWrite.sendPut(
               nodes,
               extent.getReplicas(provider),
               new Request.Put(

@@ -18,14 +18,14 @@ import java.util.List;
  */
 final class SpaceBudget {
   /** A store smaller than this many pad pools would fence its pads before they are used. */
-  private static final int MIN_PAD_POOLS_PER_STORE = 4;
+  private static final int MIN_PAD_POOLS_PER_SHARD = 4;
 
   /** Stores are refused if this factor does not fit, since packing may need 1.7. */
   private static final double MIN_SPACE_FACTOR = 1.75;
 
   /**
-   * The floor while stores are refused. Dead bytes at the nodes may still grow by more than their
-   * reserve, and a sweep that never reaches its target is better than a full disk.
+   * The least space factor while stores are refused. Dead bytes at the nodes may still grow by more
+   * than their reserve, and a sweep that never reaches its target is better than a full disk.
    */
   private static final double EMERGENCY_SPACE_FACTOR = 1.25;
 
@@ -55,15 +55,15 @@ final class SpaceBudget {
         Math.min(
             context.settings.spaceFactor() * context.estimateLivePages(),
             TARGET_UTILIZATION * diskSlotLimit);
-    double floorSlots =
+    double emergencySlots =
         Math.min(getMinSlots(), EMERGENCY_SPACE_FACTOR * context.estimateLivePages());
     double slots =
         isSpaceLow()
-            ? Math.clamp(targetSlots, floorSlots, getMinSlots())
+            ? Math.clamp(targetSlots, emergencySlots, getMinSlots())
             : Math.max(getMinSlots(), targetSlots);
     return Math.max(
         Math.min(lowSpaceSlotLimit, (long) slots),
-        (long) MIN_PAD_POOLS_PER_STORE * context.settings.minPadPoolSize());
+        (long) MIN_PAD_POOLS_PER_SHARD * context.settings.minPadPoolSize());
   }
 
   /**
@@ -74,7 +74,7 @@ final class SpaceBudget {
     // Entries also wait in the relocation pool, and space is freed an extent at a time.
     double expectedSlotsBehind =
         maxPadDelaySlots
-            + (double) context.computeMinRelocationPoolSize()
+            + (double) context.computeRelocationPoolSize()
             + (double) storedSlots / Math.max(1, context.pages.getExtents().size());
     double slotsBehind = Math.max(expectedSlotsBehind, (double) (storedSlots - slotsAhead));
     double storedPerAllowedSlot = 1 + slotsBehind / allowedSlots;

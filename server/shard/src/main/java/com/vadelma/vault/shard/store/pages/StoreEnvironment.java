@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * What the code that talks to providers takes from outside. It holds no record and no cache.
  *
  * @param secureRandom the source of pad seeds
- * @param backgroundExecutor serializes the snapshots of the backup
+ * @param backgroundExecutor serializes the directory for full backups
  */
 public record StoreEnvironment(
     int shardCount,

@@ -32,7 +32,7 @@ import java.util.stream.LongStream;
  * stop even if packing cannot reach the budget.
  */
 public final class Sweeper {
-  private static final int MAX_FENCES_PER_ENTRY = 8;
+  private static final int MAX_FENCES_PER_LOG_ENTRY = 8;
 
   private static final long NO_EXTENT = -1;
   private static final long COLD_CACHE_NANOS = TimeUnit.MINUTES.toNanos(2);
@@ -73,7 +73,7 @@ public final class Sweeper {
 
   private long lastUrgentExtent = NO_EXTENT;
   private long urgentPageCount;
-  private long pagesAheadCeiling = Long.MAX_VALUE;
+  private long pagesAheadLimit = Long.MAX_VALUE;
 
   /** The count of committed slots at which an idle shard stops freeing space. */
   private long idleSlotLimit = Long.MAX_VALUE;
@@ -156,11 +156,11 @@ public final class Sweeper {
    * there, as after many deletes, may stay but not grow, so working it off takes little from
    * clients.
    */
-  public long updateBacklogCeiling(long slackPages) {
+  public long updateBacklogLimit(long slackPages) {
     long allowedPages = getAllowedPages();
-    pagesAheadCeiling =
-        Math.max(allowedPages + slackPages, Math.min(pagesAheadCeiling, getSlotsAhead()));
-    return pagesAheadCeiling - allowedPages;
+    pagesAheadLimit =
+        Math.max(allowedPages + slackPages, Math.min(pagesAheadLimit, getSlotsAhead()));
+    return pagesAheadLimit - allowedPages;
   }
 
   long getLastUrgentExtent() {
@@ -246,7 +246,7 @@ public final class Sweeper {
       uncommittedFences++;
       long number = extent.getNumber();
       padPool.onFenceProposed(extent);
-      proposer.enqueue(
+      proposer.enqueueCommand(
           new Command.AdvanceExtent(number, State.FENCED),
           _ -> {
             uncommittedFences--;
@@ -254,7 +254,7 @@ public final class Sweeper {
           });
       remainingPages -= extent.getWrittenSlotCount();
       extent =
-          remainingPages > 0 && uncommittedFences < MAX_FENCES_PER_ENTRY
+          remainingPages > 0 && uncommittedFences < MAX_FENCES_PER_LOG_ENTRY
               ? context.pages.findExtent(extent.getNumber() + 1)
               : null;
     }
@@ -276,7 +276,7 @@ public final class Sweeper {
       }
       if (!extent.isReferenced()) {
         uncommittedReleases++;
-        proposer.enqueue(
+        proposer.enqueueCommand(
             new Command.AdvanceExtent(extent.getNumber(), State.RELEASED),
             result -> finishRelease(extent, result));
       }

@@ -50,7 +50,7 @@ public class UnreadPages {
           "page " + slot + " is retired or absent, but a page to retire must be unread");
     }
     retiring.add(slot);
-    proposer.enqueueForNextEntry(new Command.RetirePage(slot), _ -> retiring.remove(slot));
+    proposer.enqueueForNextLogEntry(new Command.RetirePage(slot), _ -> retiring.remove(slot));
   }
 
   /** Returns a random unread page that is not in {@code excluded}, or {@link Slots#NONE}. */

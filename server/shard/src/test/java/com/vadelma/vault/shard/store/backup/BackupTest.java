@@ -117,7 +117,7 @@ class BackupTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
-  void deletesAreHedgedWhilePadsLastAndThenRefused(int provider) throws Exception {
+  void deletesUseFallbackBatchesWhilePadsLastAndAreThenRefused(int provider) throws Exception {
     ShardFixture shard = createLoadedShard();
     shard.hangingProvider = provider;
     var outcomes = new ArrayList<Outcome>();
@@ -139,7 +139,7 @@ class BackupTest {
   }
 
   @Test
-  void lostHedgeBeforeAnotherIsReported() throws Exception {
+  void lostFallbackBatchBeforeAnotherIsReported() throws Exception {
     ShardFixture shard = createLoadedShard();
     shard.hangingProvider = 0;
     for (int id = 0; id < 10; id++) {
@@ -151,16 +151,17 @@ class BackupTest {
     for (StorageMember node : shard.members.subList(3, 6)) {
       shard
           .listBackups(node)
-          .forEach((name, shares) -> shares.keySet().removeIf(_ -> name.kind() == Kind.HEDGE));
+          .forEach(
+              (name, shares) -> shares.keySet().removeIf(_ -> name.kind() == Kind.FALLBACK_BATCH));
     }
     assertThat(shard.restoreShard().damage()).singleElement().asString().contains("unreadable");
   }
 
   @Test
-  void newLeaderAcknowledgesDeletesBeforeItsCheckpointExists() throws Exception {
+  void newLeaderAcknowledgesDeletesBeforeItsFullBackupExists() throws Exception {
     ShardFixture shard = createLoadedShard();
     shard.storeRecord(RECORD_COUNT, "not backed up by the old leader");
-    shard.isWriteDropped = BackupName::isCheckpoint;
+    shard.isWriteDropped = BackupName::isFullBackup;
     shard.startReplica(shard.replica.captureCheckpoint());
 
     assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
@@ -192,7 +193,8 @@ class BackupTest {
     assertThat(shard.listBackups(node).keySet())
         .doesNotContainAnyElementsOf(old)
         .extracting(BackupName::kind)
-        .containsExactlyInAnyOrder(Kind.CHECKPOINT, Kind.SEGMENT, Kind.HEDGE_PADS, Kind.HEDGE_PADS);
+        .containsExactlyInAnyOrder(
+            Kind.FULL_BACKUP, Kind.SEGMENT, Kind.FALLBACK_PADS, Kind.FALLBACK_PADS);
     assertAllRecordsRecover(shard);
   }
 
@@ -292,7 +294,7 @@ class BackupTest {
         node ->
             shard
                 .listBackups(node)
-                .forEach((name, shares) -> shares.keySet().removeIf(_ -> !name.isCheckpoint())));
+                .forEach((name, shares) -> shares.keySet().removeIf(_ -> !name.isFullBackup())));
     assertThat(shard.restoreShard().damage()).singleElement().asString().contains("but continues");
 
     provider.forEach(node -> shard.listBackups(node).values().forEach(Map::clear));
@@ -319,16 +321,16 @@ class BackupTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void statusCountsALostBackupCopyUntilTheNextCheckpoint(boolean replacesLeader) throws Exception {
+  void statusCountsALostBackupCopyUntilTheNextFullBackup(boolean replacesLeader) throws Exception {
     ShardFixture shard = createLoadedShard();
-    shard.isWriteDropped = BackupName::isCheckpoint;
+    shard.isWriteDropped = BackupName::isFullBackup;
     if (replacesLeader) {
       shard.startReplica(shard.replica.captureCheckpoint());
     }
     assertThat(countSettledBacklog(shard)).isZero();
 
     shard.listBackups(shard.members.getFirst()).entrySet().stream()
-        .filter(extent -> extent.getKey().isCheckpoint())
+        .filter(extent -> extent.getKey().isFullBackup())
         .forEach(extent -> extent.getValue().clear());
     assertThat(countSettledBacklog(shard)).isOne();
 

@@ -53,7 +53,7 @@ class InventoryTest {
     var unansweredPut =
         new Request.Put(
             1, keys.computeExtentLabel(0, extent), List.of(new Label(1, 1)), new byte[1]);
-    QuorumWrite.send(nodes, new int[] {node.getId()}, unansweredPut, _ -> {}, _ -> {});
+    QuorumWrite.sendPut(nodes, new int[] {node.getId()}, unansweredPut, _ -> {}, _ -> {});
     long incarnation = hasRestarted ? 2 : 1;
     forcedResponse.set(new Response.Extents(new Response.NodeState(incarnation, false), List.of()));
     inventory.listNodes();

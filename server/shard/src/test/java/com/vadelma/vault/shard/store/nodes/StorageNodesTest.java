@@ -21,7 +21,7 @@ class StorageNodesTest {
                 callback.accept(new Response.Rejected(new Response.NodeState(1, false), "full")));
     StorageNode node = nodes.getNodes(0).getFirst();
 
-    nodes.send(node, new Request.Put(1, new Label(1, 1), List.of(), new byte[0]), _ -> {});
+    nodes.sendRequest(node, new Request.Put(1, new Label(1, 1), List.of(), new byte[0]), _ -> {});
     fixture.runFor(Duration.ofMillis(100));
     assertThat(node.acceptsWrites()).isFalse();
 

@@ -39,7 +39,7 @@ class PageReaderTest implements PageReader.Listener {
       nodes.getNodes(1).stream()
           .filter(_ -> !reachable)
           .forEach(node -> fixture.stoppedNodes.add(node.getMember()));
-      nodes.getNodes(1).forEach(node -> nodes.send(node, new Request.Probe(), _ -> {}));
+      nodes.getNodes(1).forEach(node -> nodes.sendRequest(node, new Request.Probe(), _ -> {}));
       fixture.runFor(Duration.ofMillis(10));
       fixture.stoppedNodes.clear();
       assertThat(nodes.getNodes(1)).allMatch(node -> node.isReachable() == reachable);

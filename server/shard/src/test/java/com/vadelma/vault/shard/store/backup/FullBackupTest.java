@@ -14,8 +14,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Faults recur faster than a checkpoint is written at its initial rate. */
-class BackupCheckpointTest {
+/** Faults recur faster than a full backup is written at its initial rate. */
+class FullBackupTest {
   private static final int RECORD_COUNT = 30_000;
   private static final int STORES_PER_STEP = 1000;
   private static final int FAULT_COUNT = 4;
@@ -40,7 +40,7 @@ class BackupCheckpointTest {
   }
 
   @Test
-  void checkpointCompletesDespiteRepeatedChangesOfLeader() throws IOException {
+  void fullBackupCompletesDespiteRepeatedChangesOfLeader() throws IOException {
     for (int count = 0; count < FAULT_COUNT; count++) {
       shard.startReplica(shard.replica.captureCheckpoint());
       shard.runFor(FAULT_INTERVAL);
@@ -50,12 +50,12 @@ class BackupCheckpointTest {
   }
 
   @Test
-  void checkpointCompletesDespiteRepeatedWriteFailures() throws IOException {
+  void fullBackupCompletesDespiteRepeatedWriteFailures() throws IOException {
     shard.startReplica(shard.replica.captureCheckpoint());
     for (int count = 0; count < FAULT_COUNT; count++) {
       shard.isWriteDropped = _ -> false;
       shard.runFor(FAULT_INTERVAL);
-      shard.isWriteDropped = BackupName::isCheckpoint;
+      shard.isWriteDropped = BackupName::isFullBackup;
       shard.runFor(Duration.ofMillis(50));
     }
 

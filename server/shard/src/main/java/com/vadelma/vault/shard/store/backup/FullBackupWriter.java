@@ -16,22 +16,22 @@ import java.util.concurrent.TimeUnit;
 /**
  * Copies one snapshot of the directory to the providers. Each byte goes to 12 nodes over the link
  * that rounds use, so it sends under 1 MB/s, unless the backup cannot continue without it or {@link
- * CheckpointPacer} raises the rate.
+ * FullBackupPacer} raises the rate.
  */
-final class BackupCheckpoint {
+final class FullBackupWriter {
   private static final int TARGET_BATCH_BYTES = 32 << 10;
   private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final LeaderContext context;
   private final BackupTail tail;
   private final BackupExtent extent;
-  private final CheckpointPacer pacer;
+  private final FullBackupPacer pacer;
   private final BooleanConsumer onComplete;
 
-  private BackupCheckpoint(
+  private FullBackupWriter(
       BackupContext backup,
       BackupExtent extent,
-      CheckpointPacer pacer,
+      FullBackupPacer pacer,
       BooleanConsumer onComplete) {
     context = backup.leader();
     tail = backup.tail();
@@ -41,13 +41,13 @@ final class BackupCheckpoint {
   }
 
   /** Writes the present state to {@code extent}, and tells {@code onComplete} if it is durable. */
-  static void start(
+  static void writeSnapshot(
       BackupContext backup,
       BackupExtent extent,
-      CheckpointPacer pacer,
+      FullBackupPacer pacer,
       BooleanConsumer onComplete) {
     LeaderContext context = backup.leader();
-    var checkpoint = new BackupCheckpoint(backup, extent, pacer, onComplete);
+    var writer = new FullBackupWriter(backup, extent, pacer, onComplete);
     Snapshot snapshot = backup.snapshots().get();
     int pageCapacity = BackupFormat.getPageCapacity(context.settings.pageBytes());
     backup
@@ -57,7 +57,7 @@ final class BackupCheckpoint {
               ArrayDeque<byte[]> batches =
                   serializeSnapshot(
                       snapshot, Math.ceilDiv(TARGET_BATCH_BYTES, pageCapacity) * pageCapacity);
-              context.execute(() -> checkpoint.writeNextBatch(batches));
+              context.execute(() -> writer.writeNextBatch(batches));
             });
   }
 
@@ -66,7 +66,7 @@ final class BackupCheckpoint {
         takeMergedBatch(batches),
         isDurable -> {
           if (isDurable && !batches.isEmpty()) {
-            boolean isUrgent = !tail.hasEntriesAfter(tail.getConfirmedPosition());
+            boolean isUrgent = !tail.hasLogEntriesAfter(tail.getConfirmedPosition());
             context.schedule(isUrgent ? 0 : BATCH_DELAY_NANOS, () -> writeNextBatch(batches));
           } else {
             onComplete.accept(isDurable);
@@ -74,7 +74,7 @@ final class BackupCheckpoint {
         });
   }
 
-  /** The empty batch that ends a checkpoint is never merged. */
+  /** The empty batch that ends a full backup is never merged. */
   private byte[] takeMergedBatch(ArrayDeque<byte[]> batches) {
     var merged = new ByteArrayOutputStream();
     for (int count = Math.clamp(batches.size() - 1L, 1, pacer.getRateMultiple());

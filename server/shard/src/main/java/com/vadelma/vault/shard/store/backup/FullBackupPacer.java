@@ -9,65 +9,65 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Decides how soon and at what rate a backup checkpoint may be written.
+ * Decides how soon and at what rate a full backup may be written.
  *
- * <p>A checkpoint cannot be resumed, and older backups stay until one completes. So each aborted
+ * <p>A full backup cannot be resumed, and older backups stay until one completes. So each aborted
  * one, of this leader or an earlier one, doubles the rate of the next.
  */
-final class CheckpointPacer {
-  /** Checkpoints take at most a third of the time, and are at least this far apart. */
+final class FullBackupPacer {
+  /** Full backups take at most a third of the time, and are at least this far apart. */
   private static final long MIN_REWRITE_DELAY_NANOS = SECONDS.toNanos(2);
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
   private static final int MAX_DOUBLING_COUNT = 3;
 
-  /** The last complete checkpoint and all that were started since. */
-  private final Set<BackupName> checkpoints = new HashSet<>();
+  /** The last complete full backup and all that were started since. */
+  private final Set<BackupName> fullBackups = new HashSet<>();
 
-  private boolean hasCompletedCheckpoint;
+  private boolean hasCompletedFullBackup;
   private boolean isWriting;
   private long startNanos;
   private long nextStartNanos;
 
-  CheckpointPacer(long nowNanos) {
+  FullBackupPacer(long nowNanos) {
     nextStartNanos = nowNanos;
   }
 
-  boolean canStartCheckpoint(long nowNanos) {
+  boolean canStartFullBackup(long nowNanos) {
     return !isWriting && nowNanos - nextStartNanos >= 0;
   }
 
-  /** Returns the rate of the checkpoint in progress, as a multiple of the lowest rate. */
+  /** Returns the rate of the full backup in progress, as a multiple of the lowest rate. */
   int getRateMultiple() {
-    long abortedCount = checkpoints.size() - 2L;
+    long abortedCount = fullBackups.size() - 2L;
     return 1 << Math.clamp(abortedCount, 0, MAX_DOUBLING_COUNT);
   }
 
-  /** Finds the checkpoints of earlier leaders. */
+  /** Finds the full backups of earlier leaders. */
   void onNodeListed(Inventory.Listing listing) {
-    if (!hasCompletedCheckpoint) {
+    if (!hasCompletedFullBackup) {
       listing.shareCounts().keySet().stream()
           .filter(id -> id.kind() == ItemId.KIND_BACKUP)
           .map(BackupName::fromItemId)
-          .filter(BackupName::isCheckpoint)
-          .forEach(checkpoints::add);
+          .filter(BackupName::isFullBackup)
+          .forEach(fullBackups::add);
     }
   }
 
-  void onCheckpointStarted(BackupName name, long nowNanos) {
-    checkpoints.add(name);
+  void onFullBackupStarted(BackupName name, long nowNanos) {
+    fullBackups.add(name);
     isWriting = true;
     startNanos = nowNanos;
   }
 
-  void onCheckpointFailed(long nowNanos) {
+  void onFullBackupFailed(long nowNanos) {
     isWriting = false;
     nextStartNanos = nowNanos + RETRY_DELAY_NANOS;
   }
 
-  void onCheckpointCompleted(BackupName name, long nowNanos) {
-    checkpoints.retainAll(Set.of(name));
-    hasCompletedCheckpoint = true;
+  void onFullBackupCompleted(BackupName name, long nowNanos) {
+    fullBackups.retainAll(Set.of(name));
+    hasCompletedFullBackup = true;
     isWriting = false;
     nextStartNanos = nowNanos + Math.max(MIN_REWRITE_DELAY_NANOS, 2 * (nowNanos - startNanos));
   }

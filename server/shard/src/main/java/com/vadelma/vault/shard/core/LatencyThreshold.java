@@ -3,7 +3,7 @@ package com.vadelma.vault.shard.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** Derives the delay before a hedge from the recent latency of one kind of request. */
-public final class HedgeDelay {
+public final class LatencyThreshold {
   public static final long MAX_NANOS = MILLISECONDS.toNanos(200);
   private static final long MIN_NANOS = MILLISECONDS.toNanos(6);
   private static final int LATENCY_MULTIPLE = 3;

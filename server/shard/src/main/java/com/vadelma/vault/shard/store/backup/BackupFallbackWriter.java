@@ -21,11 +21,12 @@ import java.util.stream.Stream;
  * Backs up log entries through a single provider while the log segment waits for another, so that
  * committed writes are answered even if that provider never replies.
  *
- * <p>It keeps pads durable at all four providers. Each page of a hedge takes three of them, and
- * only its closing share is sent. No pad joins two pages, even if the hedge fails. The segment
- * later writes the same entries, so a hedge is needed only until then and is never repaired.
+ * <p>It keeps pads durable at all four providers. Each page of a fallback batch takes three of
+ * them, and only its closing share is sent. No pad joins two pages, even if the fallback batch
+ * fails. The segment later writes the same log entries, so a fallback batch is needed only until
+ * then and is never repaired.
  */
-final class BackupHedger {
+final class BackupFallbackWriter {
   private static final int PROVIDERS = Membership.PROVIDER_COUNT;
   private static final int MIN_PAD_COUNT = 64;
   private static final int MAX_PAD_COUNT = 512;
@@ -52,15 +53,15 @@ final class BackupHedger {
 
     boolean isBeingWritten = true;
 
-    /** The last position of the hedges that took pads from here. */
-    long hedgedPosition;
+    /** The last position of the fallback batches that took pads from here. */
+    long lastCoveredPosition;
 
     PadExtent(BackupExtent extent) {
       this.extent = extent;
     }
   }
 
-  BackupHedger(BackupContext backup) {
+  BackupFallbackWriter(BackupContext backup) {
     this.backup = backup;
     context = backup.leader();
     nodes = backup.nodes();
@@ -75,12 +76,14 @@ final class BackupHedger {
     batchPageCount.addSample(countPages(batchBytes));
   }
 
-  /** Returns whether the pads would cover the entries in progress and a few more batches. */
+  /** Returns whether the pads would cover the log entries in progress and a few more batches. */
   boolean hasEnoughPads() {
     return countUnusedPads() >= getTargetPadCount() / 2;
   }
 
-  /** Returns whether a later hedge may take pads whose labels need an old key generation. */
+  /**
+   * Returns whether a later fallback batch may take pads whose labels need an old key generation.
+   */
   boolean hasPadsOfOldKey() {
     return padExtents.stream()
         .anyMatch(
@@ -104,7 +107,7 @@ final class BackupHedger {
         pads ->
             !pads.isBeingWritten
                 && pads.unusedSlots.isEmpty()
-                && pads.hedgedPosition <= durablePosition);
+                && pads.lastCoveredPosition <= durablePosition);
     long pendingCount = padExtents.stream().filter(pads -> pads.isBeingWritten).count();
     if (nodes.isWritable()
         && intactCount + pendingCount * BackupFormat.PAD_SLOT_IDS.size() < getTargetPadCount()) {
@@ -119,7 +122,7 @@ final class BackupHedger {
   }
 
   private void writePads() {
-    var pads = new PadExtent(new BackupExtent(backup, 0, Kind.HEDGE_PADS));
+    var pads = new PadExtent(new BackupExtent(backup, 0, Kind.FALLBACK_PADS));
     padExtents.add(pads);
     pads.extent.writePads(
         durableSlots -> {
@@ -129,30 +132,31 @@ final class BackupHedger {
   }
 
   /**
-   * Writes as many of {@code entries} as there are pads for.
+   * Writes as many of {@code logEntries} as there are pads for.
    *
-   * @param afterPosition the position before the first entry; it must be backed up
-   * @param onDurable receives the position of the last entry written, unless the hedge fails
+   * @param afterPosition the position before the first log entry; it must be backed up
+   * @param onDurable receives the position of the last log entry written, unless the fallback batch
+   *     fails
    */
-  void writeHedge(
+  void writeFallbackBatch(
       long afterPosition,
-      List<byte[]> entries,
+      List<byte[]> logEntries,
       IntPredicate isProviderLate,
       LongConsumer onDurable) {
-    byte[] batch = BackupFormat.encodeLogBatch(entries);
+    byte[] batch = BackupFormat.encodeLogBatch(logEntries);
     int pageCount = countPages(batch.length);
     if (pageCount > countUnusedPads()) {
-      if (entries.size() > 1) {
-        writeHedge(
-            afterPosition, entries.subList(0, entries.size() / 2), isProviderLate, onDurable);
+      if (logEntries.size() > 1) {
+        writeFallbackBatch(
+            afterPosition, logEntries.subList(0, logEntries.size() / 2), isProviderLate, onDurable);
       }
       return;
     }
-    long lastPosition = afterPosition + entries.size();
-    context.addCount(ShardMetrics.Counter.BACKUP_HEDGES, 1);
+    long lastPosition = afterPosition + logEntries.size();
+    context.addCount(ShardMetrics.Counter.BACKUP_FALLBACK_BATCHES, 1);
     int provider = chooseProvider(isProviderLate);
-    new BackupExtent(backup, afterPosition + 1, Kind.HEDGE)
-        .writeHedge(
+    new BackupExtent(backup, afterPosition + 1, Kind.FALLBACK_BATCH)
+        .writeFallbackBatch(
             batch,
             provider,
             takePads(pageCount, lastPosition),
@@ -164,7 +168,10 @@ final class BackupHedger {
             });
   }
 
-  /** Consecutive hedges are at different providers, so one that drops its own leaves a gap. */
+  /**
+   * Consecutive fallback batches are at different providers, so one that drops its own leaves a
+   * gap.
+   */
   private int chooseProvider(IntPredicate isProviderLate) {
     lastProvider =
         IntStream.rangeClosed(lastProvider + 1, lastProvider + PROVIDERS)
@@ -180,7 +187,7 @@ final class BackupHedger {
     for (PadExtent pads : streamUsablePads().toList()) {
       while (slots.size() < slotCount && !pads.unusedSlots.isEmpty()) {
         slots.add(pads.unusedSlots.remove());
-        pads.hedgedPosition = Math.max(pads.hedgedPosition, lastPosition);
+        pads.lastCoveredPosition = Math.max(pads.lastCoveredPosition, lastPosition);
       }
     }
     return slots;
