@@ -16,7 +16,9 @@ final class Ciphers {
     }
   }
 
-  /** Runs {@code cipher}, which must have been initialized, over all of {@code input}. */
+  /**
+ * Runs {@code cipher}, which must have been initialized, over all of {@code input}.
+ */
   static byte[] transformBytes(Cipher cipher, byte[] input) {
     try {
       return cipher.doFinal(input);

@@ -41,7 +41,9 @@ public final class DocumentCipher {
 
   private final KeyedHash hash;
 
-  /** Ciphers that differ in {@code documentName} or {@code provider} are independent. */
+  /**
+ * Derives keys that are independent for each {@code documentName} and {@code provider}.
+ */
   public DocumentCipher(Keyring keyring, String documentName, int provider) {
     hash = new KeyedHash(keyring, "document/" + documentName + "/" + provider);
   }

@@ -12,7 +12,9 @@ public final class KeyedHash {
   private final Mac mac;
   private final ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
 
-  /** Hashes of different {@code purpose} values are independent. Key rotation changes none. */
+  /**
+ * Derives the key of {@code purpose} from the index secret, so key rotation does not change it.
+ */
   public KeyedHash(Keyring keyring, String purpose) {
     try {
       mac = Mac.getInstance(ALGORITHM);

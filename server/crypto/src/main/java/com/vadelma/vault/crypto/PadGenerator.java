@@ -59,7 +59,8 @@ public final class PadGenerator {
    * input of zeros yields the pad itself.
    */
   public void applyPad(int provider, long slot, byte[] input, byte[] output, int outputOffset) {
-    // The low 32 bits count blocks, so pads below 64 GiB do not overlap.
+    // The counter block is slot, provider and a 32-bit block count, so pads under 64 GiB never
+    // overlap.
     byte[] counter = ByteBuffer.allocate(BLOCK_BYTES).putLong(slot).putInt(provider).array();
     try {
       cipher.init(Cipher.ENCRYPT_MODE, seed, new IvParameterSpec(counter));

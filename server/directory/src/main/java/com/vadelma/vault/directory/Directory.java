@@ -68,7 +68,9 @@ public final class Directory {
     writes = new WriteApplier(records, idempotentResults, this::getClockMillis);
   }
 
-  /** Freezes the state, copying only one byte per slot. */
+  /**
+ * Returns a snapshot of the present state. Taking it copies only one byte per slot.
+ */
   public Snapshot createSnapshot() {
     long[] header = {epoch, nextSequence, clockMillis};
     List<Snapshot> tables =
@@ -108,7 +110,7 @@ public final class Directory {
   }
 
   /**
-   * Applies an entry that the log appended in {@code term}.
+ * Applies {@code logEntry}, which the log appended in {@code term}.
    *
    * @return one result per command, or null if the entry is ignored because it was built in another
    *     term, belongs to an earlier epoch or follows a lost entry
@@ -141,7 +143,9 @@ public final class Directory {
     return results;
   }
 
-  /** {@code successor} is the command that ends the run of unwritten stores at {@code command}. */
+  /**
+ * Applies one command. {@code successor} is the first command from {@code command} on that is not an unwritten store, or else the last one of the log entry.
+ */
   private Result applyCommand(Command command, Command successor) {
     return switch (command) {
       case OpenExtent open -> Result.of(pages.openExtent(open, epoch, clockMillis));

@@ -3,7 +3,7 @@ package com.vadelma.vault.directory;
 import java.util.List;
 
 /**
- * One entry of a shard's log.
+ * The commands that a shard's log commits together.
  *
  * @param term the term in which the leader built it
  * @param epoch the leader's random identity

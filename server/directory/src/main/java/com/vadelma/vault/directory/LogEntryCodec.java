@@ -38,7 +38,9 @@ public final class LogEntryCodec {
   private static final int MAX_COMMAND_BYTES = 8192;
   private static final int MAX_VARINT_BYTES = 10;
 
-  /** Covers every command apart from the elements of its lists. A store is the longest. */
+  /**
+ * An upper bound of a command's size without the elements of its lists. A store is the longest.
+ */
   private static final int MAX_FIXED_COMMAND_BYTES = 72;
 
   private static final Extent.State[] STATES = Extent.State.values();
@@ -81,7 +83,9 @@ public final class LogEntryCodec {
     return new LogEntryCodec(ByteBuffer.wrap(bytes)).readLogEntry();
   }
 
-  /** Returns an upper bound of the bytes that {@code command} adds to any entry. */
+  /**
+ * Returns an upper bound of the bytes that {@code command} adds to any log entry.
+ */
   public static int computeMaxBytes(Command command) {
     int elementCount =
         switch (command) {

@@ -156,9 +156,8 @@ public final class PageTable {
   }
 
   /**
-   * Their pads are dropped: the last leader's uncommitted shares would hide a loss of pads from a
-   * node's share count.
-   */
+ * Closes the open extents and drops their unused pads. The last leader may have left uncommitted shares in them, so a node's share count could be high enough although it has lost pads.
+ */
   void closeOpenExtents() {
     for (Extent extent : extents.values()) {
       if (extent.state == State.OPEN) {

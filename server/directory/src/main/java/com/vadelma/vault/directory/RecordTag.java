@@ -6,7 +6,8 @@ package com.vadelma.vault.directory;
  * for them.
  */
 public record RecordTag(long high, int low) {
-  // The generated methods go through method handles, which showed in the shard thread's profile.
+  // equals and hashCode are written out because the generated ones use method handles, which took
+  // measurable time on the shard thread.
   @Override
   public boolean equals(Object other) {
     return other instanceof RecordTag tag && high == tag.high && low == tag.low;

@@ -35,15 +35,18 @@ final class WriteApplier {
       records.putRecord(store.tag(), location);
     }
     supersededStore = null;
-    // Fragments are still staged only if the store did not take effect.
+    // Frees the staged fragments of a store that had no effect. A published one has none left.
     records.abortStore(location.version());
     return saveResult(store.key(), result);
   }
 
-  /** {@code successor} must be applied in the same log entry, after only unwritten stores. */
+  /**
+ * Applies a store that has no page. {@code successor} must be applied in the same log entry, with only unwritten stores between the two.
+ */
   Result applyUnwrittenStore(UnwrittenStore store, Command successor) {
     Result result = decideResult(store.tag(), store.version(), store.precondition(), store.key());
-    // A result under the successor's key would keep it from replacing an unwritten version.
+    // Rejects a store with the successor's idempotency key. Its saved result would make the
+    // successor a repetition, which would leave an unwritten version current.
     if ((result.changesRecord() || supersededStore != null)
         && successor instanceof Store next
         && store.key() != null
@@ -76,7 +79,9 @@ final class WriteApplier {
         && records.isPublishable(replacement.tag(), replacement.location());
   }
 
-  /** {@code newVersion} is {@link Precondition#ABSENT} for a delete. Changes nothing. */
+  /**
+ * Returns the result of a write without applying it. {@code newVersion} is {@link Precondition#ABSENT} for a delete.
+ */
   private Result decideResult(
       RecordTag tag, long newVersion, Precondition precondition, @Nullable IdempotencyKey key) {
     Result firstResult = key == null ? null : idempotentResults.findResult(key);

@@ -96,7 +96,7 @@ public final class ShardReplica implements Shard {
   @Override
   public CompletableFuture<List<RecordTag>> listTags(int partition) {
     var tags = new CompletableFuture<List<RecordTag>>();
-    // The fetch only passes the barrier, after which applied state is known to be current.
+    // Sends a fetch only to pass the barrier, after which applied state is known to be current.
     submit(
         new Operation.Fetch(new RecordTag(0, 0), Precondition.NONE, true),
         outcome -> {

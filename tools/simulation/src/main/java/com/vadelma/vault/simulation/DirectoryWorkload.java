@@ -34,7 +34,9 @@ final class DirectoryWorkload {
     return storeCount >= recordCount;
   }
 
-  /** The stores create the records in turn, and then replace them in the same order. */
+  /**
+ * Returns the next log entry. Its stores create the records, and later replace them in that order.
+ */
   LogEntry createLogEntry(int newStoreCount) {
     var commands = new ArrayList<Command>();
     for (int count = 0; count < newStoreCount; count++) {

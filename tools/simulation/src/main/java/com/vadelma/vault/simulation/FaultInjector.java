@@ -134,7 +134,9 @@ final class FaultInjector {
     return cluster.getProviderNodes(cluster.random.nextInt(Membership.PROVIDER_COUNT));
   }
 
-  /** Short faults are as likely as long ones: they end before any timeout notices them. */
+  /**
+ * Schedules {@code undo}. Half of the delays are so short that no timeout detects the fault.
+ */
   private void scheduleUndo(Runnable undo) {
     long maxNanos = cluster.random.nextBoolean() ? MAX_FAULT_NANOS : MAX_FAULT_NANOS / 20;
     cluster.events.schedule(
@@ -166,7 +168,9 @@ final class FaultInjector {
     scheduleUndo(node.getProcess()::resume);
   }
 
-  /** The leader still reaches clients and providers, so only the log can stop it. */
+  /**
+ * Blocks the other gateways' messages to the leader. It still reaches clients and providers, so only the log can stop it.
+ */
   private void isolateLeader() {
     SimulatedGateway leader = cluster.drawLeader();
     for (SimulatedGateway other : cluster.gateways) {

@@ -62,7 +62,9 @@ final class SimulatedStorageNode implements SimulatedNode {
     return process;
   }
 
-  /** Half of the crashes end only the process, so the page cache survives until a later one. */
+  /**
+ * Kills the process. Half of the crashes also cut the power, which loses unsynced writes.
+ */
   @Override
   public void crash() {
     process.kill();
@@ -124,7 +126,9 @@ final class SimulatedStorageNode implements SimulatedNode {
     return disk.getUsedBytes();
   }
 
-  /** Takes effect at the next start. */
+  /**
+ * Sets the settings of the next start.
+ */
   void setSettings(StorageSettings settings) {
     this.settings = settings;
   }
@@ -140,14 +144,15 @@ final class SimulatedStorageNode implements SimulatedNode {
   }
 
   /**
-   * Makes the node send altered shares to gateways and forward altered puts, as a dishonest
-   * operator could.
-   */
+ * Makes the node send altered shares to gateways, as a dishonest operator could.
+ */
   void setForgingShares(boolean enabled) {
     forgesShares = enabled;
   }
 
-  /** Makes the node send altered shares to its peers, in repairs and forwarded puts. */
+  /**
+ * Makes the node send altered shares to its peers in repairs.
+ */
   void startForgingToPeers() {
     forgesToPeers = true;
   }

@@ -147,7 +147,7 @@ final class Simulation {
   }
 
   private void growAndShrinkStore() {
-    // The sweep for a short erasure deadline never pauses for long.
+    // Skips a short erasure deadline, with which the sweep never stops writing for long.
     if (cluster.scenario.settings().erasureDeadlineSeconds() < CONVERGENCE_TIMEOUT_SECONDS) {
       return;
     }

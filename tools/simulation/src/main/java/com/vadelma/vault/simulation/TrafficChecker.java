@@ -37,7 +37,9 @@ final class TrafficChecker {
   /** Per gateway and provider, the event that sent the latest request to have been answered. */
   private final Map<String, long[]> contactEventNumbers = new HashMap<>();
 
-  /** The node sets are bit masks of node ids. */
+  /**
+ * A share that was sent. The two node sets are bit masks of node ids.
+ */
   private static final class Share {
     final Request.Put put;
     long acknowledgingNodes;
@@ -119,7 +121,9 @@ final class TrafficChecker {
     return Objects.requireNonNull(shares.get(label), "label that was never written");
   }
 
-  /** A round sends all replicas one list of labels and, unless it is coded, one array of shares. */
+  /**
+ * Returns whether two puts are of one round, which sends all replicas the same list of labels and, unless it is erasure-coded, the same array of shares.
+ */
   @SuppressWarnings("ReferenceEquality")
   private boolean isSameRound(Request.Put first, Request.Put second) {
     return first.labels() == second.labels()
@@ -152,7 +156,9 @@ final class TrafficChecker {
         provider == node.provider(), () -> Long.toHexString(identifier));
   }
 
-  /** A hedge asks other nodes, so a second round shows as a second request to one node. */
+  /**
+ * Checks that no node is asked twice for {@code label}. A hedge asks other nodes, so only a second round does that.
+ */
   private void checkRead(StorageMember node, Label label) {
     Share share = getShare(label);
     Invariant.LABEL_READ_ONCE.check((share.readNodes & 1L << node.id()) == 0, label::toString);

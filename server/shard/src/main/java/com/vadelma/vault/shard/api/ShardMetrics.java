@@ -41,9 +41,13 @@ public interface ShardMetrics {
 
   default void addCount(Counter counter, long amount) {}
 
-  /** A provider made a round's shares durable, or with {@code write} false, returned them. */
+  /**
+ * Records how long a provider took to write a round's shares or, if not {@code write}, read them.
+ */
   default void recordProviderLatency(int provider, boolean write, long nanos) {}
 
-  /** A node returned a share that failed authentication, or lacked one that others held. */
+  /**
+ * Counts a share that a node forged, or lacked although others held it.
+ */
   default void recordBadShare(String nodeName) {}
 }

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A W-TinyLFU cache that the shards of one gateway share. Thread-safe. */
 public final class TinyLfuCache implements RecordCache {
-  /** One record may take this fraction of the capacity, so that it cannot flush the others. */
+  /**
+ * One record may take at most the capacity divided by this, so that it cannot evict all others.
+ */
   private static final int MAX_RECORD_DIVISOR = 16;
 
   private final Cache<RecordTag, Outcome.Found> cache;
@@ -24,7 +26,9 @@ public final class TinyLfuCache implements RecordCache {
             .build();
   }
 
-  /** Tiny records weigh as much as their bookkeeping, which bounds their number. */
+  /**
+ * Returns the record's size, but at least its bookkeeping's, which bounds the number of records.
+ */
   private static int computeWeight(Outcome.Found record) {
     return Math.max(128, record.id().length + record.body().length);
   }

@@ -79,7 +79,9 @@ public final class LeaderContext {
     return directory.getRecords().estimateLivePages();
   }
 
-  /** Returns the entries that the relocation pool retains. */
+  /**
+ * Returns how many entries wait in the relocation pool, given the present record count.
+ */
   public int computeRelocationPoolSize() {
     return settings.computeRelocationPoolSize(directory.getRecordCount());
   }

@@ -18,11 +18,8 @@ public final class Proposer {
   private static final int MAX_UNCOMMITTED_LOG_ENTRIES = 2;
 
   /**
-   * A log entry ends once its commands may take this many bytes, but only after the placements of
-   * its last page. {@link StoreQueue} and the page size keep those under 1 MiB, so the sum stays
-   * below {@link ReplicatedLog#MAX_ENTRY_BYTES}. The smallest pad reserve of {@link
-   * BackupFallbackWriter} covers a log entry of this size at the default page size.
-   */
+ * A log entry ends once its commands may take this many bytes, but only after the placements of its last page. The limits on waiting stores and the page size keep those under 1 MiB, so the sum stays below {@link ReplicatedLog#MAX_ENTRY_BYTES}. At the default page size, a log entry of this size fits in the smallest reserve of fallback pads.
+ */
   private static final int TARGET_LOG_ENTRY_BYTES = 144 << 10;
 
   /** An idle leader still advances the directory's clock this often. */
@@ -44,7 +41,9 @@ public final class Proposer {
 
   private record Proposal(List<Consumer<Result>> callbacks, long ticket, long sentNanos) {}
 
-  /** {@code onFailure} runs when a log entry may be lost, after which this leader must stop. */
+  /**
+ * Creates a proposer. {@code onFailure} runs when a log entry may be lost, and must stop the leader.
+ */
   public Proposer(LeaderContext context, ReplicatedLog log, long term, Runnable onFailure) {
     this.context = context;
     this.log = log;
@@ -57,7 +56,9 @@ public final class Proposer {
     enqueueCommand(command, _ -> {});
   }
 
-  /** The command shares the log entry that the barrier is about to need, or else causes one. */
+  /**
+ * Queues {@code command} for the log entry that the barrier is about to need, or causes one if the barrier needs none. {@code callback} receives the result when it is applied.
+ */
   public void enqueueCommand(Command command, Consumer<Result> callback) {
     hasAwaitedCommand = true;
     enqueueForNextLogEntry(command, callback);
@@ -81,8 +82,8 @@ public final class Proposer {
       var commands = new ArrayList<Command>();
       var callbacks = new ArrayList<Consumer<Result>>();
       int commandBytes = 0;
-      // A page becomes readable when its log entry is applied, so its placements must not come
-      // later.
+      // Exceeds the target size to keep placements in the log entry of their page. Once that is
+      // applied the page can be read and retired, and the directory would reject a later placement.
       while (!queue.isEmpty()
           && (commandBytes < TARGET_LOG_ENTRY_BYTES
               || queue.element().command() instanceof Command.Placement)) {

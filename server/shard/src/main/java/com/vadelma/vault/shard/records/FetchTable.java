@@ -164,7 +164,9 @@ public final class FetchTable {
     return served.size();
   }
 
-  /** Takes a live entry of a page that has just been read. */
+  /**
+ * Passes a live entry of a page that has just been read to the fetches that wait for it.
+ */
   void onEntryRead(RecordTag tag, PageEntry entry) {
     RecordRead read = reads.get(tag);
     writeCauses.ensureCapacity(records.getRecordCount());
@@ -174,7 +176,9 @@ public final class FetchTable {
     }
   }
 
-  /** A store has made {@code record} current, or with null a delete has been applied. */
+  /**
+ * Answers the waiting fetches of {@code tag} and updates the cache after a write is applied. {@code record} is null after a delete.
+ */
   void onRecordChanged(RecordTag tag, @Nullable Found record) {
     writeCauses.setCause(tag, Cause.STORE);
     RecordRead read = reads.get(tag);
@@ -184,7 +188,9 @@ public final class FetchTable {
     updateCache(tag, record);
   }
 
-  /** Restarts the timeout of the fetches whose next entry is in a page that is on its way. */
+  /**
+ * Restarts the timeout of the fetches whose next entry is in a page that {@code isPending}.
+ */
   void recordProgressOf(LongPredicate isPending) {
     reads.values().stream()
         .filter(read -> isPending.test(read.findAwaitedSlot()))

@@ -37,7 +37,9 @@ final class LargeTransfers {
     return transfers.add(transfer);
   }
 
-  /** Idempotent. */
+  /**
+ * Releases the bytes of {@code transfer}. Idempotent.
+ */
   void removeTransfer(Transfer transfer) {
     if (isLarge(transfer) && transfers.remove(transfer)) {
       totalBytes -= transfer.getRecordSize();

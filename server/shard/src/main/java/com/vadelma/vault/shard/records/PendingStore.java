@@ -120,7 +120,9 @@ final class PendingStore implements LargeTransfers.Transfer {
     return nextIndex < fragmentCount || !failedEntries.isEmpty();
   }
 
-  /** Requests a round for the unsent entries, unless the store has its turn or is abandoned. */
+  /**
+ * Queues the store for a round, unless it is already queued or has been answered.
+ */
   void requestRound() {
     if (state != StoreState.QUEUED && !isFinished()) {
       enterState(StoreState.QUEUED);
@@ -145,7 +147,9 @@ final class PendingStore implements LargeTransfers.Transfer {
     previous.storesAfter.clear();
   }
 
-  /** Returns whether the store, at the head of its queue, was refused for its delay. */
+  /**
+ * Refuses the store if it has waited too long for its first round, and returns whether it has been answered. Call it when the store is at the head of the queue.
+ */
   boolean refuseIfDelayed(QueueDelayLimit limit) {
     if (isUnsent() && limit.shouldDrop(pending.arrivalNanos, leader.context().nanoTime())) {
       leader.tracker().abandonOperation(pending, RefusalCause.OVERLOADED);
@@ -153,7 +157,9 @@ final class PendingStore implements LargeTransfers.Transfer {
     return isFinished();
   }
 
-  /** Returns how many entries fitted, at most {@code quota}. If any did, the turn is over. */
+  /**
+ * Gives {@code packer} up to {@code quota} entries and returns how many fitted. If any did, the caller must remove the store from the queue.
+ */
   int addEntries(StorePacker packer, int quota) {
     int addedCount = 0;
     while (addedCount < quota && hasUnsentEntries()) {
@@ -212,7 +218,7 @@ final class PendingStore implements LargeTransfers.Transfer {
               }
             });
     if (++stagedCount == fragmentCount) {
-      // A rejection means that a fragment was rejected too, and that one is written again.
+      // Ignores a rejection: it implies that a fragment was rejected, which queues the store again.
       proposeWrittenStore(-fragmentCount, () -> {});
     }
   }
@@ -282,7 +288,9 @@ final class PendingStore implements LargeTransfers.Transfer {
             });
   }
 
-  /** A store whose outcome was reported as unknown still takes effect. */
+  /**
+ * Updates the cache and answers the store. It also runs for a store that was answered with "outcome unknown", since that one may still have taken effect.
+ */
   private void finishStore(Result result, boolean isWritten) {
     if (state != StoreState.ABANDONED) {
       endState(StoreState.DECIDED);

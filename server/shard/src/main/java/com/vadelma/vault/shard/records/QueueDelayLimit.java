@@ -13,10 +13,13 @@ final class QueueDelayLimit {
   private long congestedSinceNanos;
   private long lastBacklogNanos;
 
-  /** Call for each operation that reaches the head and has not started. */
+  /**
+ * Returns whether to drop an operation that has reached the head and has not started.
+ */
   boolean shouldDrop(long arrivalNanos, long nowNanos) {
     long delayNanos = nowNanos - arrivalNanos;
-    // One short delay does not end congestion: a superseding store inherits an older position.
+    // Ends congestion only after a whole interval of short delays. One is not enough, because a new
+    // store that supersedes another takes over its position near the head.
     isCongested &= nowNanos - lastBacklogNanos < INTERVAL_NANOS;
     if (delayNanos > MAX_DELAY_NANOS / 2) {
       lastBacklogNanos = nowNanos;

@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries that may be packed into a page, indexed by age and by size. */
 final class ReadyEntries<T> {
-  /** In order of insertion. */
+  /**
+ * The size of each entry, in order of insertion.
+ */
   private final Reference2IntLinkedOpenHashMap<T> sizes = new Reference2IntLinkedOpenHashMap<>();
 
-  /** Empty queues stay; the page size bounds their number. */
+  /**
+ * The entries of each size. Empty queues are kept; the page size bounds their number.
+ */
   private final Int2ObjectMap<ArrayDeque<T>> queuesBySize = new Int2ObjectOpenHashMap<>();
 
   private final BitSet presentSizes = new BitSet();
@@ -24,7 +28,9 @@ final class ReadyEntries<T> {
     return totalBytes;
   }
 
-  /** Do not modify the set. */
+  /**
+ * Returns the entries, oldest first. Do not modify the set.
+ */
   Set<T> getEntries() {
     return sizes.keySet();
   }

@@ -30,8 +30,8 @@ public class RelocationPool {
   private static final int PACKING_SLACK_PAGES = 32;
 
   /**
-   * After this many written pages, an entry that fitted in none gets its own: it pins an extent.
-   */
+ * An entry that has been ready for this many written pages without fitting in any gets a page of its own, because it keeps its old extent from being released.
+ */
   private static final int MAX_READY_PAGES = 512;
 
   /** The pages' worth of entries that may be in the pool or on their way, beyond its least size. */
@@ -120,7 +120,9 @@ public class RelocationPool {
     }
   }
 
-  /** Ends the wait of entries that have seen too many pages written. */
+  /**
+ * Counts written pages, and makes the entries ready whose deadline has passed.
+ */
   public void onPagesWritten(int pageCount) {
     writtenPageCount += pageCount;
     while (!arrivalOrder.isEmpty()

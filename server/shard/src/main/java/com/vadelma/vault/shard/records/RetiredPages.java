@@ -29,7 +29,9 @@ public final class RetiredPages implements PageReader.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RetiredPages.class);
   private static final int QUARANTINE_RETRY_PAGES = 256;
 
-  /** The unanswered reads after which a page is quarantined. An outage causes no retries. */
+  /**
+ * The unanswered reads after which a page is quarantined. No read is retried while a whole provider is unreachable, so an outage does not count towards it.
+ */
   private static final int MAX_UNANSWERED_READS = 8;
 
   private final LeaderContext context;
@@ -113,7 +115,9 @@ public final class RetiredPages implements PageReader.Listener {
     queueQuarantinedPages(QUARANTINE_RETRY_PAGES - rereadQueue.size() - rereadsInProgress.size());
   }
 
-  /** Dead pages are retried too: a read that is not retried would be known as cover. */
+  /**
+ * Queues up to {@code maxPages} quarantined pages, round-robin. Dead pages are included: if only live ones were retried, providers would learn which reads were cover.
+ */
   private void queueQuarantinedPages(int maxPages) {
     for (int count = Math.min(maxPages, quarantinedPages.size()); count > 0; count--) {
       long slot = quarantinedPages.firstLong();

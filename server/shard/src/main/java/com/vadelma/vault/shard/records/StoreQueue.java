@@ -22,12 +22,13 @@ public final class StoreQueue {
   private static final int MAX_QUEUED_STORES = 2048;
 
   /**
-   * The ETags in the conditions of all stores in progress, at up to 10 bytes each. Any of those
-   * stores may depend on one page, and must then share a log entry.
-   */
+ * The most ETags, of up to 10 bytes each, in the conditions of all stores in progress. It bounds a log entry, since all those stores may be proposed with one page.
+ */
   private static final int MAX_CONDITION_VERSIONS = 32_768;
 
-  /** A store of more fragments takes several rounds, so no other store waits for it. */
+  /**
+ * The most fragments of a store to which others are attached. A larger one takes several rounds, which the attached stores would have to wait for.
+ */
   private static final int MAX_SUPERSEDING_FRAGMENTS = 4;
 
   private final PendingStore.Dependencies leader;
@@ -45,7 +46,9 @@ public final class StoreQueue {
   private int conditionVersionCount;
   private int maxSuppliedFragments;
 
-  /** A superseding store inherits the turn, so a busy record is not moved back again and again. */
+  /**
+ * A position in the queue. A superseding store takes it over, so that a record that is stored often does not keep returning to the tail.
+ */
   private static final class Turn {
     private PendingStore store;
 
@@ -67,7 +70,7 @@ public final class StoreQueue {
 
   StoreQueue(PendingStore.Dependencies leader) {
     this.leader = leader;
-    // Counting from a random origin keeps versions apart across leaders and recoveries.
+    // Starts at a random version, so that versions differ across leaders and recoveries.
     nextVersion = leader.context().random.nextLong();
   }
 
@@ -128,7 +131,9 @@ public final class StoreQueue {
                     : previous.store.version);
   }
 
-  /** Without a waiting store it is written: the round's floor has room for it. */
+  /**
+ * Attaches {@code store} to the last waiting store. If that cannot take it, {@code store} is queued for a page, which in an otherwise empty round only replaces cover.
+ */
   private void attachFailingStore(PendingStore store) {
     PendingStore last = turns.isEmpty() ? null : turns.getLast().store;
     if (last != null && last.isUnsent() && last.fragmentCount <= MAX_SUPERSEDING_FRAGMENTS) {

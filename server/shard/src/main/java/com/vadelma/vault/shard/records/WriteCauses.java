@@ -11,11 +11,17 @@ import it.unimi.dsi.fastutil.HashCommon;
  */
 public final class WriteCauses {
   public enum Cause {
-    /** A client's store, so the round of the write may be known. */
+    /**
+ * A client's store. An observer of the request may know the round of the write.
+ */
     STORE,
-    /** A client's cache miss, so the time is known up to the delay of the relocation pool. */
+    /**
+ * A client's cache miss. The time of the write is known up to the relocation pool's delay.
+ */
     MISS,
-    /** A read of the record's page for any other reason. No request for the record dates it. */
+    /**
+ * A read of the page for another reason. No request for the record reveals when it happened.
+ */
     UNRELATED_READ
   }
 

@@ -27,7 +27,9 @@ final class WriteProposer {
   private final Map<RecordTag, UnappliedChange> lastChanges = new HashMap<>();
   private final Set<IdempotencyKey> unappliedKeys = new HashSet<>();
 
-  /** Includes the operation because all deletes have the same version. */
+  /**
+ * The version that a proposed write gives its record. {@code operation} tells two deletes apart, since their versions are equal.
+ */
   private record UnappliedChange(PendingOperation operation, long version) {}
 
   WriteProposer(LeaderContext context, Directory directory, Proposer proposer) {

@@ -31,7 +31,9 @@ import java.util.function.LongSupplier;
  * their groups, because they would otherwise stand out as a run of labels of similar age.
  */
 final class ReadSelector implements FetchTable.PageRequester {
-  /** Smaller records close at most one fragment at each provider, which hides them enough. */
+  /**
+ * A record of at least this many fragments is read with its page groups. A smaller one closes at most one fragment at each provider, so it forms no run of labels of one age.
+ */
   private static final int MIN_GROUPED_FRAGMENTS = 5;
 
   private static final int ALL_PROVIDERS = (1 << Slots.SHARE_COUNT) - 1;
@@ -152,7 +154,8 @@ final class ReadSelector implements FetchTable.PageRequester {
       DeferredShares deferredShares,
       PageReader reader,
       PageReader.Listener listener) {
-    // In a quiet round, a requested page's deferred share would stand out beside the group.
+    // Reads all deferred shares if a quiet round needs one of them. Alone, it would stand out
+    // beside the group.
     boolean flushes =
         staggering == ReadPlan.Staggering.FLUSH
             || (shape.isQuiet()

@@ -20,22 +20,30 @@ import org.jspecify.annotations.Nullable;
  * hides.
  */
 public class RoundPlanner {
-  /** While rounds are far apart, one is padded up to this size to spare a store another round. */
+  /**
+ * While rounds are far apart, a round is padded up to this size, so that a store of three fragments needs only one.
+ */
   private static final int MAX_PADDED_ROUND_PAGES = 3 * GROUP_PAGES;
 
   private static final int QUIET_BULK_FRAGMENTS = 32;
   private static final int BUSY_BULK_FRAGMENTS = 256;
 
-  /** The sweep only replaces cover until its backlog exceeds this fraction of the pad pool. */
+  /**
+ * The sweep only replaces cover until its backlog exceeds the least pad pool divided by this.
+ */
   private static final int SWEEP_SLACK_DIVISOR = 4;
 
   /** A shard is quiet while its rounds serve fewer records than this on average. */
   private static final double QUIET_RECORDS_PER_ROUND = 1.5;
 
-  /** The room in the relocation pool that only the sweep may use. */
+  /**
+ * The pages by which the sweep, and no other read, may exceed the relocation pool's bound.
+ */
   private static final int SWEEP_RESERVE_PAGES = 1024;
 
-  /** The sweep's reads do not count towards this, because a provider recognizes them by age. */
+  /**
+ * Live decoys fill a round to this many reads. The sweep's reads do not count, because a provider recognizes them by age.
+ */
   private static final int MIN_ANONYMOUS_PAGES = 12;
 
   private final int sweepSlackPages;
@@ -54,7 +62,9 @@ public class RoundPlanner {
         > (isQuiet(load.meanRecordsPerRound()) ? QUIET_BULK_FRAGMENTS : BUSY_BULK_FRAGMENTS);
   }
 
-  /** A second group would double the round, so one with several misses reads single pages. */
+  /**
+ * Returns the floor of the next round and whether it reads whole groups. A round with several misses reads single pages, because each further group would add a whole floor of reads.
+ */
   public RoundShape planShape(RoundShape.Load load) {
     return new RoundShape(
         isBulkTransfer(load) ? BULK_FLOOR_PAGES : GROUP_PAGES,
@@ -99,7 +109,8 @@ public class RoundPlanner {
         freePages,
         computeFragmentQuota(Math.max(shape.floorPages(), expectedPages)),
         MIN_ANONYMOUS_PAGES,
-        // The sweep's group would not do as cover, because a provider recognizes it by its age.
+        // Makes a quiet round with a store read a random group, as a miss does. The sweep's group
+        // cannot serve as that cover, because a provider recognizes it by its age.
         shape.isQuiet() && inputs.isWritable() && inputs.hasStores() ? 1 : 0,
         inputs.isWritable() ? planTrailingSweep(shape, inputs, freePages) : List.of(),
         planStaggering(shape, inputs));
@@ -109,10 +120,10 @@ public class RoundPlanner {
       RoundShape shape, ReadPlan.Inputs inputs, int freePages) {
     var steps = new ArrayList<SweepStep>(3);
     boolean canAddGroups = shape.isQuiet() && freePages > 0;
-    // The sweep takes the place of cover. A quiet round adds a group if the sweep is behind.
+    // Fills the floor with the sweep's pages. A quiet round adds a group if the sweep is behind.
     int addedPages = canAddGroups && inputs.backlogPages() > sweepSlackPages ? GROUP_PAGES : 0;
     steps.add(new SweepStep(shape.floorPages(), addedPages, Integer.MAX_VALUE, 0, true));
-    // A short erasure deadline on a large shard needs more than one group in each round.
+    // Adds urgent pages if one group in each round would miss the erasure deadline.
     if (inputs.urgentPagesPerRound() > GROUP_PAGES) {
       steps.add(
           new SweepStep(
@@ -122,7 +133,8 @@ public class RoundPlanner {
               Long.MAX_VALUE,
               true));
     }
-    // A round writes at least its floor, so only a larger read reduces a large backlog.
+    // Sweeps a full round if the backlog is large. Every round writes its floor, so reading only
+    // the floor would not reduce the backlog.
     if (canAddGroups) {
       steps.add(
           new SweepStep(
@@ -135,7 +147,9 @@ public class RoundPlanner {
     return steps;
   }
 
-  /** A quiet round defers nothing, because a single share would stand out beside a group. */
+  /**
+ * Returns whether the round defers shares. A quiet round does not, because a single share would stand out beside a group.
+ */
   private static ReadPlan.Staggering planStaggering(RoundShape shape, ReadPlan.Inputs inputs) {
     if (inputs.mustFlushShares()) {
       return ReadPlan.Staggering.FLUSH;
@@ -152,12 +166,14 @@ public class RoundPlanner {
     int floor = shape.floorPages();
     int maxSlots =
         Math.min(capacity.freeSlots(), Math.min(MAX_ROUND_PAGES, capacity.windowSlots()));
-    // Pads get up to a quarter of a round, so that the pool grows even while rounds are full.
+    // Reserves up to a quarter of the round for pads, so that the pad pool grows even in full
+    // rounds.
     int reservedPadSlots =
         countPadSlots(
             capacity, Math.min(maxSlots / 4, Math.max(0, maxSlots - floor - GROUP_PAGES)));
     int maxPages = Math.min(maxSlots - reservedPadSlots, capacity.availablePads());
-    // Relocation gets up to three quarters of a round, so that stores cannot starve reads.
+    // Reserves up to three quarters for relocation. Otherwise stores could take every page, and
+    // reads would stop once the relocation pool is full.
     int relocationPages = Math.min(demand.excessPages(), maxPages * 3 / 4);
     int expectedPages = demand.storePages() + relocationPages;
     int extraPages = shape.isQuiet() ? 0 : countExtraPages(demand, expectedPages, maxPages);
@@ -180,8 +196,8 @@ public class RoundPlanner {
   }
 
   /**
-   * Returns the slots of pads that follow {@code pageCount} pages: at most as many, if possible.
-   */
+ * Returns how many slots of pads follow {@code pageCount} pages: at most as many as the pages or one group, unless the pad pool is below its minimum.
+ */
   final int planPadSlots(WritePlan plan, WriteCapacity capacity, int pageCount) {
     int maxPadSlots = capacity.needsPads() ? MAX_ROUND_PAGES : Math.max(GROUP_PAGES, pageCount);
     return countPadSlots(capacity, Math.min(plan.maxSlots() - pageCount, maxPadSlots));

@@ -93,7 +93,9 @@ final class RoundReads {
             selector.size(),
             fetches.size(),
             hasStores,
-            // A miss is answered before its round commits, and a store after; the sum hides which.
+            // Adds the slots in flight. A client's next request follows a miss before its round
+            // commits, and a store after, so a backlog of committed slots alone would show which it
+            // was.
             sweeper.getBacklog() + slotsInFlight,
             sweeper.computeUrgentPagesPerRound(),
             sweeper.isSpaceLow(),
@@ -104,7 +106,9 @@ final class RoundReads {
     return recordCount;
   }
 
-  /** A provider recognizes labels that were read before, so they do not count towards the floor. */
+  /**
+ * Sends the refill's reads and the retries apart from the round's batch. They do not count towards the floor, because a provider recognizes labels that were read before.
+ */
   private void sendRereads() {
     if (countFreePoolPages() > 0 && hasRereads()) {
       var slots = new LongLinkedOpenHashSet();

@@ -90,7 +90,9 @@ public final class RoundScheduler {
             nextProbeNanos, now, context.roundDelay.getNanos() / PROBES_PER_ROUND_DELAY);
   }
 
-  /** Spaces events {@code interval} apart on average, and lets two follow a pause at once. */
+  /**
+ * Returns the deadline after {@code deadline}. Events are then {@code interval} apart on average, and two may follow a pause at once.
+ */
   private static long advanceDeadline(long deadline, long now, long interval) {
     return now + Math.max(0, deadline + interval - now);
   }

@@ -43,7 +43,9 @@ final class RoundWrites {
         || pool.getExcessPages() >= RoundSizes.FULL_ROUND_PAGES;
   }
 
-  /** A stalled or failed round is repeated for as long as it would be if it had held a store. */
+  /**
+ * Returns whether a store waits, or a stalled or failed round must be repeated. The repetition does not depend on whether that round held a store, so it does not reveal one.
+ */
   boolean hasStores() {
     return stores.size() > 0 || (writer.isRepeatDue() && tracker.hasRecentArrival());
   }

@@ -29,7 +29,9 @@ public final class ControlMechanisms implements Mechanisms {
   private final ShardEnvironment environment;
   private final Set<Mechanism> disabled;
 
-  /** Those of the latest leader. */
+  /**
+ * The unread pages of the latest leader, which its tracker and relocation pool also use.
+ */
   private @Nullable UnreadPages unreadPages;
 
   private ControlMechanisms(ShardEnvironment environment, Set<Mechanism> disabled) {

@@ -35,7 +35,7 @@ final class ControlPlanner extends RoundPlanner {
 
   @Override
   public ReadPlan planReads(RoundShape shape, ReadPlan.Inputs inputs) {
-    // Without a floor the sweep replaces no cover, so it is planned as if it were always behind.
+    // Without a floor there is no cover for the sweep to replace, so it gets an unlimited backlog.
     ReadPlan plan =
         super.planReads(
             shape,

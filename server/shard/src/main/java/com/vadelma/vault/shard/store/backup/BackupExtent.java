@@ -53,7 +53,9 @@ final class BackupExtent {
   private int pendingProviderCount;
   private boolean hasFailed;
 
-  /** Chooses the replicas. */
+  /**
+ * Names a new extent and chooses its replicas.
+ */
   BackupExtent(BackupContext backup, long position, BackupName.Kind kind) {
     context = backup.leader();
     nodes = backup.nodes();
@@ -103,7 +105,9 @@ final class BackupExtent {
                         >= nodes.computeQuorum(set.size()));
   }
 
-  /** Nothing relies on a failed batch, so the loss of only that one needs no new full backup. */
+  /**
+ * Returns whether {@code node} may lack a batch. A failed last batch does not count: nothing relies on it, so its loss needs no new full backup.
+ */
   private boolean isIncomplete(StorageNode node) {
     return firstMissingBatches.getOrDefault(node, Long.MAX_VALUE)
         < nextBatchIndex - (hasFailed ? 1 : 0);
@@ -136,9 +140,8 @@ final class BackupExtent {
   }
 
   /**
-   * Writes the only batch of a fallback batch to {@code provider}, with one of {@code padSlots} per
-   * page.
-   */
+ * Writes the closing shares of a fallback batch to {@code provider}. Each page takes its pads from one of {@code padSlots}.
+ */
   void writeFallbackBatch(
       byte[] batch, int provider, List<List<Share>> padSlots, BooleanConsumer onComplete) {
     writeShares(splitter.splitFallbackBatch(sealNextBatch(batch), provider, padSlots), onComplete);
@@ -152,7 +155,7 @@ final class BackupExtent {
   }
 
   private List<byte[]> sealNextBatch(byte[] batch) {
-    // The wall clock only labels the batch for the report of a recovery; it decides nothing.
+    // Stamps the batch with the wall clock, which only appears in the report of a recovery.
     return format.sealBatch(nextBatchIndex, batch, System.currentTimeMillis());
   }
 

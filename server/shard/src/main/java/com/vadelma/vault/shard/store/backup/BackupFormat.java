@@ -43,7 +43,9 @@ final class BackupFormat {
   static final List<Long> PAD_SLOT_IDS =
       LongStream.range(toPageId(1, 0) - PAD_SLOT_COUNT, toPageId(1, 0)).boxed().toList();
 
-  /** No page id has this bit, so no provider receives the label of a sequence that has it. */
+  /**
+ * Marks the sequences from which selectors are computed. No page id has it, so no provider receives a label that reveals a selector.
+ */
   private static final long SELECTOR_BIT = 1L << 47;
 
   private static final byte[] NO_ID = new byte[0];

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class BackupReader {
   private static final int WINDOW_BATCH_COUNT = 32;
 
-  /** A window may hold more than a node returns in one reply. */
+  /**
+ * The most bytes that one get requests. A window may exceed what a node returns in one reply.
+ */
   private static final int MAX_GET_BYTES = 4 << 20;
 
   /** One readable batch. */
@@ -60,7 +62,8 @@ final class BackupReader {
     this.pageBytes = pageBytes;
     this.code = code;
     this.source = source;
-    // Backup shares have no MAC, so a node can return one for a label that was never written.
+    // Requires two providers where possible: backup shares have no MAC, so one node can return a
+    // share for a label that was never written.
     requiredProviderCount = name.kind() == BackupName.Kind.FALLBACK_BATCH ? 1 : 2;
   }
 
@@ -72,7 +75,7 @@ final class BackupReader {
   /** Returns the pieces of each slot that holds only pads, by provider. Call it first. */
   List<List<List<byte[]>>> readPadSlots() throws IOException {
     fetchSlots(BackupFormat.PAD_SLOT_IDS);
-    // An extent that was written without Mechanism.PAD_POOL has no such slots.
+    // Only a control run of the leakage suite writes extents without such slots.
     return lastPresentPageId < 0
         ? List.of()
         : BackupFormat.PAD_SLOT_IDS.stream().map(this::getSlot).toList();
@@ -157,7 +160,9 @@ final class BackupReader {
     return new Batch(first.timeMillis(), data.toByteArray());
   }
 
-  /** Call once for each page, in the order in which they were written. */
+  /**
+ * Opens the next page. Call it once for each page in write order, since it updates the pad pool.
+ */
   private @Nullable Page openNextPage(long pageId) {
     return openPage(pageId, padPool.exchangePads(format.computeSelector(pageId), getSlot(pageId)));
   }

@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 /** Rebuilds one shard's directory from the keys and the providers. Blocks, and only reads. */
 public final class BackupRestorer {
   /**
-   * Exceeds the log entries and extents that the old cluster can have used without leaving a trace.
-   */
+ * The log positions that a recovered shard skips: more than the old cluster can have used without leaving a trace at the providers. The next constant does the same for extent numbers.
+ */
   private static final long POSITION_MARGIN = 1L << 32;
 
   private static final long EXTENT_NUMBER_MARGIN = 1024;
@@ -151,13 +151,13 @@ public final class BackupRestorer {
   }
 
   private void replayLog() throws IOException {
-    // The position that a damaged segment ends at; harmless if another segment goes beyond it.
+    // The last position before the damage in any segment. It is harmless if another goes beyond it.
     long damagedPosition = -1;
     for (BackupName name : extents) {
       if (name.isFullBackup()) {
         continue;
       } else if (name.kind() == Kind.FALLBACK_PADS) {
-        // Their position is 0, so they precede every fallback batch.
+        // Pad extents have position 0, so they are read before every fallback batch.
         readFallbackPads(name);
         continue;
       } else if (name.position() > position + 1) {
@@ -189,7 +189,7 @@ public final class BackupRestorer {
     if (damagedPosition >= position) {
       damage.add("the backup is unreadable after log entry " + position + ", but continues");
     } else if (position == 0) {
-      // Every leader starts with a backup, so the keyring may belong to another cluster.
+      // Reports an empty backup: every leader writes one, so the keyring may be another cluster's.
       damage.add("the providers hold no backup that the keyring opens");
     }
   }
@@ -218,7 +218,8 @@ public final class BackupRestorer {
    */
   private void reportUnknownKeys() {
     long garbagePosition = Math.min(fullBackupPosition, confirmedPosition);
-    // An invented position is random, so it practically never lies among those of the replay.
+    // Includes the unproven extents within the replayed positions. An invented extent has a random
+    // position, which is practically never that low.
     unprovenExtents.stream()
         .filter(name -> name.position() <= position + 1)
         .forEach(unknownKeyExtents::add);
@@ -245,13 +246,14 @@ public final class BackupRestorer {
 
   /** Makes the directory safe against whatever the old cluster did after its last backup. */
   private RestoredShard prepareShard() throws IOException {
-    // An unused pad may have joined a page since, and a pad must never join two.
+    // Drops all unused pads: one may have joined a page since the backup, and must not join
+    // another.
     var commands = new ArrayList<Command>();
     for (Extent extent : directory.getPages().getExtents()) {
       IntStream.range(0, Membership.PROVIDER_COUNT)
           .forEach(provider -> commands.add(new Command.DropPads(extent.getNumber(), provider)));
     }
-    // No leader draws a negative epoch.
+    // Uses a negative epoch, which differs from that of every leader.
     applyLogEntry(new LogEntry(0, -1 - position, 0, 0, commands));
     directory.getPages().skipExtentNumbersBelow(lastDataExtent + EXTENT_NUMBER_MARGIN);
     var tail =
@@ -267,8 +269,8 @@ public final class BackupRestorer {
   }
 
   /**
-   * Tries each key generation, since only the right one gives the labels of the extent's shares.
-   */
+ * Reads {@code name} under each key generation in turn, since only the right one gives the labels of its shares.
+ */
   private Contents readExtent(BackupName name) throws IOException {
     boolean hasFoundShare = false;
     for (int generation : keyring.getGenerations()) {

@@ -228,7 +228,9 @@ public final class BackupWriter implements DirectoryBackup {
     }
   }
 
-  /** The next segment repeats the log entries of a batch that is still being written. */
+  /**
+ * Closes the log segment if other nodes would store it better. The next segment repeats the log entries of a batch that is still being written.
+ */
   private void closeBadlyPlacedSegment() {
     BackupExtent current = segment;
     if (current == null || isGatewayLate()) {
@@ -243,7 +245,9 @@ public final class BackupWriter implements DirectoryBackup {
     }
   }
 
-  /** If every provider is late, the gateway or its link is the cause. */
+  /**
+ * Returns whether every provider is late, in which case the gateway or its link is the cause.
+ */
   private boolean isGatewayLate() {
     return IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::isProviderLate);
   }
@@ -264,9 +268,9 @@ public final class BackupWriter implements DirectoryBackup {
     if (!isSegmentLate() || isInterrupted() || isGatewayLate()) {
       return false;
     }
-    // No write is proposed while a provider is silent, so the pads are kept for its return.
-    // Earlier log entries are written whatever they hold, or a fallback batch would show that a
-    // write waits.
+    // Covers every log entry up to the last contact with all providers, or a fallback batch would
+    // show that a write waits. Later ones are covered only for a waiter: no write is proposed while
+    // a provider is silent, and the pads are needed when it returns.
     return recoverablePosition < contactPosition || !waiters.isEmpty();
   }
 
@@ -360,7 +364,8 @@ public final class BackupWriter implements DirectoryBackup {
   }
 
   private boolean isFullBackupDue() {
-    // A full backup lets older keys be retired, so no fallback batch after it may need them.
+    // Waits until the fallback pads of old keys are replaced, because a full backup lets those keys
+    // be retired.
     if (fallbackWriter.hasPadsOfOldKey()) {
       return false;
     }
@@ -398,7 +403,7 @@ public final class BackupWriter implements DirectoryBackup {
           liveExtents.add(extent);
           confirmationNanos = now;
           advanceDurablePosition(extent.name.position());
-          // Garbage is deleted only once a segment follows the full backup, so one is written now.
+          // Causes a log batch now, because garbage is deleted only once a segment follows.
           proposer.enqueueCommand(
               new Command.ConfirmBackup(durablePosition, extent.keyGeneration),
               _ -> awaitBackup(() -> {}));
@@ -424,8 +429,8 @@ public final class BackupWriter implements DirectoryBackup {
             .map(id -> keys.computeExtentLabel(node.getProvider(), id))
             .toList();
     if (!garbage.isEmpty()) {
-      // The barrier shows that no later leader wrote any of them; its first segment may start
-      // early.
+      // Deletes only after the barrier. A later leader's first segment may start at one of these
+      // positions, and the barrier shows that no such leader existed at the listing.
       context.barrier.addWaiter(
           () -> nodes.sendRequest(node, new Request.Delete(garbage), _ -> {}));
     }

@@ -20,7 +20,9 @@ final class InheritedBackup {
   private final int dataPieceCount;
   private final Map<ItemId, Map<StorageNode, Integer>> shareCountsByExtent = new HashMap<>();
 
-  /** This leader's own extents have positions after {@code lastPosition}. */
+  /**
+ * Counts the extents up to {@code lastPosition}. This leader's own come after it.
+ */
   InheritedBackup(long lastPosition, int dataPieceCount) {
     this.lastPosition = lastPosition;
     this.dataPieceCount = dataPieceCount;

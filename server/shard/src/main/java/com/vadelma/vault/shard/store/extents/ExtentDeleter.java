@@ -32,14 +32,15 @@ public final class ExtentDeleter {
   }
 
   /**
-   * Returns whether pages must wait for a deletion. If they took the rest of the reserve, the
-   * backup could not be written, and nothing could be deleted again.
-   */
+ * Returns whether rounds must wait for a deletion because space is low. If they used up the nodes' reserve, the backup could not be written, and no extent could be deleted again.
+ */
   public boolean blocksWrites() {
     return pendingCount > 0 && nodes.isSpaceLow();
   }
 
-  /** A copy that this misses is found by a later listing. */
+  /**
+ * Sends the deletion once. {@link OrphanCollector} later deletes any copy that this misses.
+ */
   private void deleteExtent(Extent extent) {
     pendingCount--;
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {

@@ -19,7 +19,9 @@ import java.util.Collection;
 public final class ExtentProofs {
   private ExtentProofs() {}
 
-  /** Checks the nodes that list one {@link ItemId}. This proof needs no key generation. */
+  /**
+ * Returns whether the {@code holders} of one extent belong to two providers. This proof needs no key generation.
+ */
   public static boolean isListedByTwoProviders(Collection<StorageMember> holders) {
     return holders.stream().mapToInt(StorageMember::provider).distinct().count() > 1;
   }

@@ -50,7 +50,9 @@ public final class Inventory {
 
   public static final long LISTING_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** The nodes without an extent of this shard take turns, this many in each period. */
+  /**
+ * The most nodes without an extent of this shard that are listed in one period, round-robin.
+ */
   private static final int MAX_UNUSED_NODES_PER_PERIOD = 16;
 
   /** With the period, limits the listings of a node that keeps restarting or rejecting them. */
@@ -94,7 +96,9 @@ public final class Inventory {
   public record Listing(
       Map<ItemId, Integer> shareCounts, Map<ItemId, Long> labelDigests, LongSet closedExtents) {}
 
-  /** {@code isUnknownBackup} tells whether a backup extent is newer than the directory. */
+  /**
+ * Creates an inventory. {@code isUnknownBackup} selects backup extents newer than the directory.
+ */
   public Inventory(
       LeaderContext context,
       StorageNodes nodes,
@@ -186,7 +190,9 @@ public final class Inventory {
     }
   }
 
-  /** Distrusts a node's open extents, whose share counts prove nothing while rounds add to them. */
+  /**
+ * Marks the node's copies of open extents as incomplete, and lists it. Their share counts cannot show a loss, because rounds are still adding to them.
+ */
   public void onNodeRestarted(StorageNode node, LongSet extentsInUse) {
     for (long number : extentsInUse) {
       Extent extent = context.pages.findExtent(number);
@@ -227,9 +233,8 @@ public final class Inventory {
   }
 
   /**
-   * Drops the pads that were unreadable at two consecutive calls while pages could be written. A
-   * page on them would be unreadable too. The delay spares the pool when nodes return one by one.
-   */
+ * Drops the pads that were unreadable at two consecutive calls while pages could be written, since a page on them would be unreadable too. Requiring two calls keeps the pad pool while nodes return one by one after an outage.
+ */
   private void dropUnreachablePads() {
     Set<ExtentPart> previousParts = unreachableParts;
     unreachableParts = new HashSet<>();
@@ -301,8 +306,9 @@ public final class Inventory {
         response -> {
           nodesBeingListed.remove(node.getId());
           if (response instanceof Response.Extents extents) {
-            // The listing may overtake a slow put, whose own answer tells whether the copy is
-            // complete. That answer says nothing about the shares from before a restart.
+            // Skips the extents with an unanswered put, which the listing may overtake; the put's
+            // answer shows whether the copy is complete. A restarted node's are still checked,
+            // because that answer says nothing about the shares from before the restart.
             for (Label label : extentsBeingWritten) {
               ItemId id = keys.decodeExtentLabel(node.getProvider(), label);
               if (node.isVerified() && id.kind() == ItemId.KIND_DATA) {

@@ -42,13 +42,15 @@ public final class OrphanCollector {
             .sorted(Comparator.comparingLong(ItemId::sequence))
             .toList();
     if (!orphans.isEmpty()) {
-      // The barrier keeps a deposed leader from acting on replica sets that have changed since.
+      // Waits for the barrier, so that a deposed leader does not act on outdated replica sets.
       context.barrier.addWaiter(
           () -> backup.awaitBackup(() -> deleteRemainingOrphans(node, orphans)));
     }
   }
 
-  /** While the deletion waited, repair may have made {@code node} a replica again. */
+  /**
+ * Deletes the {@code candidates} that are still orphans. While the deletion waited, repair may have made {@code node} a replica again.
+ */
   private void deleteRemainingOrphans(StorageNode node, List<ItemId> candidates) {
     List<Label> labels =
         candidates.stream()

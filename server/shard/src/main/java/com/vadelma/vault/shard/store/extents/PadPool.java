@@ -82,7 +82,9 @@ public class PadPool {
     return targetSize;
   }
 
-  /** Three slots in four add a pad at a provider, so the mean delay is 4/3 of the pool size. */
+  /**
+ * Returns the longest delay of a pad, which is twice the mean. Three slots in four add a pad at a provider, so the mean is 4/3 of the pool size.
+ */
   public long getMaxDelaySlots() {
     return 8L * targetSize / 3;
   }
@@ -99,7 +101,9 @@ public class PadPool {
     return size;
   }
 
-  /** Returns how many pages can be written without shrinking the pool to a linkable size. */
+  /**
+ * Returns how many pages can take pads. A quarter of the minimum size is held back, because the pads of a nearly empty pool could be linked to their pages by age.
+ */
   public int getAvailablePages() {
     return size() - getMinSize() / 4;
   }
@@ -128,7 +132,9 @@ public class PadPool {
     return padSlot;
   }
 
-  /** The pool keeps the pads for now: the round that is being built has counted on them. */
+  /**
+ * Makes {@link #isUsable} false for the pads of {@code extent}. They leave the pool only when the fence is applied, because the round that is being built has already counted them.
+ */
   public void onFenceProposed(Extent extent) {
     if (extent.getWrappedSeed() != null) {
       extentsBeingFenced.add(extent.getNumber());

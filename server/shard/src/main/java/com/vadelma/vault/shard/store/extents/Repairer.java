@@ -39,7 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class Repairer {
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
 
-  /** The sources limit the total rate, so more repairs mean a lower rate at each target. */
+  /**
+ * The most concurrent repairs at a provider. The sources limit the total rate, so more repairs would only slow each other down.
+ */
   private static final int MAX_REPAIRS_PER_PROVIDER = 6;
 
   private static final int MAX_REPAIRS_PER_TARGET = 2;
@@ -100,8 +102,8 @@ public final class Repairer {
   }
 
   /**
-   * Takes the newest extents first: they hold the pads, and the sweep frees the oldest meanwhile.
-   */
+ * Starts repairs at {@code provider}, newest extent first: new extents hold the unused pads, and the sweep may free old ones before their repair.
+ */
   private void startRepairs(int provider) {
     long runningCount = streamRunningTasks(provider).count();
     for (Extent extent : List.copyOf(context.pages.getExtents()).reversed()) {
@@ -160,8 +162,8 @@ public final class Repairer {
     int[] newIds = oldIds.clone();
     newIds[replacedIndex] = spare.get().getId();
     var replace = new Command.SetReplicas(extent.getNumber(), provider, newIds);
-    // The sources that answered may all lack a share that only the replaced node and one absent
-    // node hold. A second such replacement would lose it, so the spare must be complete.
+    // Replaces the node only once the spare is complete. A share may exist only at the replaced
+    // node and at an unreachable one, and a second replacement would then lose it.
     return startCopy(new Task(extent, spare.get()), replace);
   }
 
@@ -194,7 +196,9 @@ public final class Repairer {
     return true;
   }
 
-  /** The order is random, because the first sources send shares and the next one only digests. */
+  /**
+ * Returns the reachable peers in random order. That spreads the load, because the first sources send shares and the next one only digests.
+ */
   private List<Request.Source> listSources(Task task) {
     List<StorageNode> replicas =
         nodes.findNodes(task.extent().getReplicas(task.target().getProvider()));
@@ -215,7 +219,8 @@ public final class Repairer {
           task.target(),
           isComplete -> {
             if (isComplete && replacement != null) {
-              // The task lasts until the new set is applied, so that none is derived from the old.
+              // Ends the task only once the new replica set is applied, so that no other task
+              // starts from the old one.
               proposer.enqueueCommand(replacement, _ -> endTask(task));
             } else {
               endTask(task);
@@ -232,9 +237,8 @@ public final class Repairer {
   }
 
   /**
-   * Counts the reports about all existing extents as one sweep. False reports about the extents
-   * that it writes would otherwise keep the sweep running for ever.
-   */
+ * Returns whether the target's report of a forgery may start a sweep. Its reports about the extents that existed at its last accepted one are free, and others are rate-limited. Otherwise false reports about newly written extents would keep the sweep running indefinitely.
+ */
   private boolean tryAcceptForgeryReport(Task task) {
     if (task.extent().getNumber() < sweptExtentLimits.getOrDefault(task.target(), 0L)) {
       return true;
@@ -245,7 +249,9 @@ public final class Repairer {
     return true;
   }
 
-  /** The barrier keeps a deposed leader from starting further repairs. */
+  /**
+ * Ends {@code task} and starts further repairs after the barrier, which a deposed leader cannot pass.
+ */
   private void endTask(Task task) {
     context.barrier.addWaiter(
         () -> {

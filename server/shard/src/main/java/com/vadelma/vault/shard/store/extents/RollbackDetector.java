@@ -89,7 +89,7 @@ final class RollbackDetector {
                     && !Collections.disjoint(unknownExtents, other.getValue()))) {
       onExtentProven(node);
     } else if (nodesAskedForProof.add(node)) {
-      // The oldest is the likeliest to be under a key generation that an old keyring has.
+      // Asks about the oldest extent, whose key generation an old keyring is likeliest to have.
       requestProof(
           node, Collections.min(unknownExtents, Comparator.comparingLong(ItemId::sequence)));
     }

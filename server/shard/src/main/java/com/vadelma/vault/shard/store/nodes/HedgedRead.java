@@ -89,7 +89,8 @@ public final class HedgedRead {
   public void sendRequests(Comparator<Label> labelOrder, long hedgeDelayNanos) {
     shares.sort(Comparator.comparing(share -> share.label, labelOrder));
     int pieceCount = nodes.getCode().getDataPieceCount();
-    // A get to silent nodes would hold its page's room in the relocation pool until it times out.
+    // Fails the shares with too few reachable replicas without a request. Until its timeout, a
+    // request would count against the relocation pool's bound.
     var sharesByReachability =
         shares.stream()
             .collect(
@@ -107,7 +108,7 @@ public final class HedgedRead {
                     .mapToObj(readable::get)
                     .forEach(share -> addToBatch(batches, share.replicas.indexOf(node), share)));
     for (ShareRead share : sharesByReachability.getOrDefault(false, List.of())) {
-      // The caller must first request the page's shares at the other providers.
+      // Fails in a later event, after the caller has requested the page's other shares.
       context.execute(() -> answerShare(share, null));
     }
     batches.forEach(this::sendBatch);
@@ -225,7 +226,9 @@ public final class HedgedRead {
     }
   }
 
-  /** After a failed read, fewer of the received pieces are authentic than the code needs. */
+  /**
+ * Returns whether a quorum may still hold the share of a failed read. The failure proves that fewer received pieces are authentic than the code needs, so the others count as forged.
+ */
   private boolean canQuorumHold(ShareRead share) {
     int minForgedCount = Math.max(0, share.pieces.size() - nodes.getCode().getDataPieceCount() + 1);
     int replicaCount = share.replicas.size();

@@ -47,7 +47,8 @@ public final class ReplicaPlacement {
           .ifPresent(replicas::add);
     }
     for (int index = 0; index < replicas.size(); index++) {
-      // One healthy copy stays near the arc, where rounds read it together with other extents.
+      // Tries the nearest healthy node first, so that one copy stays near the shard's arc, where
+      // rounds read it together with other extents.
       replaceIfUnhealthy(
           replicas,
           index,

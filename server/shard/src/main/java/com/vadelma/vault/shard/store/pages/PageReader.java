@@ -36,9 +36,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageReader {
   /**
-   * Each holds up to three shares, 28 MB in all at the default page size. Beyond this the oldest is
-   * dropped, and its retry asks all four providers.
-   */
+ * The most failed reads that are retained. Each holds up to three shares, 28 MB in all at the default page size. Beyond this the oldest is dropped, and its retry asks all four providers.
+ */
   private static final int MAX_FAILED_READS = 2048;
 
   private final LeaderContext context;
@@ -118,9 +117,8 @@ public final class PageReader {
   }
 
   /**
-   * Reads the failed shares of {@code slots}; all shares of a page without a retained read count as
-   * failed. The batches are so large that the usual delay would hedge them all.
-   */
+ * Reads the failed shares of {@code slots}, or all shares of a page without a retained read. It uses the longest hedge delay, because these batches are so large that the usual one would always pass.
+ */
   public void rereadPages(LongCollection slots, Listener listener) {
     for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
       rereadShares(provider, slots, listener);
@@ -163,7 +161,9 @@ public final class PageReader {
     private final long slot;
     private final Listener listener;
 
-    /** Taken at the start: a dead page's extent may be released while its shares are in flight. */
+    /**
+ * Obtained when the read begins, since a dead page's extent may be released before it ends.
+ */
     private final PageCipher cipher;
 
     private final ShareState[] states = new ShareState[Slots.SHARE_COUNT];

@@ -165,7 +165,9 @@ public final class PageStore {
     return inventory.isRecoveryRequired();
   }
 
-  /** Call once {@link #checkProviders} succeeds. */
+  /**
+ * Fills the pad pool from the directory. Call it once {@link #checkProviders} succeeds.
+ */
   public void loadPads() {
     padPool.updateTargetSize(sweeper.getAllowedPages());
     padPool.loadPads();
@@ -205,7 +207,7 @@ public final class PageStore {
     committer.bypassStalledRounds(allocator);
     long allowedPages = sweeper.getAllowedPages();
     if (nodes.isSpaceLow()) {
-      // The pages written until the leader's next tick could exceed a small node's reserve.
+      // Releases extents now: the pages written before the next tick could exceed a node's reserve.
       sweeper.releaseExtents();
     }
     padPool.updateTargetSize(allowedPages);

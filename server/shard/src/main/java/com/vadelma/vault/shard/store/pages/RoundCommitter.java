@@ -99,10 +99,8 @@ final class RoundCommitter {
   }
 
   /**
-   * The barrier stands in for the late provider's reply, which a store must wait for. That provider
-   * also stalls {@code backup}. Once stores would wait for it they stay unproposed, so that a
-   * timeout refuses them instead of leaving their outcome unknown.
-   */
+ * Proposes the durable pages of each round that has become late, if no late provider has a spare node. It first waits for the barrier, because a store needs a reply from every provider. It proposes nothing once {@code backup} is so far behind that stores would wait for it: their timeout then refuses them instead of leaving their outcome unknown.
+ */
   void proposePagesOfLateRounds(DirectoryBackup backup) {
     while (!recentRounds.isEmpty()
         && recentRounds.element().isFinishedOrOlderThan(lateThreshold.getNanos())) {
@@ -128,7 +126,8 @@ final class RoundCommitter {
             .isFinishedOrOlderThan(STALL_DELAY_MULTIPLE * lateThreshold.getNanos())) {
       PendingRound round = lateRounds.remove();
       int[] lateProviders = round.streamLateProviders().toArray();
-      // If most providers are late, the gateway or its link is the cause.
+      // Changes nothing if most providers are late, since the gateway or its link is then the
+      // cause.
       if (round.finished || lateProviders.length > PROVIDERS / 2) {
         continue;
       }
@@ -182,7 +181,9 @@ final class RoundCommitter {
       return page == null || page.isEmpty() || settledPages.get(index) ? null : page;
     }
 
-    /** If the round still becomes durable, these pages are committed without live entries. */
+    /**
+ * Makes the unsettled pages send their entries in another round. If this round still becomes durable, those pages are committed without live entries.
+ */
     private void failUnsettledPages() {
       requestRepeat();
       for (int index = 0; index < slots.size(); index++) {
@@ -203,7 +204,8 @@ final class RoundCommitter {
     void onPutAnswered(int provider, boolean durable) {
       long latencyNanos = context.nanoTime() - startNanos;
       context.metrics.recordProviderLatency(provider, true, latencyNanos);
-      // The many rounds of one stall must not hide the next stall.
+      // Caps the sample, so that the many rounds of one stall do not raise the threshold enough to
+      // hide the next stall.
       lateThreshold.recordLatency(Math.min(latencyNanos, lateThreshold.getNanos()));
       Invariants.checkAtMost(
           "the answered puts", 1, "the pending puts of their provider", pendingPutCounts[provider]);
@@ -231,7 +233,9 @@ final class RoundCommitter {
       }
     }
 
-    /** A provider may be late because its nodes restarted, and then its pads may be lost. */
+    /**
+ * Returns whether the closing share is durable and the extents of all four shares are intact. A provider may be late because its nodes restarted, and may then have lost its pads.
+ */
     private boolean isPageDurable(long slot, long[] shareSlots) {
       return IntStream.range(0, PROVIDERS)
           .allMatch(
@@ -242,7 +246,8 @@ final class RoundCommitter {
 
     private void finishRound(boolean durable) {
       finished = true;
-      // The pads of a degraded extent were dropped, and a later slot would bring lost ones back.
+      // Fails the round if its extent is degraded. Committing its slots would add pads that a
+      // provider may have lost, after the directory has dropped the extent's pads.
       boolean usable =
           durable
               && IntStream.range(0, PROVIDERS)
@@ -250,7 +255,8 @@ final class RoundCommitter {
       if (!usable) {
         context.addCount(Counter.FAILED_ROUNDS, 1);
         requestRepeat();
-        // The uncommitted shares would hide a later loss of pads from the nodes' share counts.
+        // Drops the extent's pads: its uncommitted shares raise the nodes' share counts, which
+        // could then hide a loss of pads.
         IntStream.range(0, PROVIDERS)
             .forEach(provider -> inventory.markDegraded(target.extent, provider));
       }
@@ -258,7 +264,8 @@ final class RoundCommitter {
         SentSlot sent = slots.get(index);
         OutgoingPage page = findUnsettledPage(index);
         if (usable) {
-          // The directory counts the slot even if it rejects the page for a dropped pad.
+          // Proposes the slot even if its page has a dropped pad, since its new pads are still
+          // valid.
           proposeSlot(sent);
         } else {
           slotsInFlight--;

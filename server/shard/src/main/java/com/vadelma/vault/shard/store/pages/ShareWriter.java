@@ -48,7 +48,9 @@ final class ShareWriter {
   /** The length of a share without its MAC. */
   private final int shareBytes;
 
-  /** As long as what a provider stores of a pad, without its MAC. */
+  /**
+ * Zeros of the length of a stored pad or seed, without its MAC.
+ */
   private final byte[] padZeros;
 
   private final byte[][] scratch;
@@ -145,7 +147,9 @@ final class ShareWriter {
           : new SentSlot(getSlot(index), null, null);
     }
 
-    /** A request holds items of one size, so seeds travel apart from closing shares. */
+    /**
+ * Sorts the slots of {@code provider} into puts. A put holds items of one size, so pads that are stored as seeds get a put of their own.
+ */
     private void createBatches(int provider) {
       Label[] labels = new Label[slotCount];
       Arrays.setAll(labels, index -> keys.computeShareLabel(provider, extent, getSlot(index)));

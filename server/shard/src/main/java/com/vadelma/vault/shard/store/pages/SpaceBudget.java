@@ -17,16 +17,19 @@ import java.util.List;
  * which the fullest provider may, so shards need no coordination.
  */
 final class SpaceBudget {
-  /** A store smaller than this many pad pools would fence its pads before they are used. */
+  /**
+ * A shard may always keep this many pad pools. With fewer slots, the sweep would fence pads before they are used.
+ */
   private static final int MIN_PAD_POOLS_PER_SHARD = 4;
 
-  /** Stores are refused if this factor does not fit, since packing may need 1.7. */
+  /**
+ * Stores are refused if the disks cannot hold this space factor. Packing alone may need 1.7.
+ */
   private static final double MIN_SPACE_FACTOR = 1.75;
 
   /**
-   * The least space factor while stores are refused. Dead bytes at the nodes may still grow by more
-   * than their reserve, and a sweep that never reaches its target is better than a full disk.
-   */
+ * The least space factor while stores are refused. Packing may not reach it, but the dead bytes at the nodes can still outgrow their reserve, and a sweep that never ends is better than a full disk.
+ */
   private static final double EMERGENCY_SPACE_FACTOR = 1.25;
 
   /** How far the slots may grow beyond their number when space became low. */
@@ -67,11 +70,12 @@ final class SpaceBudget {
   }
 
   /**
-   * {@code storedSlots} counts all extents, and {@code slotsAhead} what the sweep has not passed.
-   */
+ * Recomputes the limits from the space that the nodes report. {@code storedSlots} counts all extents, and {@code slotsAhead} those that the sweep has not passed.
+ */
   void updateLimits(long storedSlots, long slotsAhead, long maxPadDelaySlots) {
     long allowedSlots = Math.max(1, getAllowedSlots());
-    // Entries also wait in the relocation pool, and space is freed an extent at a time.
+    // Estimates the slots behind the sweep that cannot be released yet: those of the longest pad
+    // delay, those of the entries in the relocation pool, and one extent.
     double expectedSlotsBehind =
         maxPadDelaySlots
             + (double) context.computeRelocationPoolSize()
@@ -102,7 +106,7 @@ final class SpaceBudget {
               .toList();
       double usedBytes = members.stream().mapToDouble(StorageNode::getUsedBytes).sum();
       if (usedBytes > 0 && members.size() > 1) {
-        // Space that only one node has cannot hold a durable share.
+        // Caps each node at the second largest spare space, since a share needs two nodes.
         long usableBytes = members.get(members.size() - 2).getSpareBytes();
         double spareBytes =
             members.stream().mapToDouble(node -> Math.min(usableBytes, node.getSpareBytes())).sum();

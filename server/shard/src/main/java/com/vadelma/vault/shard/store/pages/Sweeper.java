@@ -37,7 +37,9 @@ public final class Sweeper {
   private static final long NO_EXTENT = -1;
   private static final long COLD_CACHE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-  /** Half of the margin that {@link SpaceBudget} leaves on the disks. */
+  /**
+ * The fraction of the pages by which a new leader's sweep may fall behind. It is half of the margin that {@link SpaceBudget} leaves on the disks.
+ */
   private static final double DEFERRABLE_FRACTION = 0.02;
 
   /**
@@ -152,10 +154,8 @@ public final class Sweeper {
   }
 
   /**
-   * Returns the backlog that must not be exceeded, whatever clients need. A backlog that is already
-   * there, as after many deletes, may stay but not grow, so working it off takes little from
-   * clients.
-   */
+ * Returns the backlog that must not be exceeded, whatever clients need. A larger backlog that already exists, as after many deletes, may stay but not grow, so that reducing it takes little bandwidth from clients.
+ */
   public long updateBacklogLimit(long slackPages) {
     long allowedPages = getAllowedPages();
     pagesAheadLimit =
@@ -317,7 +317,7 @@ public final class Sweeper {
     long lastPinningExtent = hasWriteCredit() ? findLastPinningExtent() : NO_EXTENT;
     lastUrgentExtent = NO_EXTENT;
     for (Extent extent : context.pages.getExtents()) {
-      // Extents are released in order, so an urgent one also waits for all before it.
+      // Tracks the references of all earlier extents too, because extents are released in order.
       lastReferencing = Math.max(lastReferencing, extent.getLastReferencingExtent());
       if (extent.getOpenedAtMillis() < openedBefore
           || extent.getKeyGeneration() < keyGeneration

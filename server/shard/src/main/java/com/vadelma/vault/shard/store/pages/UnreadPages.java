@@ -60,7 +60,9 @@ public class UnreadPages {
     return slot != Slots.NONE ? slot : drawFromSparsePages(isCandidate);
   }
 
-  /** Returns {@link Slots#NONE} if no attempt hits a candidate. */
+  /**
+ * Draws random slots until one is a candidate, or returns {@link Slots#NONE}.
+ */
   private long drawFromAllSlots(LongPredicate isCandidate) {
     Extent oldest = context.pages.findExtentFrom(0);
     if (oldest == null) {
@@ -93,7 +95,7 @@ public class UnreadPages {
       }
     }
     long slot = chosen == null ? Slots.NONE : drawFromExtent(chosen, isCandidate);
-    // The chosen extent's unread pages may all be retiring.
+    // Falls back to the other extents, since all unread pages of the chosen one may be retiring.
     for (Extent extent : context.pages.getExtents()) {
       if (slot == Slots.NONE && extent.getUnreadPageCount() > 0) {
         slot = drawFromExtent(extent, isCandidate);
