@@ -12,7 +12,7 @@ public interface LogStateMachine {
   Executor getExecutor();
 
   /** Applies a committed entry that was appended in {@code term}. Called in log order. */
-  void applyEntry(long term, byte[] entry);
+  void applyLogEntry(long term, byte[] entry);
 
   /** This member leads in {@code term} and may propose to {@code log}. */
   void startLeading(ReplicatedLog log, long term);

@@ -8,7 +8,7 @@ public interface ReplicatedLog {
   /**
    * Appends {@code entry} without blocking, if this member still leads in {@code term}. Entries
    * proposed by one thread are appended in order. Success shows as {@link
-   * LogStateMachine#applyEntry}.
+   * LogStateMachine#applyLogEntry}.
    *
    * @param onFailure runs on any thread if the commit is not confirmed; the entry may still commit
    */

@@ -59,7 +59,7 @@ final class StateMachineDriver {
           if (entry.hasConfigurationEntry()) {
             appliedConfiguration = entry;
           } else {
-            stateMachine.applyEntry(
+            stateMachine.applyLogEntry(
                 entry.getTerm(), entry.getStateMachineLogEntry().getLogData().toByteArray());
           }
           appliedEntry = TermIndex.valueOf(entry.getTerm(), entry.getIndex());

@@ -66,7 +66,7 @@ final class ListStateMachine implements LogStateMachine {
   }
 
   @Override
-  public void applyEntry(long term, byte[] entry) {
+  public void applyLogEntry(long term, byte[] entry) {
     long value = ByteBuffer.wrap(entry).getLong();
     values.add(value);
     CompletableFuture<Boolean> result = proposals.remove(value);

@@ -1,12 +1,27 @@
 package com.vadelma.vault.crypto;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
+import javax.crypto.spec.GCMParameterSpec;
 
 /** Creates JDK ciphers. Their checked exceptions mean a broken JDK or a bug, so they are fatal. */
 final class Ciphers {
+  static final int GCM_TAG_BYTES = 16;
+  private static final int GCM_NONCE_BYTES = 12;
+
   private Ciphers() {}
+
+  static Cipher createGcmCipher() {
+    return createCipher("AES/GCM/NoPadding");
+  }
+
+  /** Returns the parameters for a full-length tag and the nonce: {@code counter}, then zeros. */
+  static GCMParameterSpec createGcmParameters(long counter) {
+    byte[] nonce = ByteBuffer.allocate(GCM_NONCE_BYTES).putLong(counter).array();
+    return new GCMParameterSpec(GCM_TAG_BYTES * Byte.SIZE, nonce);
+  }
 
   static Cipher createCipher(String transformation) {
     try {
@@ -16,9 +31,7 @@ final class Ciphers {
     }
   }
 
-  /**
- * Runs {@code cipher}, which must have been initialized, over all of {@code input}.
- */
+  /** Runs {@code cipher}, which must have been initialized, over all of {@code input}. */
   static byte[] transformBytes(Cipher cipher, byte[] input) {
     try {
       return cipher.doFinal(input);

@@ -5,7 +5,6 @@ import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
-import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +24,7 @@ public final class DocumentCipher {
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int LABEL_BYTES = 16;
-  private static final int NONCE_BYTES = 12;
-  private static final int TAG_BYTES = 16;
+  private static final int TAG_BYTES = Ciphers.GCM_TAG_BYTES;
 
   /** The first input of each keyed hash. The ordinals are stored. */
   private enum Purpose {
@@ -41,9 +39,7 @@ public final class DocumentCipher {
 
   private final KeyedHash hash;
 
-  /**
- * Derives keys that are independent for each {@code documentName} and {@code provider}.
- */
+  /** Derives keys that are independent for each {@code documentName} and {@code provider}. */
   public DocumentCipher(Keyring keyring, String documentName, int provider) {
     hash = new KeyedHash(keyring, "document/" + documentName + "/" + provider);
   }
@@ -91,12 +87,12 @@ public final class DocumentCipher {
   }
 
   private Cipher createCipher(int mode, byte[] name) {
-    Cipher cipher = Ciphers.createCipher("AES/GCM/NoPadding");
+    Cipher cipher = Ciphers.createGcmCipher();
     try {
       cipher.init(
           mode,
           new SecretKeySpec(computeHash(Purpose.KEY, name), "AES"),
-          new GCMParameterSpec(TAG_BYTES * Byte.SIZE, new byte[NONCE_BYTES]));
+          Ciphers.createGcmParameters(0));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM rejected its key", e);
     }

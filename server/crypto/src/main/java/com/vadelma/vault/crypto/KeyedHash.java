@@ -13,8 +13,8 @@ public final class KeyedHash {
   private final ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
 
   /**
- * Derives the key of {@code purpose} from the index secret, so key rotation does not change it.
- */
+   * Derives the key of {@code purpose} from the index secret, so key rotation does not change it.
+   */
   public KeyedHash(Keyring keyring, String purpose) {
     try {
       mac = Mac.getInstance(ALGORITHM);

@@ -20,16 +20,15 @@ public final class LabelCipher {
     decryptor = Ciphers.createInitializedCipher(SINGLE_BLOCK_AES, Cipher.DECRYPT_MODE, key);
   }
 
-  /**
- * Returns the cipher of share labels, whose key changes with the generation.
- */
+  /** Returns the cipher of share labels, whose key changes with the generation. */
   public static LabelCipher forShares(Keyring keyring, int generation, int provider) {
     return new LabelCipher(keyring.deriveGenerationKey(generation, "label/" + provider));
   }
 
   /**
- * Returns the cipher of extent labels. Its key never changes, so a listing can be decoded without the directory.
- */
+   * Returns the cipher of extent labels. Its key never changes, so a listing can be decoded without
+   * the directory.
+   */
   public static LabelCipher forExtents(Keyring keyring, int provider) {
     return new LabelCipher(keyring.deriveIndexKey("extent/" + provider, "AES"));
   }

@@ -1,11 +1,9 @@
 package com.vadelma.vault.crypto;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
-import javax.crypto.spec.GCMParameterSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +17,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class PageCipher {
-  static final int TAG_BYTES = 16;
-  private static final int NONCE_BYTES = 12;
+  static final int TAG_BYTES = Ciphers.GCM_TAG_BYTES;
 
   private final SecretKey key;
-  private final Cipher cipher = Ciphers.createCipher("AES/GCM/NoPadding");
+  private final Cipher cipher = Ciphers.createGcmCipher();
 
   /** Uses the key of {@code kind} (see {@link ItemId}), {@code shard} and {@code epoch}. */
   public PageCipher(Keyring keyring, int generation, int kind, int shard, long epoch) {
@@ -32,7 +29,7 @@ public final class PageCipher {
 
   public byte[] sealPage(long pageId, byte[] plaintext) {
     try {
-      cipher.init(Cipher.ENCRYPT_MODE, key, createNonce(pageId));
+      cipher.init(Cipher.ENCRYPT_MODE, key, Ciphers.createGcmParameters(pageId));
       return cipher.doFinal(plaintext);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("sealing page " + pageId + " failed", e);
@@ -42,17 +39,12 @@ public final class PageCipher {
   /** Returns the plaintext, or null if {@code page} does not authenticate as {@code pageId}. */
   public byte @Nullable [] openPage(long pageId, byte[] page) {
     try {
-      cipher.init(Cipher.DECRYPT_MODE, key, createNonce(pageId));
+      cipher.init(Cipher.DECRYPT_MODE, key, Ciphers.createGcmParameters(pageId));
       return cipher.doFinal(page);
     } catch (AEADBadTagException _) {
       return null;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("opening page " + pageId + " failed", e);
     }
-  }
-
-  private static GCMParameterSpec createNonce(long pageId) {
-    byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putLong(pageId).array();
-    return new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce);
   }
 }

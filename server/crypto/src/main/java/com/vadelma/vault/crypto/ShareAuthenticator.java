@@ -1,11 +1,9 @@
 package com.vadelma.vault.crypto;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
-import javax.crypto.spec.GCMParameterSpec;
 
 /**
  * Authenticates single shares of one shard, epoch and provider with a MAC, so that a forged share
@@ -19,11 +17,10 @@ import javax.crypto.spec.GCMParameterSpec;
  * </pre>
  */
 public final class ShareAuthenticator {
-  public static final int MAC_BYTES = 16;
-  private static final int NONCE_BYTES = 12;
+  public static final int MAC_BYTES = Ciphers.GCM_TAG_BYTES;
 
   private final SecretKey key;
-  private final Cipher cipher = Ciphers.createCipher("AES/GCM/NoPadding");
+  private final Cipher cipher = Ciphers.createGcmCipher();
 
   public ShareAuthenticator(Keyring keyring, int generation, int shard, long epoch, int provider) {
     key =
@@ -37,7 +34,7 @@ public final class ShareAuthenticator {
   public void writeMac(long slot, byte[] items, int offset, int itemBytes) {
     int shareBytes = itemBytes - MAC_BYTES;
     try {
-      initializeCipher(Cipher.ENCRYPT_MODE, slot);
+      cipher.init(Cipher.ENCRYPT_MODE, key, Ciphers.createGcmParameters(slot));
       cipher.updateAAD(items, offset, shareBytes);
       cipher.doFinal(items, offset + shareBytes);
     } catch (GeneralSecurityException e) {
@@ -52,7 +49,7 @@ public final class ShareAuthenticator {
       return false;
     }
     try {
-      initializeCipher(Cipher.DECRYPT_MODE, slot);
+      cipher.init(Cipher.DECRYPT_MODE, key, Ciphers.createGcmParameters(slot));
       cipher.updateAAD(item, 0, shareBytes);
       cipher.doFinal(item, shareBytes, MAC_BYTES);
       return true;
@@ -61,10 +58,5 @@ public final class ShareAuthenticator {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("verifying the MAC of slot " + slot + " failed", e);
     }
-  }
-
-  private void initializeCipher(int mode, long slot) throws GeneralSecurityException {
-    byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putLong(slot).array();
-    cipher.init(mode, key, new GCMParameterSpec(MAC_BYTES * Byte.SIZE, nonce));
   }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * leader, so a clock jump cannot expire an idempotency key early.
  *
  * <pre>
- * checkpoint: format version (1) | epoch (8) | next sequence (8) | clock (8) | page capacity (4)
+ * snapshot:   format version (1) | epoch (8) | next sequence (8) | clock (8) | page capacity (4)
  *             | page table | record table | idempotency table
  * </pre>
  */
@@ -68,9 +68,7 @@ public final class Directory {
     writes = new WriteApplier(records, idempotentResults, this::getClockMillis);
   }
 
-  /**
- * Returns a snapshot of the present state. Taking it copies only one byte per slot.
- */
+  /** Returns a snapshot of the present state. Taking it copies only one byte per slot. */
   public Snapshot createSnapshot() {
     long[] header = {epoch, nextSequence, clockMillis};
     List<Snapshot> tables =
@@ -110,10 +108,10 @@ public final class Directory {
   }
 
   /**
- * Applies {@code logEntry}, which the log appended in {@code term}.
+   * Applies {@code logEntry}, which the log appended in {@code term}.
    *
-   * @return one result per command, or null if the entry is ignored because it was built in another
-   *     term, belongs to an earlier epoch or follows a lost entry
+   * @return one result per command, or null if the log entry is ignored because it was built in
+   *     another term, belongs to an earlier epoch or follows a lost log entry
    */
   public @Nullable List<Result> applyLogEntry(long term, LogEntry logEntry) {
     boolean beginsEpoch = logEntry.sequence() == 0 && logEntry.epoch() != epoch;
@@ -144,8 +142,9 @@ public final class Directory {
   }
 
   /**
- * Applies one command. {@code successor} is the first command from {@code command} on that is not an unwritten store, or else the last one of the log entry.
- */
+   * Applies one command. {@code successor} is the first command from {@code command} on that is not
+   * an unwritten store, or else the last one of the log entry.
+   */
   private Result applyCommand(Command command, Command successor) {
     return switch (command) {
       case OpenExtent open -> Result.of(pages.openExtent(open, epoch, clockMillis));

@@ -42,7 +42,7 @@ public final class Extent {
   State state = State.OPEN;
   byte @Nullable [] wrappedSeed;
 
-  // Derived from the arrays, and recomputed when a checkpoint is read.
+  // Derived from the arrays, and recomputed when a snapshot is read.
   int writtenSlotCount;
   int pageCount;
   int unreadPageCount;

@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serializes log entries. The backup writes each byte 12 times, so numbers are varints, and slots
- * and versions are differences from the previous slot or version in the entry; see {@link
+ * and versions are differences from the previous slot or version in the log entry; see {@link
  * DeltaCoder}. Tags, keys and the epoch are big-endian. A command's fields follow its type in
  * declaration order. An array starts with its length. Share slots are distances from the page's
  * slot.
  *
  * <pre>
- * entry:      format version (1) | term | epoch (8) | sequence | elapsed ms | [type (1) | fields]...
+ * log entry:  format version (1) | term | epoch (8) | sequence | elapsed ms | [type (1) | fields]...
  * conditions: presence flags (1) | If-Match versions | If-None-Match versions | idempotency key (20)
  * </pre>
  */
@@ -39,8 +39,8 @@ public final class LogEntryCodec {
   private static final int MAX_VARINT_BYTES = 10;
 
   /**
- * An upper bound of a command's size without the elements of its lists. A store is the longest.
- */
+   * An upper bound of a command's size without the elements of its lists. A store is the longest.
+   */
   private static final int MAX_FIXED_COMMAND_BYTES = 72;
 
   private static final Extent.State[] STATES = Extent.State.values();
@@ -83,9 +83,7 @@ public final class LogEntryCodec {
     return new LogEntryCodec(ByteBuffer.wrap(bytes)).readLogEntry();
   }
 
-  /**
- * Returns an upper bound of the bytes that {@code command} adds to any log entry.
- */
+  /** Returns an upper bound of the bytes that {@code command} adds to any log entry. */
   public static int computeMaxBytes(Command command) {
     int elementCount =
         switch (command) {

@@ -156,8 +156,9 @@ public final class PageTable {
   }
 
   /**
- * Closes the open extents and drops their unused pads. The last leader may have left uncommitted shares in them, so a node's share count could be high enough although it has lost pads.
- */
+   * Closes the open extents and drops their unused pads. The last leader may have left uncommitted
+   * shares in them, so a node's share count could be high enough although it has lost pads.
+   */
   void closeOpenExtents() {
     for (Extent extent : extents.values()) {
       if (extent.state == State.OPEN) {
@@ -307,7 +308,7 @@ public final class PageTable {
     }
   }
 
-  /** Recomputes the references after a checkpoint's live entries have been counted. */
+  /** Recomputes the references after a snapshot's live entries have been counted. */
   void countReferences() {
     for (Extent extent : extents.values()) {
       for (int offset = 0; offset < extent.getCapacity(); offset++) {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class RecordTable {
+  /** The number of partitions that {@link #listTags} divides the records into. */
+  public static final int PARTITION_COUNT = CompactTable.PARTITION_COUNT;
+
   private static final int SIZE_BITS = 25;
 
   private final PageTable pages;

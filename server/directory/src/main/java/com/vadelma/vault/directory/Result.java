@@ -10,7 +10,7 @@ public record Result(Status status, long version, boolean repeated) {
   static final Result APPLIED = new Result(Status.APPLIED, 0, false);
   static final Result REJECTED = new Result(Status.REJECTED, 0, false);
 
-  /** Stored in checkpoints by ordinal: append only. */
+  /** Stored in snapshots by ordinal: append only. */
   public enum Status {
     APPLIED,
     /** The command names a page or an extent that cannot take it. Nothing changed. */

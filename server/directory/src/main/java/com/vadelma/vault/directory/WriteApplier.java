@@ -41,8 +41,9 @@ final class WriteApplier {
   }
 
   /**
- * Applies a store that has no page. {@code successor} must be applied in the same log entry, with only unwritten stores between the two.
- */
+   * Applies a store that has no page. {@code successor} must be applied in the same log entry, with
+   * only unwritten stores between the two.
+   */
   Result applyUnwrittenStore(UnwrittenStore store, Command successor) {
     Result result = decideResult(store.tag(), store.version(), store.precondition(), store.key());
     // Rejects a store with the successor's idempotency key. Its saved result would make the
@@ -80,8 +81,9 @@ final class WriteApplier {
   }
 
   /**
- * Returns the result of a write without applying it. {@code newVersion} is {@link Precondition#ABSENT} for a delete.
- */
+   * Returns the result of a write without applying it. {@code newVersion} is {@link
+   * Precondition#ABSENT} for a delete.
+   */
   private Result decideResult(
       RecordTag tag, long newVersion, Precondition precondition, @Nullable IdempotencyKey key) {
     Result firstResult = key == null ? null : idempotentResults.findResult(key);

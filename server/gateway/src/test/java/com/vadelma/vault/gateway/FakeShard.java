@@ -122,7 +122,7 @@ final class FakeShard implements Shard {
   }
 
   @Override
-  public void applyEntry(long term, byte[] entry) {
+  public void applyLogEntry(long term, byte[] entry) {
     throw new UnsupportedOperationException("the fake has no log");
   }
 

@@ -1,10 +1,21 @@
 package com.vadelma.vault.protocol;
 
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
 /** The 16 pseudorandom bytes under which one provider files one share. Ordered as unsigned. */
 public record Label(long high, long low) implements Comparable<Label> {
   public static final int BYTES = 16;
+
+  /** Returns the label in the first {@link #BYTES} of {@code bytes}, which are big-endian. */
+  public static Label fromBytes(byte[] bytes) {
+    var buffer = ByteBuffer.wrap(bytes);
+    return new Label(buffer.getLong(), buffer.getLong());
+  }
+
+  public byte[] toBytes() {
+    return ByteBuffer.allocate(BYTES).putLong(high).putLong(low).array();
+  }
 
   /**
    * Adds this label to the digest of a set of labels, or removes it. An empty set's digest is 0.

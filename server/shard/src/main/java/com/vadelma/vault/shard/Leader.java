@@ -71,9 +71,7 @@ final class Leader {
   private final ArrayDeque<PendingOperation> earlyOperations = new ArrayDeque<>();
   private Phase phase = Phase.BEGINNING;
 
-  /**
- * Creates a leader. {@code onFailure} must stop it, and may start another in the same term.
- */
+  /** Creates a leader. {@code onFailure} must stop it, and may start another in the same term. */
   Leader(
       ShardEnvironment environment,
       Directory directory,
@@ -133,8 +131,9 @@ final class Leader {
   }
 
   /**
- * Delivers the results of this leader's log entry, or stops the leader if that one was ignored or another leader's took effect. {@code results} is null for an ignored log entry.
- */
+   * Delivers the results of this leader's log entry, or stops the leader if that one was ignored or
+   * another leader's took effect. {@code results} is null for an ignored log entry.
+   */
   void onLogEntryApplied(LogEntry logEntry, @Nullable List<Result> results) {
     boolean isOwn = logEntry.epoch() == context.epoch;
     if (isOwn && results != null) {

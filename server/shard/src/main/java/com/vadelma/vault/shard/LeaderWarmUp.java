@@ -90,7 +90,7 @@ public final class LeaderWarmUp {
         scheduler.execute(
             () ->
                 replica.startLeading(
-                    (term, entry, _) -> scheduler.execute(() -> replica.applyEntry(term, entry)),
+                    (term, entry, _) -> scheduler.execute(() -> replica.applyLogEntry(term, entry)),
                     nextTerm));
       }
       replica.submit(

@@ -139,7 +139,7 @@ public final class ShardReplica implements Shard {
   }
 
   @Override
-  public void applyEntry(long term, byte[] bytes) {
+  public void applyLogEntry(long term, byte[] bytes) {
     LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
     List<Result> results = directory.applyLogEntry(term, logEntry);
     if (results != null) {

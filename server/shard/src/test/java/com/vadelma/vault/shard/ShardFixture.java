@@ -118,7 +118,7 @@ public final class ShardFixture implements Scheduler {
     replica = started;
     started.startLeading(
         (entryTerm, entry, _) ->
-            schedule(LATENCY_NANOS, () -> started.applyEntry(entryTerm, entry)),
+            schedule(LATENCY_NANOS, () -> started.applyLogEntry(entryTerm, entry)),
         ++term);
   }
 

@@ -100,8 +100,9 @@ final class DirectoryChecker {
   }
 
   /**
- * Checks that a quorum of the new replicas holds each share. Otherwise a loss would show only after a second node of the extent is replaced.
- */
+   * Checks that a quorum of the new replicas holds each share. Otherwise a loss would show only
+   * after a second node of the extent is replaced.
+   */
   private void checkReplicas(Command.SetReplicas set) {
     Extent extent = committed.get().getPages().findExtent(set.number());
     for (int offset = 0; extent != null && offset < extent.getCapacity(); offset++) {

@@ -35,8 +35,9 @@ final class DirectoryWorkload {
   }
 
   /**
- * Returns the next log entry. Its stores create the records, and later replace them in that order.
- */
+   * Returns the next log entry. Its stores create the records, and later replace them in that
+   * order.
+   */
   LogEntry createLogEntry(int newStoreCount) {
     var commands = new ArrayList<Command>();
     for (int count = 0; count < newStoreCount; count++) {

@@ -134,9 +134,7 @@ final class FaultInjector {
     return cluster.getProviderNodes(cluster.random.nextInt(Membership.PROVIDER_COUNT));
   }
 
-  /**
- * Schedules {@code undo}. Half of the delays are so short that no timeout detects the fault.
- */
+  /** Schedules {@code undo}. Half of the delays are so short that no timeout detects the fault. */
   private void scheduleUndo(Runnable undo) {
     long maxNanos = cluster.random.nextBoolean() ? MAX_FAULT_NANOS : MAX_FAULT_NANOS / 20;
     cluster.events.schedule(
@@ -169,8 +167,9 @@ final class FaultInjector {
   }
 
   /**
- * Blocks the other gateways' messages to the leader. It still reaches clients and providers, so only the log can stop it.
- */
+   * Blocks the other gateways' messages to the leader. It still reaches clients and providers, so
+   * only the log can stop it.
+   */
   private void isolateLeader() {
     SimulatedGateway leader = cluster.drawLeader();
     for (SimulatedGateway other : cluster.gateways) {

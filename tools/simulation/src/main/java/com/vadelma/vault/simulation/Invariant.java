@@ -8,9 +8,7 @@ enum Invariant {
   SHARES_DURABLE_BEFORE_PROPOSAL,
   /** 2: each entry that the directory names lies in a page whose four shares are stored. */
   LIVE_ENTRIES_ARE_STORED,
-  /**
- * 3: between a request and its answer, a log entry commits and each provider replies.
- */
+  /** 3: between a request and its answer, a log entry commits and each provider replies. */
   ANSWER_FOLLOWS_BARRIER,
   /** 4: no operation has two answers. The history rules check that a refusal has no effect. */
   ANSWERED_AT_MOST_ONCE,

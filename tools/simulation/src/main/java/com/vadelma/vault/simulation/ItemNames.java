@@ -6,7 +6,6 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Label;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -28,16 +27,11 @@ final class ItemNames {
             generation * Membership.PROVIDER_COUNT + provider,
             _ -> LabelCipher.forShares(keyring.get(), generation, provider));
     var id = new ItemId(ItemId.KIND_DATA, SimulatedGateway.SHARD, extent.getEpoch(), slot);
-    return computeLabel(cipher, id);
+    return Label.fromBytes(cipher.computeLabel(id));
   }
 
   Label computeExtentLabel(int provider, ItemId id) {
-    return computeLabel(getExtentCipher(provider), id);
-  }
-
-  private static Label computeLabel(LabelCipher cipher, ItemId id) {
-    var bytes = ByteBuffer.wrap(cipher.computeLabel(id));
-    return new Label(bytes.getLong(), bytes.getLong());
+    return Label.fromBytes(getExtentCipher(provider).computeLabel(id));
   }
 
   private LabelCipher getExtentCipher(int provider) {
@@ -46,8 +40,6 @@ final class ItemNames {
   }
 
   ItemId decodeExtentLabel(int provider, Label label) {
-    return getExtentCipher(provider)
-        .decodeLabel(
-            ByteBuffer.allocate(Label.BYTES).putLong(label.high()).putLong(label.low()).array());
+    return getExtentCipher(provider).decodeLabel(label.toBytes());
   }
 }

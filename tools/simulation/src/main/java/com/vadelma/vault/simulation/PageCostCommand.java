@@ -160,8 +160,8 @@ public final class PageCostCommand implements Callable<Integer> {
   }
 
   /**
- * Returns the settings, with pads stored as seeds, which saves memory and changes no page count.
- */
+   * Returns the settings, with pads stored as seeds, which saves memory and changes no page count.
+   */
   ShardSettings createSettings() {
     return new SettingsOverrides(
             Map.of("pad_seed_bytes", BigDecimal.valueOf(ShardSettings.PAD_SEED_BYTES)))

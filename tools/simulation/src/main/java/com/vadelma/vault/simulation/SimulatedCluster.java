@@ -48,9 +48,7 @@ final class SimulatedCluster {
   private Keyring keyring;
   private Membership membership;
 
-  /**
- * A deterministic generator, so that a seed repeats its keys, epochs and pads.
- */
+  /** A deterministic generator, so that a seed repeats its keys, epochs and pads. */
   static final class SeededSecureRandom extends SecureRandom {
     private final transient RandomGenerator source;
 

@@ -211,7 +211,7 @@ final class SimulatedLog {
     private void applyLogEntries(int count) {
       while (appliedCount < count) {
         Proposal logEntry = logEntries.get(appliedCount++);
-        stateMachine.applyEntry(logEntry.term(), logEntry.bytes());
+        stateMachine.applyLogEntry(logEntry.term(), logEntry.bytes());
       }
     }
 

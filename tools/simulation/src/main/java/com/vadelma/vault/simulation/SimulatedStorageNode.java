@@ -62,9 +62,7 @@ final class SimulatedStorageNode implements SimulatedNode {
     return process;
   }
 
-  /**
- * Kills the process. Half of the crashes also cut the power, which loses unsynced writes.
- */
+  /** Kills the process. Half of the crashes also cut the power, which loses unsynced writes. */
   @Override
   public void crash() {
     process.kill();
@@ -126,9 +124,7 @@ final class SimulatedStorageNode implements SimulatedNode {
     return disk.getUsedBytes();
   }
 
-  /**
- * Sets the settings of the next start.
- */
+  /** Sets the settings of the next start. */
   void setSettings(StorageSettings settings) {
     this.settings = settings;
   }
@@ -143,16 +139,12 @@ final class SimulatedStorageNode implements SimulatedNode {
     disk.setCapacityBytes(full ? disk.getUsedBytes() + freeBytes : Long.MAX_VALUE);
   }
 
-  /**
- * Makes the node send altered shares to gateways, as a dishonest operator could.
- */
+  /** Makes the node send altered shares to gateways, as a dishonest operator could. */
   void setForgingShares(boolean enabled) {
     forgesShares = enabled;
   }
 
-  /**
- * Makes the node send altered shares to its peers in repairs.
- */
+  /** Makes the node send altered shares to its peers in repairs. */
   void startForgingToPeers() {
     forgesToPeers = true;
   }

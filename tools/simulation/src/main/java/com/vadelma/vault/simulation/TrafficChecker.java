@@ -37,9 +37,7 @@ final class TrafficChecker {
   /** Per gateway and provider, the event that sent the latest request to have been answered. */
   private final Map<String, long[]> contactEventNumbers = new HashMap<>();
 
-  /**
- * A share that was sent. The two node sets are bit masks of node ids.
- */
+  /** A share that was sent. The two node sets are bit masks of node ids. */
   private static final class Share {
     final Request.Put put;
     long acknowledgingNodes;
@@ -122,8 +120,9 @@ final class TrafficChecker {
   }
 
   /**
- * Returns whether two puts are of one round, which sends all replicas the same list of labels and, unless it is erasure-coded, the same array of shares.
- */
+   * Returns whether two puts are of one round, which sends all replicas the same list of labels
+   * and, unless it is erasure-coded, the same array of shares.
+   */
   @SuppressWarnings("ReferenceEquality")
   private boolean isSameRound(Request.Put first, Request.Put second) {
     return first.labels() == second.labels()
@@ -157,8 +156,9 @@ final class TrafficChecker {
   }
 
   /**
- * Checks that no node is asked twice for {@code label}. A hedge asks other nodes, so only a second round does that.
- */
+   * Checks that no node is asked twice for {@code label}. A hedge asks other nodes, so only a
+   * second round does that.
+   */
   private void checkRead(StorageMember node, Label label) {
     Share share = getShare(label);
     Invariant.LABEL_READ_ONCE.check((share.readNodes & 1L << node.id()) == 0, label::toString);

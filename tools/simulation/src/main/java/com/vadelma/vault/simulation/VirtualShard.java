@@ -89,7 +89,7 @@ public final class VirtualShard {
   void startLeading(ShardReplica replica) {
     replica.startLeading(
         (term, logEntry, _) ->
-            events.schedule(commitLatencyNanos, () -> replica.applyEntry(term, logEntry)),
+            events.schedule(commitLatencyNanos, () -> replica.applyLogEntry(term, logEntry)),
         1);
   }
 }

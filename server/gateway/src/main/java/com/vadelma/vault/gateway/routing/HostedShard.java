@@ -211,8 +211,8 @@ public final class HostedShard implements LogStateMachine {
   }
 
   @Override
-  public void applyEntry(long entryTerm, byte[] logEntry) {
-    shard.applyEntry(entryTerm, logEntry);
+  public void applyLogEntry(long entryTerm, byte[] logEntry) {
+    shard.applyLogEntry(entryTerm, logEntry);
   }
 
   @Override

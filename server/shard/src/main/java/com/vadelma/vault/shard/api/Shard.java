@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.api;
 
 import com.vadelma.vault.consensus.LogStateMachine;
+import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,7 +10,7 @@ import java.util.function.Consumer;
 /** One gateway's replica of one shard. These methods may be called from any thread. */
 public interface Shard extends LogStateMachine {
   /** The number of partitions that {@link #listTags} divides a shard into. */
-  int PARTITION_COUNT = 256;
+  int PARTITION_COUNT = RecordTable.PARTITION_COUNT;
 
   /**
    * Runs {@code operation} and calls {@code callback} exactly once, on the shard thread, where it

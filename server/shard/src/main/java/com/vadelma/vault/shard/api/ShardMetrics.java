@@ -42,12 +42,10 @@ public interface ShardMetrics {
   default void addCount(Counter counter, long amount) {}
 
   /**
- * Records how long a provider took to write a round's shares or, if not {@code write}, read them.
- */
+   * Records how long a provider took to write a round's shares or, if not {@code write}, read them.
+   */
   default void recordProviderLatency(int provider, boolean write, long nanos) {}
 
-  /**
- * Counts a share that a node forged, or lacked although others held it.
- */
+  /** Counts a share that a node forged, or lacked although others held it. */
   default void recordBadShare(String nodeName) {}
 }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** A W-TinyLFU cache that the shards of one gateway share. Thread-safe. */
 public final class TinyLfuCache implements RecordCache {
   /**
- * One record may take at most the capacity divided by this, so that it cannot evict all others.
- */
+   * One record may take at most the capacity divided by this, so that it cannot evict all others.
+   */
   private static final int MAX_RECORD_DIVISOR = 16;
 
   private final Cache<RecordTag, Outcome.Found> cache;
@@ -27,8 +27,8 @@ public final class TinyLfuCache implements RecordCache {
   }
 
   /**
- * Returns the record's size, but at least its bookkeeping's, which bounds the number of records.
- */
+   * Returns the record's size, but at least its bookkeeping's, which bounds the number of records.
+   */
   private static int computeWeight(Outcome.Found record) {
     return Math.max(128, record.id().length + record.body().length);
   }

@@ -28,8 +28,9 @@ public final class Barrier {
   }
 
   /**
- * Runs {@code action} once a later log entry has committed, which proves that this leader is current. It does not wait for the providers.
- */
+   * Runs {@code action} once a later log entry has committed, which proves that this leader is
+   * current. It does not wait for the providers.
+   */
   public void addCommitWaiter(Runnable action) {
     addWaiter(() -> {});
     commitDueTicket = lastTicket;
@@ -51,16 +52,18 @@ public final class Barrier {
   }
 
   /**
- * Records that a round has left for all waiters so far, and requests a log entry for them. With {@code deferCommit}, the new waiters instead share the one that will commit the round's pages.
- */
+   * Records that a round has left for all waiters so far, and requests a log entry for them. With
+   * {@code deferCommit}, the new waiters instead share the one that will commit the round's pages.
+   */
   public void onRoundSent(boolean deferCommit) {
     commitDueTicket = deferCommit ? roundTicket : lastTicket;
     roundTicket = lastTicket;
   }
 
   /**
- * Requests a log entry for the waiters of the rounds that had left at the previous call. The pages of those rounds are slow or have failed, so their log entry may never come.
- */
+   * Requests a log entry for the waiters of the rounds that had left at the previous call. The
+   * pages of those rounds are slow or have failed, so their log entry may never come.
+   */
   public void expediteCommit() {
     commitDueTicket = Math.max(commitDueTicket, lastTickRoundTicket);
     lastTickRoundTicket = roundTicket;

@@ -26,7 +26,7 @@ public final class Invariants {
   }
 
   /** Throws unless {@code actual} equals {@code expected}. */
-  public static void checkEqual(String name, long actual, long expected) {
+  static void checkEqual(String name, long actual, long expected) {
     if (actual != expected) {
       throw new IllegalStateException(
           "%s is %d, but %d was expected".formatted(name, actual, expected));

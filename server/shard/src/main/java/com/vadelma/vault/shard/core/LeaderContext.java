@@ -79,9 +79,7 @@ public final class LeaderContext {
     return directory.getRecords().estimateLivePages();
   }
 
-  /**
- * Returns how many entries wait in the relocation pool, given the present record count.
- */
+  /** Returns how many entries wait in the relocation pool, given the present record count. */
   public int computeRelocationPoolSize() {
     return settings.computeRelocationPoolSize(directory.getRecordCount());
   }

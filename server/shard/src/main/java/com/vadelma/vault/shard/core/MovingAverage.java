@@ -1,7 +1,8 @@
 package com.vadelma.vault.shard.core;
 
 /**
- * An exponential moving average. Until it has enough samples it is their plain mean: an average that started at zero would make all of a new leader's first requests count as slow.
+ * An exponential moving average. Until it has enough samples it is their plain mean: an average
+ * that started at zero would make all of a new leader's first requests count as slow.
  */
 public final class MovingAverage {
   private static final int SMOOTHING = 32;

@@ -18,8 +18,11 @@ public final class Proposer {
   private static final int MAX_UNCOMMITTED_LOG_ENTRIES = 2;
 
   /**
- * A log entry ends once its commands may take this many bytes, but only after the placements of its last page. The limits on waiting stores and the page size keep those under 1 MiB, so the sum stays below {@link ReplicatedLog#MAX_ENTRY_BYTES}. At the default page size, a log entry of this size fits in the smallest reserve of fallback pads.
- */
+   * A log entry ends once its commands may take this many bytes, but only after the placements of
+   * its last page. The limits on waiting stores and the page size keep those under 1 MiB, so the
+   * sum stays below {@link ReplicatedLog#MAX_ENTRY_BYTES}. At the default page size, a log entry of
+   * this size fits in the smallest reserve of fallback pads.
+   */
   private static final int TARGET_LOG_ENTRY_BYTES = 144 << 10;
 
   /** An idle leader still advances the directory's clock this often. */
@@ -42,8 +45,9 @@ public final class Proposer {
   private record Proposal(List<Consumer<Result>> callbacks, long ticket, long sentNanos) {}
 
   /**
- * Creates a proposer. {@code onFailure} runs when a log entry may be lost, and must stop the leader.
- */
+   * Creates a proposer. {@code onFailure} runs when a log entry may be lost, and must stop the
+   * leader.
+   */
   public Proposer(LeaderContext context, ReplicatedLog log, long term, Runnable onFailure) {
     this.context = context;
     this.log = log;
@@ -57,8 +61,9 @@ public final class Proposer {
   }
 
   /**
- * Queues {@code command} for the log entry that the barrier is about to need, or causes one if the barrier needs none. {@code callback} receives the result when it is applied.
- */
+   * Queues {@code command} for the log entry that the barrier is about to need, or causes one if
+   * the barrier needs none. {@code callback} receives the result when it is applied.
+   */
   public void enqueueCommand(Command command, Consumer<Result> callback) {
     hasAwaitedCommand = true;
     enqueueForNextLogEntry(command, callback);

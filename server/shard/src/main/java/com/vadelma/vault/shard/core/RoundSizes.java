@@ -3,15 +3,14 @@ package com.vadelma.vault.shard.core;
 /** The sizes of a round, in pages. Extents and the pad pool are dimensioned by them too. */
 public final class RoundSizes {
   /**
- * The floor of a round, and the size of a page group. A large record supplies at most one of this many pages of a round.
- */
+   * The floor of a round, and the size of a page group. A large record supplies at most one of this
+   * many pages of a round.
+   */
   public static final int GROUP_PAGES = 8;
 
   public static final int MAX_FRAGMENTS_PER_ROUND = 4;
 
-  /**
- * The floor while a large record moves: the same cover per fragment, in fewer rounds.
- */
+  /** The floor while a large record moves: the same cover per fragment, in fewer rounds. */
   public static final int BULK_FLOOR_PAGES = GROUP_PAGES * MAX_FRAGMENTS_PER_ROUND;
 
   /** A round that has this many pages to move leaves without delay. */

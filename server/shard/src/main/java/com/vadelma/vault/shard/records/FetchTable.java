@@ -164,9 +164,7 @@ public final class FetchTable {
     return served.size();
   }
 
-  /**
- * Passes a live entry of a page that has just been read to the fetches that wait for it.
- */
+  /** Passes a live entry of a page that has just been read to the fetches that wait for it. */
   void onEntryRead(RecordTag tag, PageEntry entry) {
     RecordRead read = reads.get(tag);
     writeCauses.ensureCapacity(records.getRecordCount());
@@ -177,8 +175,9 @@ public final class FetchTable {
   }
 
   /**
- * Answers the waiting fetches of {@code tag} and updates the cache after a write is applied. {@code record} is null after a delete.
- */
+   * Answers the waiting fetches of {@code tag} and updates the cache after a write is applied.
+   * {@code record} is null after a delete.
+   */
   void onRecordChanged(RecordTag tag, @Nullable Found record) {
     writeCauses.setCause(tag, Cause.STORE);
     RecordRead read = reads.get(tag);
@@ -188,9 +187,7 @@ public final class FetchTable {
     updateCache(tag, record);
   }
 
-  /**
- * Restarts the timeout of the fetches whose next entry is in a page that {@code isPending}.
- */
+  /** Restarts the timeout of the fetches whose next entry is in a page that {@code isPending}. */
   void recordProgressOf(LongPredicate isPending) {
     reads.values().stream()
         .filter(read -> isPending.test(read.findAwaitedSlot()))

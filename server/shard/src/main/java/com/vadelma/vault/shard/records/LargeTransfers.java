@@ -37,9 +37,7 @@ final class LargeTransfers {
     return transfers.add(transfer);
   }
 
-  /**
- * Releases the bytes of {@code transfer}. Idempotent.
- */
+  /** Releases the bytes of {@code transfer}. Idempotent. */
   void removeTransfer(Transfer transfer) {
     if (isLarge(transfer) && transfers.remove(transfer)) {
       totalBytes -= transfer.getRecordSize();

@@ -120,9 +120,7 @@ final class PendingStore implements LargeTransfers.Transfer {
     return nextIndex < fragmentCount || !failedEntries.isEmpty();
   }
 
-  /**
- * Queues the store for a round, unless it is already queued or has been answered.
- */
+  /** Queues the store for a round, unless it is already queued or has been answered. */
   void requestRound() {
     if (state != StoreState.QUEUED && !isFinished()) {
       enterState(StoreState.QUEUED);
@@ -148,8 +146,9 @@ final class PendingStore implements LargeTransfers.Transfer {
   }
 
   /**
- * Refuses the store if it has waited too long for its first round, and returns whether it has been answered. Call it when the store is at the head of the queue.
- */
+   * Refuses the store if it has waited too long for its first round, and returns whether it has
+   * been answered. Call it when the store is at the head of the queue.
+   */
   boolean refuseIfDelayed(QueueDelayLimit limit) {
     if (isUnsent() && limit.shouldDrop(pending.arrivalNanos, leader.context().nanoTime())) {
       leader.tracker().abandonOperation(pending, RefusalCause.OVERLOADED);
@@ -158,8 +157,9 @@ final class PendingStore implements LargeTransfers.Transfer {
   }
 
   /**
- * Gives {@code packer} up to {@code quota} entries and returns how many fitted. If any did, the caller must remove the store from the queue.
- */
+   * Gives {@code packer} up to {@code quota} entries and returns how many fitted. If any did, the
+   * caller must remove the store from the queue.
+   */
   int addEntries(StorePacker packer, int quota) {
     int addedCount = 0;
     while (addedCount < quota && hasUnsentEntries()) {
@@ -289,8 +289,9 @@ final class PendingStore implements LargeTransfers.Transfer {
   }
 
   /**
- * Updates the cache and answers the store. It also runs for a store that was answered with "outcome unknown", since that one may still have taken effect.
- */
+   * Updates the cache and answers the store. It also runs for a store that was answered with
+   * "outcome unknown", since that one may still have taken effect.
+   */
   private void finishStore(Result result, boolean isWritten) {
     if (state != StoreState.ABANDONED) {
       endState(StoreState.DECIDED);

@@ -13,9 +13,7 @@ final class QueueDelayLimit {
   private long congestedSinceNanos;
   private long lastBacklogNanos;
 
-  /**
- * Returns whether to drop an operation that has reached the head and has not started.
- */
+  /** Returns whether to drop an operation that has reached the head and has not started. */
   boolean shouldDrop(long arrivalNanos, long nowNanos) {
     long delayNanos = nowNanos - arrivalNanos;
     // Ends congestion only after a whole interval of short delays. One is not enough, because a new

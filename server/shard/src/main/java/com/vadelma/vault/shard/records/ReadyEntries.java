@@ -11,14 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries that may be packed into a page, indexed by age and by size. */
 final class ReadyEntries<T> {
-  /**
- * The size of each entry, in order of insertion.
- */
+  /** The size of each entry, in order of insertion. */
   private final Reference2IntLinkedOpenHashMap<T> sizes = new Reference2IntLinkedOpenHashMap<>();
 
-  /**
- * The entries of each size. Empty queues are kept; the page size bounds their number.
- */
+  /** The entries of each size. Empty queues are kept; the page size bounds their number. */
   private final Int2ObjectMap<ArrayDeque<T>> queuesBySize = new Int2ObjectOpenHashMap<>();
 
   private final BitSet presentSizes = new BitSet();
@@ -28,9 +24,7 @@ final class ReadyEntries<T> {
     return totalBytes;
   }
 
-  /**
- * Returns the entries, oldest first. Do not modify the set.
- */
+  /** Returns the entries, oldest first. Do not modify the set. */
   Set<T> getEntries() {
     return sizes.keySet();
   }

@@ -30,8 +30,9 @@ public class RelocationPool {
   private static final int PACKING_SLACK_PAGES = 32;
 
   /**
- * An entry that has been ready for this many written pages without fitting in any gets a page of its own, because it keeps its old extent from being released.
- */
+   * An entry that has been ready for this many written pages without fitting in any gets a page of
+   * its own, because it keeps its old extent from being released.
+   */
   private static final int MAX_READY_PAGES = 512;
 
   /** The pages' worth of entries that may be in the pool or on their way, beyond its least size. */
@@ -120,9 +121,7 @@ public class RelocationPool {
     }
   }
 
-  /**
- * Counts written pages, and makes the entries ready whose deadline has passed.
- */
+  /** Counts written pages, and makes the entries ready whose deadline has passed. */
   public void onPagesWritten(int pageCount) {
     writtenPageCount += pageCount;
     while (!arrivalOrder.isEmpty()
@@ -218,8 +217,10 @@ public class RelocationPool {
     @Override
     public int getFragmentCount() {
       RecordLocation location = records.findRecord(key.tag());
-      boolean published = location != null && location.version() == key.version();
-      return location != null && published ? location.getEntryCount() : key.fragmentIndex() + 2;
+      // A staged record has no location yet, so the observer gets a lower bound.
+      return location != null && location.version() == key.version()
+          ? location.getEntryCount()
+          : key.fragmentIndex() + 2;
     }
 
     @Override

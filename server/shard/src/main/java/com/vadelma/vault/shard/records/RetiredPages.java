@@ -30,8 +30,9 @@ public final class RetiredPages implements PageReader.Listener {
   private static final int QUARANTINE_RETRY_PAGES = 256;
 
   /**
- * The unanswered reads after which a page is quarantined. No read is retried while a whole provider is unreachable, so an outage does not count towards it.
- */
+   * The unanswered reads after which a page is quarantined. No read is retried while a whole
+   * provider is unreachable, so an outage does not count towards it.
+   */
   private static final int MAX_UNANSWERED_READS = 8;
 
   private final LeaderContext context;
@@ -116,8 +117,9 @@ public final class RetiredPages implements PageReader.Listener {
   }
 
   /**
- * Queues up to {@code maxPages} quarantined pages, round-robin. Dead pages are included: if only live ones were retried, providers would learn which reads were cover.
- */
+   * Queues up to {@code maxPages} quarantined pages, round-robin. Dead pages are included: if only
+   * live ones were retried, providers would learn which reads were cover.
+   */
   private void queueQuarantinedPages(int maxPages) {
     for (int count = Math.min(maxPages, quarantinedPages.size()); count > 0; count--) {
       long slot = quarantinedPages.firstLong();

@@ -22,13 +22,15 @@ public final class StoreQueue {
   private static final int MAX_QUEUED_STORES = 2048;
 
   /**
- * The most ETags, of up to 10 bytes each, in the conditions of all stores in progress. It bounds a log entry, since all those stores may be proposed with one page.
- */
+   * The most ETags, of up to 10 bytes each, in the conditions of all stores in progress. It bounds
+   * a log entry, since all those stores may be proposed with one page.
+   */
   private static final int MAX_CONDITION_VERSIONS = 32_768;
 
   /**
- * The most fragments of a store to which others are attached. A larger one takes several rounds, which the attached stores would have to wait for.
- */
+   * The most fragments of a store to which others are attached. A larger one takes several rounds,
+   * which the attached stores would have to wait for.
+   */
   private static final int MAX_SUPERSEDING_FRAGMENTS = 4;
 
   private final PendingStore.Dependencies leader;
@@ -47,8 +49,9 @@ public final class StoreQueue {
   private int maxSuppliedFragments;
 
   /**
- * A position in the queue. A superseding store takes it over, so that a record that is stored often does not keep returning to the tail.
- */
+   * A position in the queue. A superseding store takes it over, so that a record that is stored
+   * often does not keep returning to the tail.
+   */
   private static final class Turn {
     private PendingStore store;
 
@@ -132,8 +135,9 @@ public final class StoreQueue {
   }
 
   /**
- * Attaches {@code store} to the last waiting store. If that cannot take it, {@code store} is queued for a page, which in an otherwise empty round only replaces cover.
- */
+   * Attaches {@code store} to the last waiting store. If that cannot take it, {@code store} is
+   * queued for a page, which in an otherwise empty round only replaces cover.
+   */
   private void attachFailingStore(PendingStore store) {
     PendingStore last = turns.isEmpty() ? null : turns.getLast().store;
     if (last != null && last.isUnsent() && last.fragmentCount <= MAX_SUPERSEDING_FRAGMENTS) {

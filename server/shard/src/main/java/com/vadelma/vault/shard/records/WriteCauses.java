@@ -11,17 +11,13 @@ import it.unimi.dsi.fastutil.HashCommon;
  */
 public final class WriteCauses {
   public enum Cause {
-    /**
- * A client's store. An observer of the request may know the round of the write.
- */
+    /** A client's store. An observer of the request may know the round of the write. */
     STORE,
-    /**
- * A client's cache miss. The time of the write is known up to the relocation pool's delay.
- */
+    /** A client's cache miss. The time of the write is known up to the relocation pool's delay. */
     MISS,
     /**
- * A read of the page for another reason. No request for the record reveals when it happened.
- */
+     * A read of the page for another reason. No request for the record reveals when it happened.
+     */
     UNRELATED_READ
   }
 

@@ -28,8 +28,9 @@ final class WriteProposer {
   private final Set<IdempotencyKey> unappliedKeys = new HashSet<>();
 
   /**
- * The version that a proposed write gives its record. {@code operation} tells two deletes apart, since their versions are equal.
- */
+   * The version that a proposed write gives its record. {@code operation} tells two deletes apart,
+   * since their versions are equal.
+   */
   private record UnappliedChange(PendingOperation operation, long version) {}
 
   WriteProposer(LeaderContext context, Directory directory, Proposer proposer) {

@@ -20,19 +20,19 @@ import java.util.List;
  * only small rounds take those: a large round has enough labels of every age.
  */
 final class DecoySelector {
-  /**
- * The most slots between a stored record's page and its decoy, which should share its round.
- */
+  /** The most slots between a stored record's page and its decoy, which should share its round. */
   private static final int STORE_DISTANCE = 8;
 
   /**
- * The same limit for a dead decoy. A more distant one is too often of another round, so a live decoy is taken instead.
- */
+   * The same limit for a dead decoy. A more distant one is too often of another round, so a live
+   * decoy is taken instead.
+   */
   private static final int DEAD_STORE_DISTANCE = 2;
 
   /**
- * The limit for a record that was last written after a miss. It is small compared with the delay of the relocation pool, which spans over 1,000 slots.
- */
+   * The limit for a record that was last written after a miss. It is small compared with the delay
+   * of the relocation pool, which spans over 1,000 slots.
+   */
   private static final int MISS_DISTANCE = 256;
 
   private static final int MAX_DECOYS_PER_MISS = 3;
@@ -96,8 +96,9 @@ final class DecoySelector {
   }
 
   /**
- * Adds a decoy for {@code miss} and returns whether it found one. It takes the nearest candidate if the record was last written by a store, and otherwise the one with fewest live entries.
- */
+   * Adds a decoy for {@code miss} and returns whether it found one. It takes the nearest candidate
+   * if the record was last written by a store, and otherwise the one with fewest live entries.
+   */
   private boolean tryAddDecoy(Miss miss, boolean mayBeLive) {
     Extent extent = context.pages.getExtentOf(miss.slot());
     int offset = Slots.getOffset(miss.slot());

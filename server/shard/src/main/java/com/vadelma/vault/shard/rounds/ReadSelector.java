@@ -32,8 +32,9 @@ import java.util.function.LongSupplier;
  */
 final class ReadSelector implements FetchTable.PageRequester {
   /**
- * A record of at least this many fragments is read with its page groups. A smaller one closes at most one fragment at each provider, so it forms no run of labels of one age.
- */
+   * A record of at least this many fragments is read with its page groups. A smaller one closes at
+   * most one fragment at each provider, so it forms no run of labels of one age.
+   */
   private static final int MIN_GROUPED_FRAGMENTS = 5;
 
   private static final int ALL_PROVIDERS = (1 << Slots.SHARE_COUNT) - 1;

@@ -21,29 +21,27 @@ import org.jspecify.annotations.Nullable;
  */
 public class RoundPlanner {
   /**
- * While rounds are far apart, a round is padded up to this size, so that a store of three fragments needs only one.
- */
+   * While rounds are far apart, a round is padded up to this size, so that a store of three
+   * fragments needs only one.
+   */
   private static final int MAX_PADDED_ROUND_PAGES = 3 * GROUP_PAGES;
 
   private static final int QUIET_BULK_FRAGMENTS = 32;
   private static final int BUSY_BULK_FRAGMENTS = 256;
 
-  /**
- * The sweep only replaces cover until its backlog exceeds the least pad pool divided by this.
- */
+  /** The sweep only replaces cover until its backlog exceeds the least pad pool divided by this. */
   private static final int SWEEP_SLACK_DIVISOR = 4;
 
   /** A shard is quiet while its rounds serve fewer records than this on average. */
   private static final double QUIET_RECORDS_PER_ROUND = 1.5;
 
-  /**
- * The pages by which the sweep, and no other read, may exceed the relocation pool's bound.
- */
+  /** The pages by which a sweep above its backlog limit may exceed the relocation pool's bound. */
   private static final int SWEEP_RESERVE_PAGES = 1024;
 
   /**
- * Live decoys fill a round to this many reads. The sweep's reads do not count, because a provider recognizes them by age.
- */
+   * Live decoys fill a round to this many reads. The sweep's reads do not count, because a provider
+   * recognizes them by age.
+   */
   private static final int MIN_ANONYMOUS_PAGES = 12;
 
   private final int sweepSlackPages;
@@ -63,8 +61,9 @@ public class RoundPlanner {
   }
 
   /**
- * Returns the floor of the next round and whether it reads whole groups. A round with several misses reads single pages, because each further group would add a whole floor of reads.
- */
+   * Returns the floor of the next round and whether it reads whole groups. A round with several
+   * misses reads single pages, because each further group would add a whole floor of reads.
+   */
   public RoundShape planShape(RoundShape.Load load) {
     return new RoundShape(
         isBulkTransfer(load) ? BULK_FLOOR_PAGES : GROUP_PAGES,
@@ -148,8 +147,9 @@ public class RoundPlanner {
   }
 
   /**
- * Returns whether the round defers shares. A quiet round does not, because a single share would stand out beside a group.
- */
+   * Returns whether the round defers shares. A quiet round does not, because a single share would
+   * stand out beside a group.
+   */
   private static ReadPlan.Staggering planStaggering(RoundShape shape, ReadPlan.Inputs inputs) {
     if (inputs.mustFlushShares()) {
       return ReadPlan.Staggering.FLUSH;
@@ -196,8 +196,9 @@ public class RoundPlanner {
   }
 
   /**
- * Returns how many slots of pads follow {@code pageCount} pages: at most as many as the pages or one group, unless the pad pool is below its minimum.
- */
+   * Returns how many slots of pads follow {@code pageCount} pages: at most as many as the pages or
+   * one group, unless the pad pool is below its minimum.
+   */
   final int planPadSlots(WritePlan plan, WriteCapacity capacity, int pageCount) {
     int maxPadSlots = capacity.needsPads() ? MAX_ROUND_PAGES : Math.max(GROUP_PAGES, pageCount);
     return countPadSlots(capacity, Math.min(plan.maxSlots() - pageCount, maxPadSlots));

@@ -107,8 +107,9 @@ final class RoundReads {
   }
 
   /**
- * Sends the refill's reads and the retries apart from the round's batch. They do not count towards the floor, because a provider recognizes labels that were read before.
- */
+   * Sends the refill's reads and the retries apart from the round's batch. They do not count
+   * towards the floor, because a provider recognizes labels that were read before.
+   */
   private void sendRereads() {
     if (countFreePoolPages() > 0 && hasRereads()) {
       var slots = new LongLinkedOpenHashSet();

@@ -91,8 +91,9 @@ public final class RoundScheduler {
   }
 
   /**
- * Returns the deadline after {@code deadline}. Events are then {@code interval} apart on average, and two may follow a pause at once.
- */
+   * Returns the deadline after {@code deadline}. Events are then {@code interval} apart on average,
+   * and two may follow a pause at once.
+   */
   private static long advanceDeadline(long deadline, long now, long interval) {
     return now + Math.max(0, deadline + interval - now);
   }

@@ -44,8 +44,9 @@ final class RoundWrites {
   }
 
   /**
- * Returns whether a store waits, or a stalled or failed round must be repeated. The repetition does not depend on whether that round held a store, so it does not reveal one.
- */
+   * Returns whether a store waits, or a stalled or failed round must be repeated. The repetition
+   * does not depend on whether that round held a store, so it does not reveal one.
+   */
   boolean hasStores() {
     return stores.size() > 0 || (writer.isRepeatDue() && tracker.hasRecentArrival());
   }

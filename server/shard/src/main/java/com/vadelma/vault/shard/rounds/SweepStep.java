@@ -17,7 +17,7 @@ public record SweepStep(
   }
 
   /** Returns the size that a batch of {@code batchPages} may reach in this step. */
-  public int computeBatchPages(int batchPages) {
+  int computeBatchPages(int batchPages) {
     return (int) Math.min(maxBatchPages, Math.max(minBatchPages, batchPages + addedPages));
   }
 }

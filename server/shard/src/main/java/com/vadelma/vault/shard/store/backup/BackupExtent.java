@@ -53,9 +53,7 @@ final class BackupExtent {
   private int pendingProviderCount;
   private boolean hasFailed;
 
-  /**
- * Names a new extent and chooses its replicas.
- */
+  /** Names a new extent and chooses its replicas. */
   BackupExtent(BackupContext backup, long position, BackupName.Kind kind) {
     context = backup.leader();
     nodes = backup.nodes();
@@ -106,8 +104,9 @@ final class BackupExtent {
   }
 
   /**
- * Returns whether {@code node} may lack a batch. A failed last batch does not count: nothing relies on it, so its loss needs no new full backup.
- */
+   * Returns whether {@code node} may lack a batch. A failed last batch does not count: nothing
+   * relies on it, so its loss needs no new full backup.
+   */
   private boolean isIncomplete(StorageNode node) {
     return firstMissingBatches.getOrDefault(node, Long.MAX_VALUE)
         < nextBatchIndex - (hasFailed ? 1 : 0);
@@ -140,8 +139,9 @@ final class BackupExtent {
   }
 
   /**
- * Writes the closing shares of a fallback batch to {@code provider}. Each page takes its pads from one of {@code padSlots}.
- */
+   * Writes the closing shares of a fallback batch to {@code provider}. Each page takes its pads
+   * from one of {@code padSlots}.
+   */
   void writeFallbackBatch(
       byte[] batch, int provider, List<List<Share>> padSlots, BooleanConsumer onComplete) {
     writeShares(splitter.splitFallbackBatch(sealNextBatch(batch), provider, padSlots), onComplete);

@@ -35,8 +35,9 @@ final class BackupFallbackWriter {
   private static final int RESERVED_BATCH_COUNT = 8;
 
   /**
- * The least age at which an extent of pads is replaced for its copies or its age. It bounds the rate of replacements while some node fails every write.
- */
+   * The least age at which an extent of pads is replaced for its copies or its age. It bounds the
+   * rate of replacements while some node fails every write.
+   */
   private static final long MIN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final BackupContext backup;
@@ -171,8 +172,9 @@ final class BackupFallbackWriter {
   }
 
   /**
- * Returns the next provider round-robin, preferring one that is not late. It skips the provider of the last durable batch, so that a recovery sees a gap if one provider discards its batches.
- */
+   * Returns the next provider round-robin, preferring one that is not late. It skips the provider
+   * of the last durable batch, so that a recovery sees a gap if one provider discards its batches.
+   */
   private int chooseProvider(IntPredicate isProviderLate) {
     lastProvider =
         IntStream.rangeClosed(lastProvider + 1, lastProvider + PROVIDERS)

@@ -44,8 +44,9 @@ final class BackupFormat {
       LongStream.range(toPageId(1, 0) - PAD_SLOT_COUNT, toPageId(1, 0)).boxed().toList();
 
   /**
- * Marks the sequences from which selectors are computed. No page id has it, so no provider receives a label that reveals a selector.
- */
+   * Marks the sequences from which selectors are computed. No page id has it, so no provider
+   * receives a label that reveals a selector.
+   */
   private static final long SELECTOR_BIT = 1L << 47;
 
   private static final byte[] NO_ID = new byte[0];

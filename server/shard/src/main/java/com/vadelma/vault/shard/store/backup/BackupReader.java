@@ -23,9 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class BackupReader {
   private static final int WINDOW_BATCH_COUNT = 32;
 
-  /**
- * The most bytes that one get requests. A window may exceed what a node returns in one reply.
- */
+  /** The most bytes that one get requests. A window may exceed what a node returns in one reply. */
   private static final int MAX_GET_BYTES = 4 << 20;
 
   /** One readable batch. */
@@ -161,8 +159,8 @@ final class BackupReader {
   }
 
   /**
- * Opens the next page. Call it once for each page in write order, since it updates the pad pool.
- */
+   * Opens the next page. Call it once for each page in write order, since it updates the pad pool.
+   */
   private @Nullable Page openNextPage(long pageId) {
     return openPage(pageId, padPool.exchangePads(format.computeSelector(pageId), getSlot(pageId)));
   }

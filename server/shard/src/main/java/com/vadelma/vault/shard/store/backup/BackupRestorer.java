@@ -36,8 +36,9 @@ import org.jspecify.annotations.Nullable;
 /** Rebuilds one shard's directory from the keys and the providers. Blocks, and only reads. */
 public final class BackupRestorer {
   /**
- * The log positions that a recovered shard skips: more than the old cluster can have used without leaving a trace at the providers. The next constant does the same for extent numbers.
- */
+   * The log positions that a recovered shard skips: more than the old cluster can have used without
+   * leaving a trace at the providers. The next constant does the same for extent numbers.
+   */
   private static final long POSITION_MARGIN = 1L << 32;
 
   private static final long EXTENT_NUMBER_MARGIN = 1024;
@@ -269,8 +270,9 @@ public final class BackupRestorer {
   }
 
   /**
- * Reads {@code name} under each key generation in turn, since only the right one gives the labels of its shares.
- */
+   * Reads {@code name} under each key generation in turn, since only the right one gives the labels
+   * of its shares.
+   */
   private Contents readExtent(BackupName name) throws IOException {
     boolean hasFoundShare = false;
     for (int generation : keyring.getGenerations()) {

@@ -229,8 +229,9 @@ public final class BackupWriter implements DirectoryBackup {
   }
 
   /**
- * Closes the log segment if other nodes would store it better. The next segment repeats the log entries of a batch that is still being written.
- */
+   * Closes the log segment if other nodes would store it better. The next segment repeats the log
+   * entries of a batch that is still being written.
+   */
   private void closeBadlyPlacedSegment() {
     BackupExtent current = segment;
     if (current == null || isGatewayLate()) {
@@ -245,9 +246,7 @@ public final class BackupWriter implements DirectoryBackup {
     }
   }
 
-  /**
- * Returns whether every provider is late, in which case the gateway or its link is the cause.
- */
+  /** Returns whether every provider is late, in which case the gateway or its link is the cause. */
   private boolean isGatewayLate() {
     return IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::isProviderLate);
   }

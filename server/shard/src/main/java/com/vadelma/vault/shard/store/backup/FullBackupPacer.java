@@ -16,8 +16,9 @@ import java.util.Set;
  */
 final class FullBackupPacer {
   /**
- * The least pause after a full backup. The pause is also at least twice its duration, so full backups take at most a third of the time.
- */
+   * The least pause after a full backup. The pause is also at least twice its duration, so full
+   * backups take at most a third of the time.
+   */
   private static final long MIN_REWRITE_DELAY_NANOS = SECONDS.toNanos(2);
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);

@@ -75,8 +75,9 @@ final class FullBackupWriter {
   }
 
   /**
- * Removes and joins as many batches as the rate multiple. The empty batch that marks the end of a full backup is never joined to another.
- */
+   * Removes and joins as many batches as the rate multiple. The empty batch that marks the end of a
+   * full backup is never joined to another.
+   */
   private byte[] takeMergedBatch(ArrayDeque<byte[]> batches) {
     var merged = new ByteArrayOutputStream();
     for (int count = Math.clamp(batches.size() - 1L, 1, pacer.getRateMultiple());

@@ -20,9 +20,7 @@ final class InheritedBackup {
   private final int dataPieceCount;
   private final Map<ItemId, Map<StorageNode, Integer>> shareCountsByExtent = new HashMap<>();
 
-  /**
- * Counts the extents up to {@code lastPosition}. This leader's own come after it.
- */
+  /** Counts the extents up to {@code lastPosition}. This leader's own come after it. */
   InheritedBackup(long lastPosition, int dataPieceCount) {
     this.lastPosition = lastPosition;
     this.dataPieceCount = dataPieceCount;

@@ -38,14 +38,10 @@ public final class CopyChecker {
 
   /** The contents of one node's closed extents, by extent number. */
   private static final class NodeContents {
-    /**
- * The contents in the node's latest listing.
- */
+    /** The contents in the node's latest listing. */
     final Long2ObjectMap<Content> listed = new Long2ObjectOpenHashMap<>();
 
-    /**
- * The contents with which a check of labels found every committed share.
- */
+    /** The contents with which a check of labels found every committed share. */
     final Long2ObjectMap<Content> complete = new Long2ObjectOpenHashMap<>();
   }
 

@@ -32,16 +32,15 @@ import org.jspecify.annotations.Nullable;
 public final class ExtentAllocator {
   private static final int READY_EXTENTS = 3;
 
-  /**
- * An extent takes the shard's allowed pages divided by this, since space is freed by extent.
- */
+  /** An extent takes the shard's allowed pages divided by this, since space is freed by extent. */
   private static final int EXTENTS_PER_SHARD = 32;
 
   private static final int MIN_CAPACITY = 2 * RoundSizes.BULK_FLOOR_PAGES;
 
   /**
- * The most stalled extents that may be closed in a burst. Each extent that fills up or becomes unusable allows one more. The limit exists because even an empty extent takes directory memory.
- */
+   * The most stalled extents that may be closed in a burst. Each extent that fills up or becomes
+   * unusable allows one more. The limit exists because even an empty extent takes directory memory.
+   */
   private static final int MAX_ABANDONMENT_CREDITS = 4 * READY_EXTENTS;
 
   /** With the period, limits the extents that are closed to repair one node's copy. */

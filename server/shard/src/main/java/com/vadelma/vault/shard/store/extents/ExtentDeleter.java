@@ -32,15 +32,14 @@ public final class ExtentDeleter {
   }
 
   /**
- * Returns whether rounds must wait for a deletion because space is low. If they used up the nodes' reserve, the backup could not be written, and no extent could be deleted again.
- */
+   * Returns whether rounds must wait for a deletion because space is low. If they used up the
+   * nodes' reserve, the backup could not be written, and no extent could be deleted again.
+   */
   public boolean blocksWrites() {
     return pendingCount > 0 && nodes.isSpaceLow();
   }
 
-  /**
- * Sends the deletion once. {@link OrphanCollector} later deletes any copy that this misses.
- */
+  /** Sends the deletion once. {@link OrphanCollector} later deletes any copy that this misses. */
   private void deleteExtent(Extent extent) {
     pendingCount--;
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {

@@ -4,9 +4,7 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
-import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 
 /**
@@ -20,8 +18,9 @@ public final class ExtentProofs {
   private ExtentProofs() {}
 
   /**
- * Returns whether the {@code holders} of one extent belong to two providers. This proof needs no key generation.
- */
+   * Returns whether the {@code holders} of one extent belong to two providers. This proof needs no
+   * key generation.
+   */
   public static boolean isListedByTwoProviders(Collection<StorageMember> holders) {
     return holders.stream().mapToInt(StorageMember::provider).distinct().count() > 1;
   }
@@ -35,9 +34,7 @@ public final class ExtentProofs {
     if (!(response instanceof Response.Labels listing) || listing.labels().isEmpty()) {
       return false;
     }
-    Label label = listing.labels().getFirst();
-    byte[] bytes =
-        ByteBuffer.allocate(Label.BYTES).putLong(label.high()).putLong(label.low()).array();
+    byte[] bytes = listing.labels().getFirst().toBytes();
     return keyring.getGenerations().stream()
         .map(generation -> LabelCipher.forShares(keyring, generation, provider).decodeLabel(bytes))
         .anyMatch(

@@ -50,9 +50,7 @@ public final class Inventory {
 
   public static final long LISTING_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
- * The most nodes without an extent of this shard that are listed in one period, round-robin.
- */
+  /** The most nodes without an extent of this shard that are listed in one period, round-robin. */
   private static final int MAX_UNUSED_NODES_PER_PERIOD = 16;
 
   /** With the period, limits the listings of a node that keeps restarting or rejecting them. */
@@ -97,8 +95,8 @@ public final class Inventory {
       Map<ItemId, Integer> shareCounts, Map<ItemId, Long> labelDigests, LongSet closedExtents) {}
 
   /**
- * Creates an inventory. {@code isUnknownBackup} selects backup extents newer than the directory.
- */
+   * Creates an inventory. {@code isUnknownBackup} selects backup extents newer than the directory.
+   */
   public Inventory(
       LeaderContext context,
       StorageNodes nodes,
@@ -191,8 +189,9 @@ public final class Inventory {
   }
 
   /**
- * Marks the node's copies of open extents as incomplete, and lists it. Their share counts cannot show a loss, because rounds are still adding to them.
- */
+   * Marks the node's copies of open extents as incomplete, and lists it. Their share counts cannot
+   * show a loss, because rounds are still adding to them.
+   */
   public void onNodeRestarted(StorageNode node, LongSet extentsInUse) {
     for (long number : extentsInUse) {
       Extent extent = context.pages.findExtent(number);
@@ -233,8 +232,10 @@ public final class Inventory {
   }
 
   /**
- * Drops the pads that were unreadable at two consecutive calls while pages could be written, since a page on them would be unreadable too. Requiring two calls keeps the pad pool while nodes return one by one after an outage.
- */
+   * Drops the pads that were unreadable at two consecutive calls while pages could be written,
+   * since a page on them would be unreadable too. Requiring two calls keeps the pad pool while
+   * nodes return one by one after an outage.
+   */
   private void dropUnreachablePads() {
     Set<ExtentPart> previousParts = unreachableParts;
     unreachableParts = new HashSet<>();
@@ -374,7 +375,7 @@ public final class Inventory {
   }
 
   Content getContent(Listing listing, Extent extent) {
-    var id = new ItemId(ItemId.KIND_DATA, context.shard, extent.getEpoch(), extent.getNumber());
+    ItemId id = keys.toItemId(extent);
     return new Content(
         listing.shareCounts().getOrDefault(id, 0), listing.labelDigests().getOrDefault(id, 0L));
   }

@@ -49,8 +49,9 @@ public final class OrphanCollector {
   }
 
   /**
- * Deletes the {@code candidates} that are still orphans. While the deletion waited, repair may have made {@code node} a replica again.
- */
+   * Deletes the {@code candidates} that are still orphans. While the deletion waited, repair may
+   * have made {@code node} a replica again.
+   */
   private void deleteRemainingOrphans(StorageNode node, List<ItemId> candidates) {
     List<Label> labels =
         candidates.stream()

@@ -83,8 +83,9 @@ public class PadPool {
   }
 
   /**
- * Returns the longest delay of a pad, which is twice the mean. Three slots in four add a pad at a provider, so the mean is 4/3 of the pool size.
- */
+   * Returns the longest delay of a pad, which is twice the mean. Three slots in four add a pad at a
+   * provider, so the mean is 4/3 of the pool size.
+   */
   public long getMaxDelaySlots() {
     return 8L * targetSize / 3;
   }
@@ -102,8 +103,9 @@ public class PadPool {
   }
 
   /**
- * Returns how many pages can take pads. A quarter of the minimum size is held back, because the pads of a nearly empty pool could be linked to their pages by age.
- */
+   * Returns how many pages can take pads. A quarter of the minimum size is held back, because the
+   * pads of a nearly empty pool could be linked to their pages by age.
+   */
   public int getAvailablePages() {
     return size() - getMinSize() / 4;
   }
@@ -133,8 +135,9 @@ public class PadPool {
   }
 
   /**
- * Makes {@link #isUsable} false for the pads of {@code extent}. They leave the pool only when the fence is applied, because the round that is being built has already counted them.
- */
+   * Makes {@link #isUsable} false for the pads of {@code extent}. They leave the pool only when the
+   * fence is applied, because the round that is being built has already counted them.
+   */
   public void onFenceProposed(Extent extent) {
     if (extent.getWrappedSeed() != null) {
       extentsBeingFenced.add(extent.getNumber());

@@ -40,8 +40,9 @@ public final class Repairer {
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
 
   /**
- * The most concurrent repairs at a provider. The sources limit the total rate, so more repairs would only slow each other down.
- */
+   * The most concurrent repairs at a provider. The sources limit the total rate, so more repairs
+   * would only slow each other down.
+   */
   private static final int MAX_REPAIRS_PER_PROVIDER = 6;
 
   private static final int MAX_REPAIRS_PER_TARGET = 2;
@@ -102,8 +103,9 @@ public final class Repairer {
   }
 
   /**
- * Starts repairs at {@code provider}, newest extent first: new extents hold the unused pads, and the sweep may free old ones before their repair.
- */
+   * Starts repairs at {@code provider}, newest extent first: new extents hold the unused pads, and
+   * the sweep may free old ones before their repair.
+   */
   private void startRepairs(int provider) {
     long runningCount = streamRunningTasks(provider).count();
     for (Extent extent : List.copyOf(context.pages.getExtents()).reversed()) {
@@ -197,8 +199,9 @@ public final class Repairer {
   }
 
   /**
- * Returns the reachable peers in random order. That spreads the load, because the first sources send shares and the next one only digests.
- */
+   * Returns the reachable peers in random order. That spreads the load, because the first sources
+   * send shares and the next one only digests.
+   */
   private List<Request.Source> listSources(Task task) {
     List<StorageNode> replicas =
         nodes.findNodes(task.extent().getReplicas(task.target().getProvider()));
@@ -237,8 +240,10 @@ public final class Repairer {
   }
 
   /**
- * Returns whether the target's report of a forgery may start a sweep. Its reports about the extents that existed at its last accepted one are free, and others are rate-limited. Otherwise false reports about newly written extents would keep the sweep running indefinitely.
- */
+   * Returns whether the target's report of a forgery may start a sweep. Its reports about the
+   * extents that existed at its last accepted one are free, and others are rate-limited. Otherwise
+   * false reports about newly written extents would keep the sweep running indefinitely.
+   */
   private boolean tryAcceptForgeryReport(Task task) {
     if (task.extent().getNumber() < sweptExtentLimits.getOrDefault(task.target(), 0L)) {
       return true;
@@ -250,8 +255,9 @@ public final class Repairer {
   }
 
   /**
- * Ends {@code task} and starts further repairs after the barrier, which a deposed leader cannot pass.
- */
+   * Ends {@code task} and starts further repairs after the barrier, which a deposed leader cannot
+   * pass.
+   */
   private void endTask(Task task) {
     context.barrier.addWaiter(
         () -> {

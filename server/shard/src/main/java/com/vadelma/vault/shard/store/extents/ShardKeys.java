@@ -10,7 +10,6 @@ import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.protocol.Label;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -67,23 +66,24 @@ public final class ShardKeys {
   }
 
   public Label computeExtentLabel(int provider, ItemId id) {
-    return toLabel(extentCiphers.get(provider).computeLabel(id));
+    return Label.fromBytes(extentCiphers.get(provider).computeLabel(id));
   }
 
   public Label computeExtentLabel(int provider, Extent extent) {
-    return computeExtentLabel(
-        provider, new ItemId(ItemId.KIND_DATA, shard, extent.getEpoch(), extent.getNumber()));
+    return computeExtentLabel(provider, toItemId(extent));
+  }
+
+  ItemId toItemId(Extent extent) {
+    return new ItemId(ItemId.KIND_DATA, shard, extent.getEpoch(), extent.getNumber());
   }
 
   public ItemId decodeExtentLabel(int provider, Label label) {
-    byte[] bytes =
-        ByteBuffer.allocate(Label.BYTES).putLong(label.high()).putLong(label.low()).array();
-    return extentCiphers.get(provider).decodeLabel(bytes);
+    return extentCiphers.get(provider).decodeLabel(label.toBytes());
   }
 
   public Label computeShareLabel(int provider, int generation, ItemId id) {
     List<LabelCipher> ciphers = shareCiphers.computeIfAbsent(generation, this::createShareCiphers);
-    return toLabel(ciphers.get(provider).computeLabel(id));
+    return Label.fromBytes(ciphers.get(provider).computeLabel(id));
   }
 
   public Label computeShareLabel(int provider, Extent extent, long slot) {
@@ -167,10 +167,5 @@ public final class ShardKeys {
     return IntStream.range(0, owners.length)
         .mapToObj(provider -> LabelCipher.forShares(keyring, generation, provider))
         .toList();
-  }
-
-  private static Label toLabel(byte[] bytes) {
-    var buffer = ByteBuffer.wrap(bytes);
-    return new Label(buffer.getLong(), buffer.getLong());
   }
 }

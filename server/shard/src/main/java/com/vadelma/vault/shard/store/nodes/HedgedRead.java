@@ -227,8 +227,9 @@ public final class HedgedRead {
   }
 
   /**
- * Returns whether a quorum may still hold the share of a failed read. The failure proves that fewer received pieces are authentic than the code needs, so the others count as forged.
- */
+   * Returns whether a quorum may still hold the share of a failed read. The failure proves that
+   * fewer received pieces are authentic than the code needs, so the others count as forged.
+   */
   private boolean canQuorumHold(ShareRead share) {
     int minForgedCount = Math.max(0, share.pieces.size() - nodes.getCode().getDataPieceCount() + 1);
     int replicaCount = share.replicas.size();

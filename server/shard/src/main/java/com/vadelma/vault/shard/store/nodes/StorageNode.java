@@ -28,8 +28,10 @@ public final class StorageNode {
   @Nullable Long putsLostSinceNanos;
 
   /**
- * Whether puts have been lost for seconds, and the node has not shown since that its write queue moves. It then takes no writes, because each round that fails at its provider leaves useless shares at the other three.
- */
+   * Whether puts have been lost for seconds, and the node has not shown since that its write queue
+   * moves. It then takes no writes, because each round that fails at its provider leaves useless
+   * shares at the other three.
+   */
   boolean hasHungWrites;
 
   /** Whether the node returned a forged share or listing. Reads then prefer its peers. */
@@ -94,8 +96,9 @@ public final class StorageNode {
   }
 
   /**
- * Counts the acknowledgements that waited for a listing. They count as failures if the node is still unverified.
- */
+   * Counts the acknowledgements that waited for a listing. They count as failures if the node is
+   * still unverified.
+   */
   public void countDeferredAcknowledgements() {
     var deferred = List.copyOf(deferredAcknowledgements);
     deferredAcknowledgements.clear();
@@ -115,8 +118,9 @@ public final class StorageNode {
   }
 
   /**
- * Returns the used bytes that the node reports, capped at the sum of its peers' reports. A true report cannot exceed that, because a peer holds a copy of each share.
- */
+   * Returns the used bytes that the node reports, capped at the sum of its peers' reports. A true
+   * report cannot exceed that, because a peer holds a copy of each share.
+   */
   public long getUsedBytes() {
     long reportedBytes = getReportedUsedBytes();
     long boundedBytes = 0;
@@ -164,8 +168,9 @@ public final class StorageNode {
   }
 
   /**
- * Ranks the node as a source of shares; lower is better. Outstanding requests count, because they accumulate at a paused node.
- */
+   * Ranks the node as a source of shares; lower is better. Outstanding requests count, because they
+   * accumulate at a paused node.
+   */
   int getReadPenalty() {
     return outstandingRequests + (suspect ? 1 << 16 : 0) + (reachable ? 0 : 1 << 24);
   }

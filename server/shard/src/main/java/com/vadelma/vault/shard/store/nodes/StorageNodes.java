@@ -36,9 +36,7 @@ public final class StorageNodes implements ProviderHealth {
   private static final int MAX_IDLE_PROBES_PER_TICK = 2;
   private static final int BARRIER_PROBE_NODES = 2;
 
-  /**
- * Tests a node's write queue: unlike a probe, a listing is answered only after earlier puts.
- */
+  /** Tests a node's write queue: unlike a probe, a listing is answered only after earlier puts. */
   private static final Request WRITE_QUEUE_PROBE = new Request.ListLabels(new Label(0, 0));
 
   private final LeaderContext context;

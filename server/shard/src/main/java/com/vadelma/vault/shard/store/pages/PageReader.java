@@ -36,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageReader {
   /**
- * The most failed reads that are retained. Each holds up to three shares, 28 MB in all at the default page size. Beyond this the oldest is dropped, and its retry asks all four providers.
- */
+   * The most failed reads that are retained. Each holds up to three shares, 28 MB in all at the
+   * default page size. Beyond this the oldest is dropped, and its retry asks all four providers.
+   */
   private static final int MAX_FAILED_READS = 2048;
 
   private final LeaderContext context;
@@ -117,8 +118,10 @@ public final class PageReader {
   }
 
   /**
- * Reads the failed shares of {@code slots}, or all shares of a page without a retained read. It uses the longest hedge delay, because these batches are so large that the usual one would always pass.
- */
+   * Reads the failed shares of {@code slots}, or all shares of a page without a retained read. It
+   * uses the longest hedge delay, because these batches are so large that the usual one would
+   * always pass.
+   */
   public void rereadPages(LongCollection slots, Listener listener) {
     for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
       rereadShares(provider, slots, listener);
@@ -161,9 +164,7 @@ public final class PageReader {
     private final long slot;
     private final Listener listener;
 
-    /**
- * Obtained when the read begins, since a dead page's extent may be released before it ends.
- */
+    /** Obtained when the read begins, since a dead page's extent may be released before it ends. */
     private final PageCipher cipher;
 
     private final ShareState[] states = new ShareState[Slots.SHARE_COUNT];

@@ -165,9 +165,7 @@ public final class PageStore {
     return inventory.isRecoveryRequired();
   }
 
-  /**
- * Fills the pad pool from the directory. Call it once {@link #checkProviders} succeeds.
- */
+  /** Fills the pad pool from the directory. Call it once {@link #checkProviders} succeeds. */
   public void loadPads() {
     padPool.updateTargetSize(sweeper.getAllowedPages());
     padPool.loadPads();

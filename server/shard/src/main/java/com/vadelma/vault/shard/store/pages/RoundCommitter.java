@@ -99,8 +99,11 @@ final class RoundCommitter {
   }
 
   /**
- * Proposes the durable pages of each round that has become late, if no late provider has a spare node. It first waits for the barrier, because a store needs a reply from every provider. It proposes nothing once {@code backup} is so far behind that stores would wait for it: their timeout then refuses them instead of leaving their outcome unknown.
- */
+   * Proposes the durable pages of each round that has become late, if no late provider has a spare
+   * node. It first waits for the barrier, because a store needs a reply from every provider. It
+   * proposes nothing once {@code backup} is so far behind that stores would wait for it: their
+   * timeout then refuses them instead of leaving their outcome unknown.
+   */
   void proposePagesOfLateRounds(DirectoryBackup backup) {
     while (!recentRounds.isEmpty()
         && recentRounds.element().isFinishedOrOlderThan(lateThreshold.getNanos())) {
@@ -182,8 +185,9 @@ final class RoundCommitter {
     }
 
     /**
- * Makes the unsettled pages send their entries in another round. If this round still becomes durable, those pages are committed without live entries.
- */
+     * Makes the unsettled pages send their entries in another round. If this round still becomes
+     * durable, those pages are committed without live entries.
+     */
     private void failUnsettledPages() {
       requestRepeat();
       for (int index = 0; index < slots.size(); index++) {
@@ -234,8 +238,9 @@ final class RoundCommitter {
     }
 
     /**
- * Returns whether the closing share is durable and the extents of all four shares are intact. A provider may be late because its nodes restarted, and may then have lost its pads.
- */
+     * Returns whether the closing share is durable and the extents of all four shares are intact. A
+     * provider may be late because its nodes restarted, and may then have lost its pads.
+     */
     private boolean isPageDurable(long slot, long[] shareSlots) {
       return IntStream.range(0, PROVIDERS)
           .allMatch(

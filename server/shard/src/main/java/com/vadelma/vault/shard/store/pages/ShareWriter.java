@@ -48,9 +48,7 @@ final class ShareWriter {
   /** The length of a share without its MAC. */
   private final int shareBytes;
 
-  /**
- * Zeros of the length of a stored pad or seed, without its MAC.
- */
+  /** Zeros of the length of a stored pad or seed, without its MAC. */
   private final byte[] padZeros;
 
   private final byte[][] scratch;
@@ -148,8 +146,9 @@ final class ShareWriter {
     }
 
     /**
- * Sorts the slots of {@code provider} into puts. A put holds items of one size, so pads that are stored as seeds get a put of their own.
- */
+     * Sorts the slots of {@code provider} into puts. A put holds items of one size, so pads that
+     * are stored as seeds get a put of their own.
+     */
     private void createBatches(int provider) {
       Label[] labels = new Label[slotCount];
       Arrays.setAll(labels, index -> keys.computeShareLabel(provider, extent, getSlot(index)));

@@ -18,18 +18,19 @@ import java.util.List;
  */
 final class SpaceBudget {
   /**
- * A shard may always keep this many pad pools. With fewer slots, the sweep would fence pads before they are used.
- */
+   * A shard may always keep this many pad pools. With fewer slots, the sweep would fence pads
+   * before they are used.
+   */
   private static final int MIN_PAD_POOLS_PER_SHARD = 4;
 
-  /**
- * Stores are refused if the disks cannot hold this space factor. Packing alone may need 1.7.
- */
+  /** Stores are refused if the disks cannot hold this space factor. Packing alone may need 1.7. */
   private static final double MIN_SPACE_FACTOR = 1.75;
 
   /**
- * The least space factor while stores are refused. Packing may not reach it, but the dead bytes at the nodes can still outgrow their reserve, and a sweep that never ends is better than a full disk.
- */
+   * The least space factor while stores are refused. Packing may not reach it, but the dead bytes
+   * at the nodes can still outgrow their reserve, and a sweep that never ends is better than a full
+   * disk.
+   */
   private static final double EMERGENCY_SPACE_FACTOR = 1.25;
 
   /** How far the slots may grow beyond their number when space became low. */
@@ -70,8 +71,9 @@ final class SpaceBudget {
   }
 
   /**
- * Recomputes the limits from the space that the nodes report. {@code storedSlots} counts all extents, and {@code slotsAhead} those that the sweep has not passed.
- */
+   * Recomputes the limits from the space that the nodes report. {@code storedSlots} counts all
+   * extents, and {@code slotsAhead} those that the sweep has not passed.
+   */
   void updateLimits(long storedSlots, long slotsAhead, long maxPadDelaySlots) {
     long allowedSlots = Math.max(1, getAllowedSlots());
     // Estimates the slots behind the sweep that cannot be released yet: those of the longest pad

@@ -38,8 +38,9 @@ public final class Sweeper {
   private static final long COLD_CACHE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   /**
- * The fraction of the pages by which a new leader's sweep may fall behind. It is half of the margin that {@link SpaceBudget} leaves on the disks.
- */
+   * The fraction of the pages by which a new leader's sweep may fall behind. It is half of the
+   * margin that {@link SpaceBudget} leaves on the disks.
+   */
   private static final double DEFERRABLE_FRACTION = 0.02;
 
   /**
@@ -154,8 +155,10 @@ public final class Sweeper {
   }
 
   /**
- * Returns the backlog that must not be exceeded, whatever clients need. A larger backlog that already exists, as after many deletes, may stay but not grow, so that reducing it takes little bandwidth from clients.
- */
+   * Returns the backlog that must not be exceeded, whatever clients need. A larger backlog that
+   * already exists, as after many deletes, may stay but not grow, so that reducing it takes little
+   * bandwidth from clients.
+   */
   public long updateBacklogLimit(long slackPages) {
     long allowedPages = getAllowedPages();
     pagesAheadLimit =

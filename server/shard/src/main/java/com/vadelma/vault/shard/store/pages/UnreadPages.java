@@ -60,9 +60,7 @@ public class UnreadPages {
     return slot != Slots.NONE ? slot : drawFromSparsePages(isCandidate);
   }
 
-  /**
- * Draws random slots until one is a candidate, or returns {@link Slots#NONE}.
- */
+  /** Draws random slots until one is a candidate, or returns {@link Slots#NONE}. */
   private long drawFromAllSlots(LongPredicate isCandidate) {
     Extent oldest = context.pages.findExtentFrom(0);
     if (oldest == null) {
