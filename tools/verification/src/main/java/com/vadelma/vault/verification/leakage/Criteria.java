@@ -1,8 +1,10 @@
 package com.vadelma.vault.verification.leakage;
 
 import static com.vadelma.vault.verification.leakage.LinkingTest.BACKUP_LABELS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.CHART_CONFIRMATION;
 import static com.vadelma.vault.verification.leakage.LinkingTest.DELAYED_STORES;
 import static com.vadelma.vault.verification.leakage.LinkingTest.DISK_ORDER;
+import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_CONFIRMATION;
 import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_DETAILS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_TIME;
 import static com.vadelma.vault.verification.leakage.LinkingTest.FRAGMENTS;
@@ -22,11 +24,13 @@ import static com.vadelma.vault.verification.leakage.LinkingTest.SPREAD_FRAGMENT
 import static com.vadelma.vault.verification.leakage.LinkingTest.STORE_DETAILS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.STORE_TIME;
 import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES;
+import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES_POSTERIOR;
 import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES_SELECTIVE;
 import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES_WORST_INTERVAL;
 import static com.vadelma.vault.verification.leakage.LinkingTest.VERSIONS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.WRITE_ORDER;
 import static com.vadelma.vault.verification.leakage.Workload.BUSY;
+import static com.vadelma.vault.verification.leakage.Workload.CHARTS;
 import static com.vadelma.vault.verification.leakage.Workload.FAILOVER;
 import static com.vadelma.vault.verification.leakage.Workload.FAULTY;
 import static com.vadelma.vault.verification.leakage.Workload.FRAGMENTED;
@@ -44,10 +48,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** What the suite requires. */
+/**
+ * What the suite requires. The current write path fails some full-size rows: see docs/security.md.
+ * journal/confirmation-tests.md has the rule by which limits are derived.
+ */
 final class Criteria {
-  /** The limit of a test that is only reported. */
+  /** The limit of a test that is only reported. No row of the suite has it. */
   static final double NO_LIMIT = 1;
+
+  /** The limit of a test that may exceed its run's chance rate only by sampling error. */
+  static final double CHANCE_LIMIT = -1;
+
+  private static final int STANDARD_ERROR_COUNT = 3;
 
   /** The success of a test must be at most {@code limit}, or above it in a control run. */
   record Row(LinkingTest test, Experiment experiment, double limit) {
@@ -57,7 +69,17 @@ final class Criteria {
 
     /** Too few samples satisfy no row. */
     boolean isSatisfiedBy(Score score) {
-      return isControl() ? score.success() > limit : score.success() <= limit;
+      double rate = computeLimit(score);
+      return isControl() ? score.success() > rate : score.success() <= rate;
+    }
+
+    /** Returns the limit as a success rate. */
+    double computeLimit(Score score) {
+      if (limit != CHANCE_LIMIT) {
+        return limit;
+      }
+      double variance = score.chance() * (1 - score.chance()) / score.guessCount();
+      return score.chance() + STANDARD_ERROR_COUNT * Math.sqrt(variance);
     }
   }
 
@@ -66,10 +88,10 @@ final class Criteria {
           createRow(HOTTEST_RECORD, HOT_QUIET, 0.22),
           createRow(HOTTEST_RECORD, HOT_BUSY, 0.22),
           createRow(POPULAR_RECORDS, BUSY, 0.35),
-          createRow(POPULAR_RECORDS_SHUFFLED, BUSY, NO_LIMIT),
+          createRow(POPULAR_RECORDS_SHUFFLED, BUSY, 0.45),
           createRow(STORE_TIME, QUIET, 0.10),
           createRow(STORE_DETAILS, QUIET, 0.10),
-          createRow(DELAYED_STORES, QUIET, NO_LIMIT),
+          createRow(DELAYED_STORES, QUIET, CHANCE_LIMIT),
           createRow(FETCH_TIME, QUIET, 0.20),
           createRow(FETCH_TIME, FAILOVER, 0.20),
           createRow(FETCH_DETAILS, QUIET, 0.20),
@@ -98,23 +120,23 @@ final class Criteria {
           createRow(LIVE_LABELS, BUSY, 0.002),
           createRow(RETIRED_LABELS, BUSY, 0.12),
           createRow(RETIRED_LABELS, QUIET, 0.16),
-          createRow(RETIRED_LABELS, HOT_BUSY, NO_LIMIT),
-          createRow(RETIRED_LABELS_TRAINED, BUSY, NO_LIMIT),
-          createRow(RETIRED_LABELS_TRAINED, QUIET, NO_LIMIT),
-          createRow(TWO_TIMES_SELECTIVE, QUIET, NO_LIMIT),
-          createRow(TWO_TIMES_SELECTIVE, BUSY, NO_LIMIT),
-          createRow(OVERWRITTEN_PAGES, BUSY, NO_LIMIT),
+          createRow(RETIRED_LABELS, HOT_BUSY, 0.12),
+          createRow(RETIRED_LABELS_TRAINED, BUSY, 0.06),
+          createRow(RETIRED_LABELS_TRAINED, QUIET, 0.18),
+          createRow(TWO_TIMES_SELECTIVE, QUIET, 0.40),
+          createRow(TWO_TIMES_SELECTIVE, BUSY, 0.40),
+          createRow(OVERWRITTEN_PAGES, BUSY, 0.27),
           createRow(ROUND_TYPE, QUIET, 0.40),
           // The sweep of a small store reads too few pages for this control.
           new Row(
               ROUND_TYPE, new Experiment(QUIET, Scale.FULL, Set.of(Mechanism.STORE_COVER)), 0.40),
-          createRow(OPERATION_TYPE, QUIET, NO_LIMIT),
-          createRow(OPERATION_TYPE, LARGE_QUIET, NO_LIMIT),
+          createRow(OPERATION_TYPE, QUIET, 0.42),
+          createRow(OPERATION_TYPE, LARGE_QUIET, 0.48),
           createRow(BACKUP_LABELS, QUIET, 0.05),
           createRow(BACKUP_LABELS, BUSY, 0.05));
 
   /**
-   * The quiet and large rows have the limits above or stricter ones. The others exist for their
+   * The quiet and large rows have the limits above or stricter ones. Most others exist for their
    * controls, and their limits lie between the results with and without the mechanism.
    */
   private static final List<Row> SMALL_ROWS =
@@ -137,7 +159,7 @@ final class Criteria {
           createSmallRow(POPULAR_RECORDS, ZIPFIAN, 0.30),
           createSmallRow(OVERWRITTEN_PAGES, ZIPFIAN, 0.35),
           createSmallRow(OVERWRITTEN_PAGES, FRAGMENTED, 0.75),
-          createSmallRow(FRAGMENTS, FRAGMENTED, NO_LIMIT),
+          createSmallRow(FRAGMENTS, FRAGMENTED, 0.15),
           createSmallRow(TWO_TIMES, ZIPFIAN, 0.45),
           createSmallRow(RETIRED_LABELS_TRAINED, ZIPFIAN, 0.30));
 
@@ -182,21 +204,23 @@ final class Criteria {
   /** The limits of the busy run hold at every load. */
   private static List<Row> listFullLoadRows() {
     var rows = new ArrayList<Row>();
-    for (int load : List.of(10, 20, 30, 60, 100)) {
+    for (int load : List.of(1, 5, 10, 20, 30, 60, 100)) {
       rows.add(createLoadRow(TWO_TIMES, Scale.FULL, load, 0.33));
       rows.add(createLoadRow(RETIRED_LABELS, Scale.FULL, load, 0.12));
       rows.add(createLoadRow(POPULAR_RECORDS, Scale.FULL, load, 0.35));
       rows.add(createLoadRow(VERSIONS, Scale.FULL, load, 0.05));
       rows.add(createLoadRow(SPREAD_FRAGMENTS, Scale.FULL, load, 0.05));
-      for (LinkingTest test :
-          List.of(
-              TWO_TIMES_WORST_INTERVAL,
-              TWO_TIMES_SELECTIVE,
-              REQUESTED_LABELS,
-              POPULAR_RECORDS_READ,
-              DELAYED_STORES)) {
-        rows.add(createLoadRow(test, Scale.FULL, load, NO_LIMIT));
-      }
+      rows.add(createLoadRow(TWO_TIMES_WORST_INTERVAL, Scale.FULL, load, 0.38));
+      rows.add(createLoadRow(TWO_TIMES_SELECTIVE, Scale.FULL, load, 0.40));
+      rows.add(createLoadRow(TWO_TIMES_POSTERIOR, Scale.FULL, load, 0.60));
+      rows.add(createLoadRow(FETCH_CONFIRMATION, Scale.FULL, load, 0.012));
+      rows.add(createLoadRow(REQUESTED_LABELS, Scale.FULL, load, 0.27));
+      rows.add(createLoadRow(POPULAR_RECORDS_READ, Scale.FULL, load, 0.53));
+      rows.add(createLoadRow(DELAYED_STORES, Scale.FULL, load, CHANCE_LIMIT));
+    }
+    for (int load : List.of(1, 5, 30, 100)) {
+      rows.add(
+          new Row(CHART_CONFIRMATION, new Experiment(CHARTS, Scale.FULL, Set.of(), load), 0.10));
     }
     rows.add(createLoadRow(POPULAR_RECORDS, Scale.FULL, 100, 0.35, Mechanism.CACHE));
     return rows;

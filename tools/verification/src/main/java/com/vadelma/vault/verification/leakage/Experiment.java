@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.HdrHistogram.Histogram;
@@ -48,7 +49,8 @@ record Experiment(
       long startMicros,
       Histogram latencies,
       Path dataDirectory,
-      Path otherDataDirectory) {}
+      Path otherDataDirectory,
+      Map<Long, Integer> chartsByRecord) {}
 
   Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechanisms) {
     this(workload, scale, disabledMechanisms, 0);
@@ -56,6 +58,11 @@ record Experiment(
 
   boolean isVirtual() {
     return virtualLoad > 0;
+  }
+
+  /** Returns the operations in a virtual run's sweep period, relative to those at a high load. */
+  double getPeriodFraction() {
+    return Math.min(1, virtualLoad / FLOOR_OPERATIONS_PER_ROUND);
   }
 
   String getName() {
@@ -89,7 +96,7 @@ record Experiment(
   private Recording runInVirtualTime(Path truthDirectory, long seed, ClusterOverrides overrides)
       throws IOException {
     ShardSettings settings = scale.createSettings(workload, overrides.getSettings()).toSettings();
-    double periodFraction = Math.min(1, virtualLoad / FLOOR_OPERATIONS_PER_ROUND);
+    double periodFraction = getPeriodFraction();
     try (var run = new VirtualRun(this, settings, seed, truthDirectory)) {
       run.loadRecords();
       run.runOperations((int) (periodFraction * scale.getPeriodOperations(workload)));
@@ -98,7 +105,8 @@ record Experiment(
           run.runOperations((int) (periodFraction * scale.getMeasuredOperations(workload)));
       // Providers in memory have no files.
       Path emptyDirectory = Files.createDirectory(truthDirectory.resolveSibling("data"));
-      return new Recording(run.logs, startMicros, latencies, emptyDirectory, emptyDirectory);
+      return new Recording(
+          run.logs, startMicros, latencies, emptyDirectory, emptyDirectory, run.indexCharts());
     }
   }
 
@@ -145,7 +153,8 @@ record Experiment(
         server == null
             ? cluster.nodes.getDataDirectory("p0-n1")
             : server.getDataDirectory().resolve("base"),
-        cluster.nodes.getDataDirectory("p1-n1"));
+        cluster.nodes.getDataDirectory("p1-n1"),
+        Map.of());
   }
 
   private RunResult testRecording(
@@ -169,6 +178,7 @@ record Experiment(
               recording.dataDirectory(),
               recording.otherDataDirectory(),
               scoredRounds,
+              recording.chartsByRecord(),
               new Random(seed));
       scores.put(test, test.function.apply(run));
     }

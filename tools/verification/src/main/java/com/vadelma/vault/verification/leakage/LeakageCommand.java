@@ -115,6 +115,10 @@ public final class LeakageCommand implements Callable<Integer> {
               + "; it needs values of at least 1 and a concurrent workload, such as --workload"
               + " busy");
     }
+    if (workloads.contains(Workload.CHARTS) && virtualLoads.isEmpty()) {
+      throw new ConfigException(
+          "--workload charts runs only in virtual time; add for example --virtual-load 30");
+    }
     if (usesPostgresql && (clusterFile != null || workloads.contains(Workload.FAULTY))) {
       throw new ConfigException(
           "--cluster and --workload faulty need provider nodes; omit them or --postgresql");

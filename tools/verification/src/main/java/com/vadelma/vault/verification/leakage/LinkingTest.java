@@ -14,7 +14,7 @@ enum LinkingTest {
       "Label to a page of overwritten records", RecordLinking::measureOverwrittenPages),
   STORE_TIME("Label to record by a known store time", RecordLinking::measureStoreTime),
   STORE_DETAILS("Store time, with request order and repair", RecordLinking::measureStoreDetails),
-  DELAYED_STORES("Store time, knowing the closing provider", RecordLinking::measureDelayedStores),
+  DELAYED_STORES("Label of a store, by delaying its put", RecordLinking::measureDelayedStores),
   FETCH_TIME("Label to record by a known fetch time", RecordLinking::measureFetchTime),
   FETCH_DETAILS("Fetch time, with request order and hedges", RecordLinking::measureFetchDetails),
   TWO_TIMES("Label to record by two known times", RecordLinking::measureTwoTimes),
@@ -22,6 +22,11 @@ enum LinkingTest {
       "Two known times, 500 best guesses", RecordLinking::measureTwoTimesSelectively),
   TWO_TIMES_WORST_INTERVAL(
       "Two known times, worst interval", RecordLinking::measureTwoTimesOfWorstInterval),
+  TWO_TIMES_POSTERIOR(
+      "Two known times, 500 best by posterior", LikelihoodTests::measureTwoTimesByPosterior),
+  FETCH_CONFIRMATION(
+      "Confirming a fetch from a known store", LikelihoodTests::measureFetchConfirmation),
+  CHART_CONFIRMATION("Confirming the fetch of a chart", LikelihoodTests::measureChartConfirmation),
   ROUND_TYPE("Store or miss, by the round's requests", TimingTests::measureRoundType),
   OPERATION_TYPE("Store or miss, with the client's latency", TimingTests::measureOperationType),
   VERSIONS("Two versions of one record", PairLinking::measureVersions),

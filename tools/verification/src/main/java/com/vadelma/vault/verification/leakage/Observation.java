@@ -6,6 +6,7 @@ import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
  * @param otherView a second provider, for tests across providers
  * @param dataDirectory of one node of the first provider
  * @param scoredRounds the rounds after loading and warm-up, or just after a change of leader
+ * @param chartsByRecord the chart of each record that is in one
  */
 record Observation(
     GroundTruth truth,
@@ -25,6 +27,7 @@ record Observation(
     Path dataDirectory,
     Path otherDataDirectory,
     BitSet scoredRounds,
+    Map<Long, Integer> chartsByRecord,
     Random random) {
   static final int MAX_QUERY_COUNT = 4000;
 

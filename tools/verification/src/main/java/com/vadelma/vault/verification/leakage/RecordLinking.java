@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Tests in which one provider names a label of a given record. */
@@ -89,31 +88,48 @@ final class RecordLinking {
 
   /** Knows the round of one store, and uses the later history of that round's labels. */
   static Score measureStoreTime(Observation run) {
-    return guessStores(run, _ -> true, item -> new long[] {run.view().computeLifetime(item)});
+    return guessStores(run, item -> new long[] {run.view().computeLifetime(item)});
   }
 
-  /** Also knows that it holds the closing share, as a provider does that delayed the store. */
+  /**
+   * Knows the put request that a store waited for, as a provider does that delays its puts and
+   * times clients, and uses the later history of that request's labels. Chance is a uniform guess
+   * within the request.
+   */
   static Score measureDelayedStores(Observation run) {
-    return guessStores(
-        run,
-        store -> holdsClosingShare(run.view(), store),
-        item -> new long[] {run.view().computeLifetime(item)});
+    var candidates = new Candidates(run.random());
+    List<Access> stores =
+        run.listAccesses(
+            access -> access.isStore() && !listAwaitedPut(run.view(), access).isEmpty());
+    int query = 0;
+    for (Access store : run.sampleValues(stores, MAX_QUERY_COUNT)) {
+      for (Item item : listAwaitedPut(run.view(), store)) {
+        candidates.addCandidate(
+            query, item.holdsRecord(store.record()), run.view().computeLifetime(item));
+      }
+      query++;
+    }
+    return candidates.scoreQueries();
   }
 
-  private static boolean holdsClosingShare(ProviderView view, Access store) {
-    return view.getPuts(store.round()).stream()
-        .anyMatch(
+  /** Returns the items of the request with the store's closing share, if the provider got it. */
+  private static List<Item> listAwaitedPut(ProviderView view, Access store) {
+    List<Item> puts = view.getPuts(store.round());
+    return puts.stream()
+        .filter(
             item ->
                 item.page != null
                     && item.page.round == store.round()
-                    && item.holdsRecord(store.record()));
+                    && item.holdsRecord(store.record()))
+        .limit(1)
+        .flatMap(share -> puts.stream().filter(item -> item.putFingerprint == share.putFingerprint))
+        .toList();
   }
 
   /** Also uses each label's position in the request, and how often repair copied it. */
   static Score measureStoreDetails(Observation run) {
     return guessStores(
         run,
-        _ -> true,
         item ->
             new long[] {
               item.putPosition,
@@ -225,12 +241,9 @@ final class RecordLinking {
         read.item.byteCount);
   }
 
-  private static Score guessStores(
-      Observation run, Predicate<Access> filter, Function<Item, long[]> features) {
+  private static Score guessStores(Observation run, Function<Item, long[]> features) {
     var candidates = new Candidates(run.random());
-    List<Access> stores =
-        run.sampleValues(
-            run.listAccesses(access -> access.isStore() && filter.test(access)), MAX_QUERY_COUNT);
+    List<Access> stores = run.sampleValues(run.listAccesses(Access::isStore), MAX_QUERY_COUNT);
     double chanceSum = 0;
     for (int query = 0; query < stores.size(); query++) {
       Access store = stores.get(query);

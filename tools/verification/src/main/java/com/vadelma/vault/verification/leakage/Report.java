@@ -41,7 +41,7 @@ final class Report {
 
   void printRows(String title, List<Row> rows, Map<Experiment, RunResult> results) {
     printLine("%n%s", title);
-    String format = "%-4s  %-42s %-44s %8s %8s %6s %8s";
+    String format = "%-4s  %-42s %-44s %8s %8s %8s %8s";
     printLine(format, "", "test", "run", "success", "chance", "limit", "guesses");
     for (Row row : rows) {
       RunResult result = results.get(row.experiment());
@@ -54,7 +54,7 @@ final class Report {
           row.experiment().getName(),
           formatRate(score.success()),
           formatRate(score.chance()),
-          hasLimit ? row.limit() : "",
+          hasLimit ? formatRate(row.computeLimit(score)) : "",
           score.guessCount());
     }
   }

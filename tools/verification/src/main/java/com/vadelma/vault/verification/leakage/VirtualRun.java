@@ -25,7 +25,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -51,6 +53,7 @@ final class VirtualRun implements Closeable {
   private final ShardReplica leader;
   private final long roundNanos;
   private final int operationsPerRound;
+  private final double periodFraction;
 
   VirtualRun(Experiment experiment, ShardSettings settings, long seed, Path truthDirectory)
       throws IOException {
@@ -60,6 +63,7 @@ final class VirtualRun implements Closeable {
     truthWriter = new GroundTruthWriter(truthDirectory, this::getTimeMicros);
     roundNanos = MICROSECONDS.toNanos(settings.roundDelayMicros());
     operationsPerRound = experiment.virtualLoad();
+    periodFraction = experiment.getPeriodFraction();
     leader =
         shard.startLeader(
             settings,
@@ -76,12 +80,23 @@ final class VirtualRun implements Closeable {
 
   void loadRecords() {
     List<RecordRequest> stores = generator.listInitialStores();
-    sendRequests(stores.size(), LOAD_RECORDS_PER_ROUND, stores::get);
+    sendRequests(stores.size(), LOAD_RECORDS_PER_ROUND, step -> List.of(stores.get(step)));
   }
 
   /** Runs {@code count} operations and returns their latencies in microseconds. */
   Histogram runOperations(int count) {
-    return sendRequests(count, operationsPerRound, _ -> generator.drawRequest());
+    return sendRequests(count, operationsPerRound, _ -> drawRequests());
+  }
+
+  /** Returns the chart of each record that is in one, by the record's key in the ground truth. */
+  Map<Long, Integer> indexCharts() {
+    var chartsByRecord = new HashMap<Long, Integer>();
+    for (int chart = 0; chart < generator.chartCount; chart++) {
+      for (RecordRequest request : generator.listChartRequests(false, chart)) {
+        chartsByRecord.put(locator.computeTag(request.id().getBytes(UTF_8)).high(), chart);
+      }
+    }
+    return chartsByRecord;
   }
 
   @Override
@@ -89,23 +104,34 @@ final class VirtualRun implements Closeable {
     truthWriter.close();
   }
 
+  /** Advances the time evenly over {@code count} steps, each of which submits its requests. */
   private Histogram sendRequests(
-      int count, int countPerRound, IntFunction<RecordRequest> requests) {
+      int count, int countPerRound, IntFunction<List<RecordRequest>> requestsByStep) {
     var latencies = new Histogram(2);
-    for (int index = 0; index < count; index++) {
-      long startMicros = getTimeMicros();
-      leader.submit(
-          toOperation(requests.apply(index)),
-          outcome -> {
-            if (!(outcome instanceof Outcome.Found || outcome instanceof Outcome.Stored)) {
-              throw new IllegalStateException("an operation failed: " + outcome);
-            }
-            latencies.recordValue(getTimeMicros() - startMicros);
-          });
+    for (int step = 0; step < count; step++) {
+      requestsByStep.apply(step).forEach(request -> submitRequest(request, latencies));
       shard.runFor(roundNanos / countPerRound);
     }
     shard.runFor(SETTLING_ROUNDS * roundNanos);
     return latencies;
+  }
+
+  private List<RecordRequest> drawRequests() {
+    var requests = new ArrayList<>(generator.drawChartRequests(periodFraction));
+    requests.add(generator.drawRequest());
+    return requests;
+  }
+
+  private void submitRequest(RecordRequest request, Histogram latencies) {
+    long startMicros = getTimeMicros();
+    leader.submit(
+        toOperation(request),
+        outcome -> {
+          if (!(outcome instanceof Outcome.Found || outcome instanceof Outcome.Stored)) {
+            throw new IllegalStateException("an operation failed: " + outcome);
+          }
+          latencies.recordValue(getTimeMicros() - startMicros);
+        });
   }
 
   private Operation toOperation(RecordRequest request) {

@@ -14,6 +14,8 @@ enum Workload {
   LARGE_QUIET(1, 0, 0, 0.02, 0.25),
   /** 100 operations per round with Zipfian popularity. */
   BUSY(100, 0.99, 0, 0, 4.2),
+  /** Busy, and a tenth of the records form charts. Runs only in virtual time. */
+  CHARTS(100, 0.99, 0, 0, 4.2),
   /** Busy, and 2% of the records have 64 KiB. */
   LARGE_BUSY(100, 0.8, 0, 0.02, 1.7),
   /** 20 operations per round, and a fifth of the records have 16 KiB, which is 4 fragments. */

@@ -16,6 +16,14 @@ final class WorkloadGenerator {
   private static final int MEAN_RECORD_BYTES = 2048;
   private static final double SIZE_SIGMA = 0.8;
 
+  /** The records of a chart are always stored together and fetched together. */
+  private static final int RECORDS_PER_CHART = 32;
+
+  private static final double CHART_RECORD_FRACTION = 0.1;
+
+  /** The accesses of each chart in as many operations as there are records. */
+  private static final double CHART_ACCESS_RATE = 0.5;
+
   /** An entry's header and a typical id, at the default page size. */
   private static final int ENTRY_OVERHEAD_BYTES = 56;
 
@@ -27,13 +35,18 @@ final class WorkloadGenerator {
   private final Random random;
   private final int[] recordSizes;
   private final double[] cumulativeWeights;
+  final int chartCount;
 
   WorkloadGenerator(Workload workload, Scale scale, long seed) {
     this.workload = workload;
     this.scale = scale;
     random = new Random(seed);
     recordSizes = IntStream.range(0, scale.getRecordCount(workload)).map(this::drawSize).toArray();
-    cumulativeWeights = new double[recordSizes.length];
+    chartCount =
+        workload == Workload.CHARTS
+            ? (int) (CHART_RECORD_FRACTION * recordSizes.length) / RECORDS_PER_CHART
+            : 0;
+    cumulativeWeights = new double[recordSizes.length - chartCount * RECORDS_PER_CHART];
     Arrays.setAll(cumulativeWeights, record -> Math.pow(record + 1.0, -workload.zipfExponent));
     Arrays.parallelPrefix(cumulativeWeights, Double::sum);
   }
@@ -75,6 +88,27 @@ final class WorkloadGenerator {
       return createRequest(true, random.nextDouble() < workload.hotStoreFraction ? 0 : record);
     }
     return createRequest(false, record);
+  }
+
+  /**
+   * Returns the requests for a chart that accompany one operation, which are usually none. Half of
+   * a chart's accesses are stores.
+   *
+   * @param periodFraction the factor by which the run's load shortens the period of the sweep; a
+   *     chart is accessed equally often in a period at every load
+   */
+  List<RecordRequest> drawChartRequests(double periodFraction) {
+    double probability = CHART_ACCESS_RATE * chartCount / recordSizes.length / periodFraction;
+    return chartCount > 0 && random.nextDouble() < probability
+        ? listChartRequests(random.nextBoolean(), random.nextInt(chartCount))
+        : List.of();
+  }
+
+  List<RecordRequest> listChartRequests(boolean isStore, int chart) {
+    int firstRecord = cumulativeWeights.length + chart * RECORDS_PER_CHART;
+    return IntStream.range(firstRecord, firstRecord + RECORDS_PER_CHART)
+        .mapToObj(record -> createRequest(isStore, record))
+        .toList();
   }
 
   private RecordRequest createRequest(boolean isStore, int record) {
