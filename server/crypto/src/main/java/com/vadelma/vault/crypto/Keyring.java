@@ -5,9 +5,11 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import javax.crypto.KDF;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.HKDFParameterSpec;
@@ -98,8 +100,9 @@ public final class Keyring {
     return isPending;
   }
 
+  /** Returns the generations in ascending order. */
   public Set<Integer> getGenerations() {
-    return Set.copyOf(generations.keySet());
+    return Collections.unmodifiableSet(new TreeSet<>(generations.keySet()));
   }
 
   /** Returns a keyring with one more generation, which becomes the current one. */

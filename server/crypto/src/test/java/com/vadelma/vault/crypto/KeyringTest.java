@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -111,5 +112,16 @@ class KeyringTest {
     byte[] pad = new byte[64];
     generator.applyPad(provider, slot, new byte[pad.length], pad, 0);
     return pad;
+  }
+
+  /** A recovery tries them in this order, so a simulation seed repeats only if it is fixed. */
+  @Test
+  void generationsAreListedInAscendingOrder() {
+    var random = new SecureRandom();
+    Keyring rotated = Keyring.generate(random);
+    while (rotated.getCurrentGeneration() < 1000) {
+      rotated = rotated.addGeneration(random);
+    }
+    assertThat(List.copyOf(rotated.retireGenerationsBefore(800).getGenerations())).isSorted();
   }
 }

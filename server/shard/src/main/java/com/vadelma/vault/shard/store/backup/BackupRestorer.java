@@ -229,7 +229,7 @@ public final class BackupRestorer {
             name -> name.position() > garbagePosition && source.mayHoldAcknowledgedShares(name))) {
       damage.add(
           "a part of the backup is under a key that is not among the keyring's generations "
-              + new TreeSet<>(keyring.getGenerations()));
+              + keyring.getGenerations());
     }
   }
 
