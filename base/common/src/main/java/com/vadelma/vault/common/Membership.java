@@ -3,6 +3,7 @@ package com.vadelma.vault.common;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The nodes of a cluster.
@@ -11,6 +12,32 @@ import java.util.Map;
  */
 public record Membership(long version, List<GatewayMember> gateways, List<StorageMember> nodes) {
   public static final int PROVIDER_COUNT = 4;
+
+  public Optional<GatewayMember> findGateway(String name) {
+    return gateways.stream().filter(gateway -> gateway.name().equals(name)).findFirst();
+  }
+
+  public Optional<StorageMember> findNode(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+
+  public boolean hasGateway(String name) {
+    return findGateway(name).isPresent();
+  }
+
+  public List<String> listGatewayNames() {
+    return gateways.stream().map(GatewayMember::name).toList();
+  }
+
+  /** Returns the names of all gateways but {@code self}. */
+  public List<String> listPeerNames(String self) {
+    return listGatewayNames().stream().filter(name -> !name.equals(self)).toList();
+  }
+
+  /** Returns the nodes of {@code provider} that are not draining. */
+  public List<StorageMember> listActiveNodes(int provider) {
+    return nodes.stream().filter(node -> node.provider() == provider && !node.draining()).toList();
+  }
 
   /** Returns each member's host and ports as text, by name. They never change. */
   public Map<String, String> listAddresses() {

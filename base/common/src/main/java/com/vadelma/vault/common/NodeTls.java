@@ -8,11 +8,16 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.function.Predicate;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
@@ -108,6 +113,18 @@ public final class NodeTls {
   /** Returns a builder for a server that asks for no client certificate. The caller adds ALPN. */
   public SslContextBuilder createHttpsServerBuilder() {
     return SslContextBuilder.forServer(keyManager).sslProvider(SslProvider.OPENSSL);
+  }
+
+  /** Returns a factory of blocking mutual-TLS sockets to the peers that pass {@code isAllowed}. */
+  public SSLSocketFactory createSocketFactory(Predicate<NodeIdentity> isAllowed) {
+    try {
+      SSLContext context = SSLContext.getInstance(PROTOCOL);
+      context.init(
+          new KeyManager[] {keyManager}, new TrustManager[] {createTrustManager(isAllowed)}, null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot create a TLS 1.3 context", e);
+    }
   }
 
   /** Returns the key manager, for libraries that build their own contexts. */

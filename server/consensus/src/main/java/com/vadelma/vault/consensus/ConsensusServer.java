@@ -2,7 +2,6 @@ package com.vadelma.vault.consensus;
 
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.PeerConnection.Frame;
 import java.io.IOException;
@@ -18,9 +17,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -145,11 +144,7 @@ public final class ConsensusServer implements AutoCloseable {
   private void runLoop() throws InterruptedException {
     try {
       while (!isClosed) {
-        monitor.setPeers(
-            config.membership().get().gateways().stream()
-                .map(GatewayMember::name)
-                .filter(name -> !name.equals(config.gatewayName()))
-                .collect(Collectors.toSet()));
+        monitor.setPeers(Set.copyOf(config.membership().get().listPeerNames(config.gatewayName())));
         network.closeExpiredConnections();
         updateGroups();
         if (Files.deleteIfExists(config.directory().resolve(OVERRIDE_FILE))) {

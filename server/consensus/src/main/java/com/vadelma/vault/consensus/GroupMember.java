@@ -1,7 +1,6 @@
 package com.vadelma.vault.consensus;
 
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.consensus.CheckpointFile.Header;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.GroupStorage.Contents;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -223,8 +221,7 @@ final class GroupMember {
     Membership membership = config.membership().get();
     Map<String, PeerReport> reports = monitor.getReportsSince(startNanos);
     Map<String, MemberState> states = collectStates(reports);
-    Set<String> gateways =
-        membership.gateways().stream().map(GatewayMember::name).collect(Collectors.toSet());
+    Set<String> gateways = Set.copyOf(membership.listGatewayNames());
     Set<String> awaited = VoteThreshold.findAwaitedPeers(config.gatewayName(), states, gateways);
     // A newer membership may name further gateways, which must be asked too.
     reports.forEach(

@@ -12,7 +12,6 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Map;
@@ -20,12 +19,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +76,7 @@ final class PeerNetwork implements AutoCloseable {
       throw new IOException(
           "cannot bind the Raft port " + address + "; free it or change raft_port", e);
     }
-    SSLSocketFactory factory = createSocketFactory(this::isMember);
+    SSLSocketFactory factory = config.tls().createSocketFactory(this::isMember);
     Threads.startDaemon("raft-accept", () -> acceptConnections(factory, handler));
   }
 
@@ -128,9 +123,7 @@ final class PeerNetwork implements AutoCloseable {
   /** Asks all other gateways in parallel, and waits for those that answer within the timeout. */
   private void fetchRevocations() {
     CompletableFuture<?>[] exchanges =
-        config.membership().get().gateways().stream()
-            .map(GatewayMember::name)
-            .filter(peer -> !peer.equals(config.gatewayName()))
+        config.membership().get().listPeerNames(config.gatewayName()).stream()
             .map(
                 peer ->
                     CompletableFuture.runAsync(
@@ -150,9 +143,7 @@ final class PeerNetwork implements AutoCloseable {
   }
 
   private boolean isMember(NodeIdentity peer) {
-    return peer.isGateway()
-        && config.membership().get().gateways().stream()
-            .anyMatch(gateway -> gateway.name().equals(peer.name()));
+    return peer.isGateway() && config.membership().get().hasGateway(peer.name());
   }
 
   private SSLSocketFactory getClientFactory(String peer) {
@@ -164,7 +155,9 @@ final class PeerNetwork implements AutoCloseable {
         || !cached.revocations().equals(revocations)) {
       cached =
           new ClientFactory(
-              certificate, revocations, createSocketFactory(NodeIdentity.ofGateway(peer)::equals));
+              certificate,
+              revocations,
+              config.tls().createSocketFactory(NodeIdentity.ofGateway(peer)::equals));
       clientFactories.put(peer, cached);
     }
     return cached.factory();
@@ -247,24 +240,12 @@ final class PeerNetwork implements AutoCloseable {
   }
 
   private InetSocketAddress getAddress(String name) throws IOException {
-    for (GatewayMember gateway : config.membership().get().gateways()) {
-      if (gateway.name().equals(name)) {
-        return new InetSocketAddress(gateway.host(), gateway.raftPort());
-      }
-    }
-    throw new IOException("gateway " + name + " is not in the membership");
-  }
-
-  private SSLSocketFactory createSocketFactory(Predicate<NodeIdentity> isAllowed) {
-    try {
-      SSLContext context = SSLContext.getInstance(PROTOCOLS[0]);
-      context.init(
-          new KeyManager[] {config.tls().getKeyManager()},
-          new TrustManager[] {config.tls().createTrustManager(isAllowed)},
-          null);
-      return context.getSocketFactory();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot create a TLS 1.3 context", e);
-    }
+    GatewayMember gateway =
+        config
+            .membership()
+            .get()
+            .findGateway(name)
+            .orElseThrow(() -> new IOException("gateway " + name + " is not in the membership"));
+    return new InetSocketAddress(gateway.host(), gateway.raftPort());
   }
 }

@@ -6,6 +6,7 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,7 +50,7 @@ final class ProviderMonitor implements AutoCloseable {
   private final Scheduler scheduler;
   private final StorageTransport transport;
   private final Supplier<Membership> membership;
-  private final int dataPieces;
+  private final ShareCode code;
   private final Map<Integer, NodeState> statesByNodeId = new HashMap<>();
   private long tick;
   private long lastUnstableTick;
@@ -65,7 +66,7 @@ final class ProviderMonitor implements AutoCloseable {
     this.scheduler = scheduler;
     this.transport = transport;
     this.membership = membership;
-    this.dataPieces = dataPieces;
+    code = ShareCode.of(dataPieces);
   }
 
   void start() {
@@ -118,15 +119,14 @@ final class ProviderMonitor implements AutoCloseable {
    */
   private long probeProvider(int provider) {
     List<StorageMember> nodes =
-        membership.get().nodes().stream()
-            .filter(node -> node.provider() == provider && !node.draining())
+        membership.get().listActiveNodes(provider).stream()
             .sorted(Comparator.comparingLong(node -> -getState(node).lastReplyTick))
             .toList();
     if (nodes.isEmpty()) {
       return 0;
     }
-    int replicaCount = nodes.getFirst().kind().getReplicaCount(dataPieces);
-    int quorum = Math.clamp(replicaCount - 1L, 1, nodes.size());
+    int replicaCount = nodes.getFirst().kind().getReplicaCount(code.getDataPieceCount());
+    int quorum = Math.min(code.computeWriteQuorum(replicaCount), nodes.size());
     long silentTicks = tick - getState(nodes.get(quorum - 1)).lastReplyTick;
     nodes.stream().limit(replicaCount).filter(this::isProbeDue).forEach(this::probeNode);
     if (silentTicks >= SEARCH_AFTER_TICKS) {

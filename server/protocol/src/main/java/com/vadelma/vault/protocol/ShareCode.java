@@ -23,6 +23,11 @@ public sealed interface ShareCode permits ShareCode.Replication, ReedSolomonCode
 
   int getDataPieceCount();
 
+  /** Returns how many of {@code replicaCount} nodes make a share durable. */
+  default int computeWriteQuorum(int replicaCount) {
+    return getDataPieceCount() > 1 ? getDataPieceCount() + 1 : replicaCount / 2 + 1;
+  }
+
   int getPieceBytes(int shareBytes);
 
   /** Returns the concatenated pieces in {@code row} of the concatenated {@code shares}. */

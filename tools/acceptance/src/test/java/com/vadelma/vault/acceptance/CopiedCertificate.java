@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -66,17 +65,12 @@ final class CopiedCertificate implements AutoCloseable {
 
   /** Deletes an extent that does not exist, on the connection of the last call if it is open. */
   boolean isDeleteAnswered(String nodeName) {
-    var node =
-        membership.nodes().stream()
-            .filter(each -> each.name().equals(nodeName))
-            .findFirst()
-            .orElseThrow();
-    var response = new CompletableFuture<Response>();
-    transport.send(
-        node,
-        new Request.Delete(List.of(new Label(1, 2))),
-        TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS),
-        response::complete);
+    var node = membership.findNode(nodeName).orElseThrow();
+    var response =
+        transport.sendAsync(
+            node,
+            new Request.Delete(List.of(new Label(1, 2))),
+            TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
     return response.join() instanceof Response.Reply;
   }
 

@@ -57,9 +57,7 @@ final class StorageClient implements AutoCloseable {
   }
 
   CompletableFuture<Response> send(StorageMember node, Request request, Duration timeout) {
-    var response = new CompletableFuture<Response>();
-    postgresql.combineWith(transport).send(node, request, timeout.toNanos(), response::complete);
-    return response;
+    return postgresql.combineWith(transport).sendAsync(node, request, timeout.toNanos());
   }
 
   @Override

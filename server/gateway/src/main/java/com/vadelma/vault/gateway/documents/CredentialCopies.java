@@ -22,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -174,9 +173,7 @@ final class CredentialCopies {
 
   private <R extends Response> R sendRequest(Request request, Class<R> responseType)
       throws IOException {
-    var future = new CompletableFuture<Response>();
-    transport.send(node, request, requestTimeout.toNanos(), future::complete);
-    Response response = future.join();
+    Response response = transport.sendAsync(node, request, requestTimeout.toNanos()).join();
     if (!responseType.isInstance(response)) {
       throw new IOException(
           "node " + node.name() + " answered " + response.getClass().getSimpleName());

@@ -45,8 +45,7 @@ final class PullHistory {
   /** Records a pull that began at {@code startNanos} and whose values have been applied. */
   synchronized void recordPull(String peer, long startNanos, Membership membership) {
     lastPullNanos.put(peer, startNanos);
-    List<String> gateways =
-        membership.gateways().stream().map(Membership.GatewayMember::name).toList();
+    List<String> gateways = membership.listGatewayNames();
     List<Long> newestFirst =
         gateways.stream()
             .map(lastPullNanos::get)

@@ -1,6 +1,5 @@
 package com.vadelma.vault.gateway.endpoints;
 
-import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.access.Caller;
@@ -91,11 +90,11 @@ public record StatusRoutes(
   }
 
   private @Nullable String findUrl(String gateway) {
-    for (GatewayMember member : documents.getMembership().get().gateways()) {
-      if (member.name().equals(gateway)) {
-        return "https://" + NetUtil.toSocketAddressString(member.host(), member.httpPort());
-      }
-    }
-    return null;
+    return documents
+        .getMembership()
+        .get()
+        .findGateway(gateway)
+        .map(member -> "https://" + NetUtil.toSocketAddressString(member.host(), member.httpPort()))
+        .orElse(null);
   }
 }

@@ -31,8 +31,8 @@ public record MembershipChange(Membership current, Membership next) {
     nodes.addAll(whole.listAddedNodes());
     whole.listAddedGateways().stream().findFirst().ifPresent(gateways::add);
     if (gateways.equals(current.gateways()) && nodes.equals(current.nodes())) {
-      gateways.replaceAll(old -> findGateway(target, old.name()).orElse(old));
-      nodes.replaceAll(old -> findNode(target, old.name()).orElse(old));
+      gateways.replaceAll(old -> target.findGateway(old.name()).orElse(old));
+      nodes.replaceAll(old -> target.findNode(old.name()).orElse(old));
     }
     if (gateways.equals(current.gateways()) && nodes.equals(current.nodes())) {
       nodes.removeAll(whole.listRemovedNodes());
@@ -65,8 +65,8 @@ public record MembershipChange(Membership current, Membership next) {
   public boolean canSucceedLater(int replicaCount, int dataPieces) {
     Predicate<String> isDraining =
         name ->
-            findGateway(current, name).filter(GatewayMember::draining).isPresent()
-                || findNode(current, name).filter(StorageMember::draining).isPresent();
+            current.findGateway(name).filter(GatewayMember::draining).isPresent()
+                || current.findNode(name).filter(StorageMember::draining).isPresent();
     return listObstacles(isDraining, _ -> true, replicaCount, dataPieces).isEmpty();
   }
 
@@ -175,14 +175,14 @@ public record MembershipChange(Membership current, Membership next) {
   /** A drain takes nodes out of use for writes at once, so the others must be able to take over. */
   private void checkProvider(
       Predicate<String> isInService, int provider, int dataPieces, List<String> obstacles) {
-    List<StorageMember> active = listActiveNodes(next, provider);
+    List<StorageMember> active = next.listActiveNodes(provider);
     if (!active.stream().allMatch(node -> node.kind().supportsDataPieces(dataPieces))) {
       obstacles.add(
           "provider %d cannot use a PostgreSQL server, because data_pieces is %d"
               .formatted(provider, dataPieces));
     }
     boolean startsDrain =
-        !subtractByName(listActiveNodes(current, provider), active, StorageMember::name).isEmpty();
+        !subtractByName(current.listActiveNodes(provider), active, StorageMember::name).isEmpty();
     long servingCount = active.stream().map(StorageMember::name).filter(isInService).count();
     if (startsDrain
         && (active.isEmpty()
@@ -197,26 +197,12 @@ public record MembershipChange(Membership current, Membership next) {
     return List.of(node.id(), node.name(), node.provider(), node.operator(), node.kind());
   }
 
-  private static List<StorageMember> listActiveNodes(Membership membership, int provider) {
-    return membership.nodes().stream()
-        .filter(node -> node.provider() == provider && !node.draining())
-        .toList();
-  }
-
   private static String describeUndrained(String name) {
     return name + " is not drained yet; keep it in the topology with draining = true until it is";
   }
 
   private static String describeFixed(String name, String keys) {
     return "the " + keys + " of " + name + " cannot change; add a member with a new name instead";
-  }
-
-  private static Optional<GatewayMember> findGateway(Membership membership, String name) {
-    return membership.gateways().stream().filter(each -> each.name().equals(name)).findFirst();
-  }
-
-  private static Optional<StorageMember> findNode(Membership membership, String name) {
-    return membership.nodes().stream().filter(each -> each.name().equals(name)).findFirst();
   }
 
   private static <T> List<T> subtractByName(

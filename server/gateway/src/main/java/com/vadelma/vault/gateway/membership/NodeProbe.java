@@ -11,15 +11,10 @@ import com.vadelma.vault.protocol.StorageTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,13 +36,9 @@ record NodeProbe(NodeTls tls, StorageTransport postgresql) {
 
   /** Sends a request, which follows a failover to another host and checks the server's settings. */
   private Optional<Result> probePostgresql(StorageMember node) {
-    var response = new CompletableFuture<Response>();
-    postgresql.send(
-        node,
-        new Request.Probe(),
-        TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS),
-        response::complete);
-    return response.join() instanceof Response.Done
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS);
+    return postgresql.sendAsync(node, new Request.Probe(), timeoutNanos).join()
+            instanceof Response.Done
         ? Optional.of(new Result(null))
         : Optional.empty();
   }
@@ -67,20 +58,9 @@ record NodeProbe(NodeTls tls, StorageTransport postgresql) {
   }
 
   private String fetchExpiry(Socket socket, NodeIdentity expected) throws IOException {
-    SSLContext context;
-    try {
-      context = SSLContext.getInstance("TLSv1.3");
-      context.init(
-          new KeyManager[] {tls.getKeyManager()},
-          new TrustManager[] {tls.createTrustManager(expected::equals)},
-          null);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the JDK lacks TLS 1.3", e);
-    }
     try (var tlsSocket =
         (SSLSocket)
-            context
-                .getSocketFactory()
+            tls.createSocketFactory(expected::equals)
                 .createSocket(socket, expected.name(), socket.getPort(), true)) {
       tlsSocket.startHandshake();
       var certificate = (X509Certificate) tlsSocket.getSession().getPeerCertificates()[0];

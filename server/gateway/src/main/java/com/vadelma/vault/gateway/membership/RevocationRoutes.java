@@ -95,8 +95,7 @@ public final class RevocationRoutes {
       for (Membership.StorageMember node : members.nodes()) {
         if (node.kind() == StorageKind.NATIVE) {
           // The transport sends the list ahead of the probe, so a reply confirms it.
-          var response = new CompletableFuture<Response>();
-          transport.send(node, new Request.Probe(), NODE_TIMEOUT_NANOS, response::complete);
+          var response = transport.sendAsync(node, new Request.Probe(), NODE_TIMEOUT_NANOS);
           confirmations.put(node.name(), response.thenApply(Response.Reply.class::isInstance));
         }
       }

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.routing;
 
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.EventLoops;
@@ -83,9 +84,7 @@ final class PeerConnector {
 
   private void updateRelayTargets() {
     List<String> targets =
-        environment.membership().get().gateways().stream()
-            .map(GatewayMember::name)
-            .filter(name -> !name.equals(environment.shards().getGatewayName()))
+        environment.membership().get().listPeerNames(environment.shards().getGatewayName()).stream()
             .filter(name -> getDirectLink(name) == null)
             .toList();
     if (!targets.equals(relayTargets)) {
@@ -96,22 +95,21 @@ final class PeerConnector {
 
   /** Follows the membership and replaces closed connections, from now until shutdown. */
   void maintainConnections() {
-    List<GatewayMember> members = environment.membership().get().gateways();
+    Membership membership = environment.membership().get();
     channels.forEach(
         (name, channel) -> {
-          if (members.stream().noneMatch(member -> member.name().equals(name))) {
+          if (!membership.hasGateway(name)) {
             channel.close();
           }
         });
     channels.values().removeIf(channel -> !channel.isOpen());
-    for (GatewayMember member : members) {
+    for (GatewayMember member : membership.gateways()) {
       if (!member.name().equals(environment.shards().getGatewayName())) {
         channels.computeIfAbsent(member.name(), _ -> openChannel(member));
       }
     }
     updateRelayTargets();
-    String self = environment.shards().getGatewayName();
-    boolean isMember = members.stream().anyMatch(member -> member.name().equals(self));
+    boolean isMember = membership.hasGateway(environment.shards().getGatewayName());
     loop.schedule(
         isMember ? RECONNECT_INTERVAL_NANOS : JOIN_INTERVAL_NANOS, this::maintainConnections);
   }

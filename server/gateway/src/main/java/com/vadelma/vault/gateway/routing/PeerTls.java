@@ -20,9 +20,7 @@ public final class PeerTls {
     this.tls = tls;
     serverContext =
         tls.createServerContext(
-            peer ->
-                membership.get().gateways().stream()
-                    .anyMatch(member -> NodeIdentity.ofGateway(member.name()).equals(peer)));
+            peer -> peer.isGateway() && membership.get().hasGateway(peer.name()));
   }
 
   ChannelHandler createServerHandler(Channel channel) {

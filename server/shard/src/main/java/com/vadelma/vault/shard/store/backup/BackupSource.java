@@ -158,9 +158,8 @@ final class BackupSource {
     var pending = new LinkedHashMap<StorageMember, CompletableFuture<Response>>();
     for (StorageMember node : nodes) {
       if (!silentNodes.contains(node)) {
-        var response = new CompletableFuture<Response>();
-        pending.put(node, response);
-        transport.send(node, createRequest.apply(node), REQUEST_TIMEOUT_NANOS, response::complete);
+        pending.put(
+            node, transport.sendAsync(node, createRequest.apply(node), REQUEST_TIMEOUT_NANOS));
       }
     }
     var responses = new LinkedHashMap<StorageMember, Response>();

@@ -88,8 +88,7 @@ public final class StorageNodes implements ProviderHealth {
 
   /** Returns how many of {@code replicaCount} nodes make a share durable. */
   public int computeQuorum(int replicaCount) {
-    int dataPieceCount = code.getDataPieceCount();
-    return dataPieceCount > 1 ? dataPieceCount + 1 : replicaCount / 2 + 1;
+    return code.computeWriteQuorum(replicaCount);
   }
 
   /** Sets who is told when a node replies with an incarnation that is new to this leader. */
