@@ -8,9 +8,11 @@ interface Connection {
   /** Returns whether the connection accepts new requests. */
   boolean isUsable();
 
-  /** Sends the request, and calls {@link ConnectionPool#release} when the exchange has ended. */
-  void send(Exchange exchange);
+  /**
+   * Sends the request, and calls {@link ConnectionPool#releaseSlot} when the exchange has ended.
+   */
+  void sendRequest(Exchange exchange);
 
   /** Closes the connection as soon as its requests have been answered. */
-  void retire();
+  void closeWhenIdle();
 }

@@ -67,16 +67,17 @@ final class ConnectionPool {
     timeoutNanos = config.attemptTimeout.toNanos();
   }
 
-  void submit(Exchange exchange) {
+  void submitExchange(Exchange exchange) {
     if (closed || queue.size() >= maxQueuedRequests) {
-      exchange.fail(
+      exchange.failAttempt(
           closed
               ? "the client is closed"
               : "maxQueuedRequests is reached; send fewer requests at once");
       return;
     }
     Future<?> timer =
-        eventLoop.schedule(() -> expire(exchange), getTimeoutNanos(exchange), TimeUnit.NANOSECONDS);
+        eventLoop.schedule(
+            () -> expireExchange(exchange), getTimeoutNanos(exchange), TimeUnit.NANOSECONDS);
     outstandingExchanges.add(exchange);
     gateway.recordExchangeStart();
     exchange.result.whenComplete(
@@ -86,12 +87,12 @@ final class ConnectionPool {
           gateway.recordExchangeEnd(response != null);
         });
     queue.add(exchange);
-    dispatch();
+    dispatchQueue();
   }
 
-  void release(Connection connection) {
+  void releaseSlot(Connection connection) {
     freeSlots.add(connection);
-    dispatch();
+    dispatchQueue();
   }
 
   void addConnection(Channel channel, Connection connection) {
@@ -100,14 +101,14 @@ final class ConnectionPool {
     for (int slot = 0; slot < connection.getCapacity(); slot++) {
       freeSlots.add(connection);
     }
-    dispatch();
+    dispatchQueue();
   }
 
   /** Fails {@code exchange} with a transport error, unless it is already complete. */
   void failExchange(Exchange exchange, String cause) {
     if (!exchange.result.isDone()) {
       gateway.reachable = false;
-      exchange.fail("no response from " + gateway.url + ": " + cause);
+      exchange.failAttempt("no response from " + gateway.url + ": " + cause);
     }
   }
 
@@ -120,13 +121,13 @@ final class ConnectionPool {
     }
   }
 
-  /** Retires every connection and opens the maximum number of new ones at once. */
+  /** Closes every connection once it is idle, and opens the maximum number of new ones at once. */
   void reopenConnections() {
-    List.copyOf(connections.values()).forEach(Connection::retire);
+    List.copyOf(connections.values()).forEach(Connection::closeWhenIdle);
     connections.clear();
     freeSlots.clear();
     for (int count = connectingChannels.size(); count < maxConnections; count++) {
-      connect();
+      openConnection();
     }
   }
 
@@ -137,16 +138,16 @@ final class ConnectionPool {
     List.copyOf(connections.keySet()).forEach(Channel::close);
   }
 
-  private void dispatch() {
+  private void dispatchQueue() {
     while (!queue.isEmpty() && !freeSlots.isEmpty()) {
       Connection connection = freeSlots.remove();
       if (connection.isUsable()) {
-        connection.send(queue.removeFirst());
+        connection.sendRequest(queue.removeFirst());
       }
     }
     if (connectingChannels.size() < Math.min(queue.size(), maxOnDemandHandshakes)
         && connections.size() + connectingChannels.size() < maxConnections) {
-      connect();
+      openConnection();
     }
   }
 
@@ -154,7 +155,7 @@ final class ConnectionPool {
     return timeoutNanos * exchange.timeoutFactor;
   }
 
-  private void expire(Exchange exchange) {
+  private void expireExchange(Exchange exchange) {
     exchange.timedOut = true;
     String cause =
         "timeout after " + TimeUnit.NANOSECONDS.toMillis(getTimeoutNanos(exchange)) + " ms";
@@ -172,7 +173,7 @@ final class ConnectionPool {
     failExchange(exchange, cause);
   }
 
-  private void connect() {
+  private void openConnection() {
     ChannelFuture attempt = bootstrap.connect(gateway.url.getHost(), gateway.port);
     Channel channel = attempt.channel();
     connectingChannels.add(channel);
@@ -200,7 +201,7 @@ final class ConnectionPool {
         failQueue(cause);
       }
     } else if (connections.remove(channel) != null) {
-      dispatch();
+      dispatchQueue();
     }
   }
 
@@ -228,9 +229,9 @@ final class ConnectionPool {
     protected void configurePipeline(ChannelHandlerContext context, String protocol) {
       Channel channel = context.channel();
       if (protocol.equals(ApplicationProtocolNames.HTTP_2)) {
-        Http2Connection.install(ConnectionPool.this, channel);
+        Http2Connection.installOn(ConnectionPool.this, channel);
       } else {
-        addConnection(channel, Http1Connection.install(ConnectionPool.this, channel));
+        addConnection(channel, Http1Connection.installOn(ConnectionPool.this, channel));
       }
     }
 

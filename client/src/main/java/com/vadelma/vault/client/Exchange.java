@@ -56,13 +56,13 @@ final class Exchange {
     bodyLength = newLength;
   }
 
-  void complete() {
+  void completeAttempt() {
     byte[] exactBody = bodyLength == body.length ? body : Arrays.copyOf(body, bodyLength);
     result.complete(new ApiResponse(status, headers, exactBody));
   }
 
   /** Fails the attempt. Its outcome is unknown if a write may have left this process. */
-  void fail(String message) {
+  void failAttempt(String message) {
     result.completeExceptionally(
         abortAction == null || request.isReadOnly()
             ? new RefusedException(VaultException.NO_RESPONSE, message)

@@ -25,7 +25,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private final ConnectionPool pool;
   private final Channel channel;
   private @Nullable Exchange exchange;
-  private boolean retired;
+  private boolean isClosing;
   private String closeCause = "the gateway closed the connection";
 
   private Http1Connection(ConnectionPool pool, Channel channel) {
@@ -33,7 +33,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     this.channel = channel;
   }
 
-  static Connection install(ConnectionPool pool, Channel channel) {
+  static Connection installOn(ConnectionPool pool, Channel channel) {
     var connection = new Http1Connection(pool, channel);
     var decoderConfig = new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES);
     channel.pipeline().addLast(new HttpClientCodec(decoderConfig, false, false), connection);
@@ -47,11 +47,11 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
 
   @Override
   public boolean isUsable() {
-    return !retired && channel.isActive();
+    return !isClosing && channel.isActive();
   }
 
   @Override
-  public void send(Exchange nextExchange) {
+  public void sendRequest(Exchange nextExchange) {
     exchange = nextExchange;
     nextExchange.abortAction = channel::close;
     ApiRequest request = nextExchange.request;
@@ -72,8 +72,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   }
 
   @Override
-  public void retire() {
-    retired = true;
+  public void closeWhenIdle() {
+    isClosing = true;
     if (exchange == null) {
       channel.close();
     }
@@ -86,7 +86,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
       throw new IllegalStateException("malformed or unsolicited HTTP response");
     }
     if (message instanceof HttpResponse response) {
-      retired |= !HttpUtil.isKeepAlive(response);
+      isClosing |= !HttpUtil.isKeepAlive(response);
       current.receiveHeaders(response.status().code(), response.headers()::get);
     }
     if (message instanceof HttpContent content) {
@@ -95,12 +95,12 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     if (message instanceof LastHttpContent) {
       exchange = null;
       // An early response is a refusal, and the rest of a large body would delay the next request.
-      retired |= !channel.isWritable();
-      if (retired) {
+      isClosing |= !channel.isWritable();
+      if (isClosing) {
         channel.close();
       }
-      pool.release(this);
-      current.complete();
+      pool.releaseSlot(this);
+      current.completeAttempt();
     }
   }
 
@@ -114,7 +114,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     closeCause = cause.toString();
-    retired = true;
+    isClosing = true;
     channel.close();
   }
 }

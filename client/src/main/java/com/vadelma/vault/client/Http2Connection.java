@@ -32,7 +32,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private final ChannelHandlerContext context;
   private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
   private int capacity;
-  private boolean retired;
+  private boolean isClosing;
   private final CoalescedTask flushTask;
 
   private Http2Connection(ConnectionPool pool, Channel channel) {
@@ -53,7 +53,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   }
 
   /** Starts HTTP/2. The connection joins {@code pool} when the gateway's settings arrive. */
-  static void install(ConnectionPool pool, Channel channel) {
+  static void installOn(ConnectionPool pool, Channel channel) {
     new Http2Connection(pool, channel).flushTask.requestRun();
   }
 
@@ -78,19 +78,19 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public boolean isUsable() {
-    return !retired && channel.isActive();
+    return !isClosing && channel.isActive();
   }
 
   @Override
-  public void send(Exchange exchange) {
+  public void sendRequest(Exchange exchange) {
     int streamId = handler.connection().local().incrementAndGetNextStreamId();
-    retired |= streamId >= LAST_STREAM_ID;
+    isClosing |= streamId >= LAST_STREAM_ID;
     exchanges.put(streamId, exchange);
     exchange.abortAction =
         () -> {
           cancelStream(streamId);
           // The connection itself may be dead.
-          retire();
+          closeWhenIdle();
         };
     ApiRequest request = exchange.request;
     Http2Headers headers =
@@ -114,8 +114,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   }
 
   @Override
-  public void retire() {
-    retired = true;
+  public void closeWhenIdle() {
+    isClosing = true;
     if (exchanges.isEmpty()) {
       channel.eventLoop().execute(channel::close);
     }
@@ -161,7 +161,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   /** A response ahead of the end of the request is a refusal, so the upload stops. */
   private void completeExchange(int streamId, Exchange exchange) {
-    exchange.complete();
+    exchange.completeAttempt();
     Http2Stream stream = handler.connection().stream(streamId);
     if (stream != null && handler.encoder().flowController().hasFlowControlled(stream)) {
       channel.eventLoop().execute(() -> cancelStream(streamId));
@@ -175,7 +175,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public void onGoAwayReceived(int lastStreamId, long errorCode, ByteBuf debugData) {
-    retire();
+    closeWhenIdle();
   }
 
   @Override
@@ -184,8 +184,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     if (exchange == null) {
       return;
     }
-    if (retired) {
-      retire();
+    if (isClosing) {
+      closeWhenIdle();
     }
     // Deferred, because the codec is iterating over its streams when the connection closes.
     channel
@@ -193,7 +193,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
         .execute(
             () -> {
               pool.failExchange(exchange, "the stream was closed before the response");
-              pool.release(this);
+              pool.releaseSlot(this);
             });
   }
 

@@ -56,7 +56,7 @@ final class RetryingCall {
     boolean isSentToLeader = router.findLeader(request.recordId()) == gatewayIndex;
     exchange.mayAbort = () -> hasTimeForRetry() || (isSentToLeader && isLeaderReplaced());
     transport
-        .send(gatewayIndex, exchange)
+        .sendAttempt(gatewayIndex, exchange)
         .whenComplete(
             (response, failure) -> {
               if (exchange.timedOut && request.isReadOnly()) {
@@ -67,7 +67,7 @@ final class RetryingCall {
                 handleAttempt(response, failure);
               } catch (RuntimeException e) {
                 outcomeUnknown = !request.isReadOnly();
-                fail(VaultException.NO_RESPONSE, "malformed response: " + e);
+                failCall(VaultException.NO_RESPONSE, "malformed response: " + e);
               }
             });
   }
@@ -77,7 +77,7 @@ final class RetryingCall {
       outcomeUnknown |= failure instanceof OutcomeUnknownException;
       String message = String.valueOf(Objects.requireNonNull(failure).getMessage());
       if (!scheduleRetry(0)) {
-        fail(VaultException.NO_RESPONSE, message);
+        failCall(VaultException.NO_RESPONSE, message);
       }
       return;
     }
@@ -91,7 +91,7 @@ final class RetryingCall {
       outcomeUnknown |= !request.isReadOnly() && !NO_EFFECT_STATUSES.contains(status);
       boolean temporary = status == 408 || status == 429 || (status >= 500 && status != 501);
       if (!temporary || !scheduleRetry(computeMinDelayNanos(response))) {
-        fail(status, response.describeProblem());
+        failCall(status, response.describeProblem());
       }
     }
   }
@@ -135,7 +135,7 @@ final class RetryingCall {
     return true;
   }
 
-  private void fail(int status, String message) {
+  private void failCall(int status, String message) {
     result.completeExceptionally(
         outcomeUnknown
             ? new OutcomeUnknownException(status, message)

@@ -65,18 +65,18 @@ final class Transport implements AutoCloseable {
   }
 
   /** Makes one attempt. A call from an I/O thread stays on that thread. */
-  CompletableFuture<ApiResponse> send(int gatewayIndex, Exchange exchange) {
+  CompletableFuture<ApiResponse> sendAttempt(int gatewayIndex, Exchange exchange) {
     int loopIndex = findCurrentLoop();
     if (loopIndex >= 0) {
-      pools[loopIndex][gatewayIndex].submit(exchange);
+      pools[loopIndex][gatewayIndex].submitExchange(exchange);
       return exchange.result;
     }
     loopIndex = ThreadLocalRandom.current().nextInt(pools.length);
     ConnectionPool pool = pools[loopIndex][gatewayIndex];
     try {
-      eventLoops.get(loopIndex).execute(() -> pool.submit(exchange));
+      eventLoops.get(loopIndex).execute(() -> pool.submitExchange(exchange));
     } catch (RejectedExecutionException e) {
-      exchange.fail("the client is closed");
+      exchange.failAttempt("the client is closed");
     }
     return exchange.result;
   }
@@ -84,7 +84,7 @@ final class Transport implements AutoCloseable {
   /** Must be called on the first I/O thread. */
   CompletableFuture<ApiResponse> sendProbe(int gatewayIndex, ApiRequest request) {
     var exchange = new Exchange(request, 0);
-    probePools[gatewayIndex].submit(exchange);
+    probePools[gatewayIndex].submitExchange(exchange);
     return exchange.result;
   }
 

@@ -57,7 +57,7 @@ public final class VaultClient implements AutoCloseable {
 
   /** Fetches a record; empty if it does not exist. */
   public Optional<StoredRecord> get(String id) {
-    return await(() -> getAsync(id));
+    return awaitResult(() -> getAsync(id));
   }
 
   public CompletableFuture<Optional<StoredRecord>> getAsync(String id) {
@@ -66,7 +66,7 @@ public final class VaultClient implements AutoCloseable {
 
   /** Fetches a record unless it still has the ETag of {@code known}, which is then returned. */
   public Optional<StoredRecord> refresh(String id, StoredRecord known) {
-    return await(() -> refreshAsync(id, known));
+    return awaitResult(() -> refreshAsync(id, known));
   }
 
   public CompletableFuture<Optional<StoredRecord>> refreshAsync(String id, StoredRecord known) {
@@ -77,7 +77,7 @@ public final class VaultClient implements AutoCloseable {
 
   /** Returns a record's ETag without fetching its body; empty if it does not exist. */
   public Optional<String> getEtag(String id) {
-    return await(() -> getEtagAsync(id));
+    return awaitResult(() -> getEtagAsync(id));
   }
 
   public CompletableFuture<Optional<String>> getEtagAsync(String id) {
@@ -91,7 +91,7 @@ public final class VaultClient implements AutoCloseable {
   }
 
   public StoreResult put(String id, byte[] body, WriteOptions options) {
-    return await(() -> putAsync(id, body, options));
+    return awaitResult(() -> putAsync(id, body, options));
   }
 
   public CompletableFuture<StoreResult> putAsync(String id, byte[] body) {
@@ -110,7 +110,7 @@ public final class VaultClient implements AutoCloseable {
   }
 
   public void delete(String id, WriteOptions options) {
-    await(() -> deleteAsync(id, options));
+    awaitResult(() -> deleteAsync(id, options));
   }
 
   public CompletableFuture<?> deleteAsync(String id) {
@@ -126,7 +126,7 @@ public final class VaultClient implements AutoCloseable {
    * Returns a 2xx, 304 or, for a read, 404 response; other statuses throw.
    */
   public ApiResponse call(ApiRequest request) {
-    return await(() -> callAsync(request));
+    return awaitResult(() -> callAsync(request));
   }
 
   public CompletableFuture<ApiResponse> callAsync(ApiRequest request) {
@@ -138,12 +138,12 @@ public final class VaultClient implements AutoCloseable {
    * #getGatewayUrls}, and returns its response whatever the status. Throws only if none arrives.
    */
   public ApiResponse send(int gatewayIndex, ApiRequest request) {
-    return await(() -> sendAsync(gatewayIndex, request));
+    return awaitResult(() -> sendAsync(gatewayIndex, request));
   }
 
   public CompletableFuture<ApiResponse> sendAsync(int gatewayIndex, ApiRequest request) {
     // The caller may complete its future on any thread, but an exchange belongs to an I/O thread.
-    return transport.send(gatewayIndex, new Exchange(request, 0)).copy();
+    return transport.sendAttempt(gatewayIndex, new Exchange(request, 0)).copy();
   }
 
   /** Streams the response to {@code GET path} from a reachable gateway, without retries. */
@@ -196,7 +196,7 @@ public final class VaultClient implements AutoCloseable {
     return Objects.requireNonNull(response.getHeader("etag"), "the response has no ETag header");
   }
 
-  private <T> T await(Supplier<CompletableFuture<T>> operation) {
+  private <T> T awaitResult(Supplier<CompletableFuture<T>> operation) {
     if (transport.findCurrentLoop() >= 0) {
       throw new IllegalStateException(
           "a blocking call on an I/O thread would deadlock; use the Async method");

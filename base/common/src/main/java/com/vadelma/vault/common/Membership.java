@@ -71,7 +71,8 @@ public record Membership(long version, List<GatewayMember> gateways, List<Storag
    * @param provider which of the four shares the node stores, 0 to 3
    * @param operator the organization that runs the node; nodes copy shares only within one operator
    * @param machine the failure domain; an extent's copies go to different machines where possible
-   * @param draining whether the node takes no new extents and its extents are being moved away
+   * @param draining whether the node takes no new extents and its extents are being moved to other
+   *     nodes
    */
   public record StorageMember(
       int id,

@@ -30,10 +30,10 @@ final class TopologyValidator {
 
   void validateTopology() {
     int replicaCount = topology.resolveReplicaCount();
-    require(replicaCount == 3 || replicaCount == 5, "replicas", "set it to 3 or 5");
+    checkCondition(replicaCount == 3 || replicaCount == 5, "replicas", "set it to 3 or 5");
     long gatewayCount =
         topology.gateways().stream().filter(each -> !Boolean.TRUE.equals(each.draining())).count();
-    require(
+    checkCondition(
         gatewayCount >= replicaCount,
         "gateways",
         "has %d that are not draining; list at least %d, one for each replica"
@@ -57,7 +57,7 @@ final class TopologyValidator {
     try {
       topology.resolveSettings().toSettings();
     } catch (IllegalArgumentException e) {
-      require(false, "settings", String.valueOf(e.getMessage()));
+      checkCondition(false, "settings", String.valueOf(e.getMessage()));
     }
   }
 
@@ -76,7 +76,7 @@ final class TopologyValidator {
     if (node.postgresql() == null) {
       checkPort(prefix + "port", node.host(), node.port());
     } else {
-      require(
+      checkCondition(
           node.postgresql().url().startsWith("jdbc:postgresql:"),
           prefix + "postgresql.url",
           "set it to a URL of the form jdbc:postgresql://HOST:PORT/DATABASE");
@@ -92,7 +92,7 @@ final class TopologyValidator {
         1L << 20);
     int provider =
         providersByOperator.computeIfAbsent(node.resolveOperator(), _ -> node.provider());
-    require(
+    checkCondition(
         provider == node.provider(),
         prefix + "operator",
         "'%s' also runs provider %d; give each operator the nodes of one provider only"
@@ -107,17 +107,17 @@ final class TopologyValidator {
     long nativeCount = nodes.stream().filter(node -> node.postgresql() == null).count();
     int dataPieces = topology.resolveSettings().toSettings().dataPieces();
     int requiredCount = StorageKind.NATIVE.getReplicaCount(dataPieces);
-    require(
+    checkCondition(
         StorageKind.POSTGRESQL.supportsDataPieces(dataPieces) || nativeCount >= requiredCount,
         "settings.data_pieces",
         "is %d, which needs %d nodes in each provider and no PostgreSQL server, but provider %d has %d that are not draining; add nodes or lower it"
             .formatted(dataPieces, requiredCount, provider, nativeCount));
-    require(
+    checkCondition(
         nativeCount == 0 ? !nodes.isEmpty() : nativeCount >= requiredCount,
         "nodes",
         "provider %d has %d nodes that are not draining; list at least %d, or a PostgreSQL server"
             .formatted(provider, nativeCount, requiredCount));
-    require(
+    checkCondition(
         (nativeCount == 0 || nativeCount == nodes.size())
             && nodes.stream().map(Topology.Node::resolveOperator).distinct().count() == 1,
         "nodes",
@@ -126,7 +126,7 @@ final class TopologyValidator {
   }
 
   private void checkMember(String prefix, String name, String host, @Nullable String directory) {
-    require(
+    checkCondition(
         NodeIdentity.NAME_PATTERN.matcher(name).matches(),
         prefix + "name",
         "use 1 to 63 lowercase letters, digits and hyphens, starting with a letter or digit");
@@ -138,7 +138,7 @@ final class TopologyValidator {
   }
 
   private void checkHost(String key, String host) {
-    require(
+    checkCondition(
         HOST_PATTERN.matcher(host).matches(),
         key,
         "set it to a host name or an IP address, without a scheme or port");
@@ -151,17 +151,18 @@ final class TopologyValidator {
 
   private void claimResource(String key, String resource) {
     String earlierKey = keysByResource.putIfAbsent(resource, key);
-    require(earlierKey == null, key, resource + " is taken by " + earlierKey + "; choose another");
+    checkCondition(
+        earlierKey == null, key, resource + " is taken by " + earlierKey + "; choose another");
   }
 
   private void checkRange(String key, long value, long minimum, long maximum) {
-    require(
+    checkCondition(
         value >= minimum && value <= maximum,
         key,
         "is %d; set it to a value from %d to %d".formatted(value, minimum, maximum));
   }
 
-  private void require(boolean condition, String key, String fix) {
+  private void checkCondition(boolean condition, String key, String fix) {
     if (!condition) {
       throw new ConfigException(file, key, fix);
     }

@@ -106,7 +106,7 @@ public final class ConsensusServer implements AutoCloseable {
    *
    * @return whether this gateway led no group within {@code timeout}
    */
-  public boolean drain(Duration timeout) throws InterruptedException {
+  public boolean transferLeaderships(Duration timeout) throws InterruptedException {
     isDraining = true;
     groups.values().forEach(GroupMember::startDraining);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();

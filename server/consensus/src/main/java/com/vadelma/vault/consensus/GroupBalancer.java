@@ -223,7 +223,7 @@ final class GroupBalancer {
     if (leader == null || !(state.isLeaderSilent() || stoppedPeers.contains(leader))) {
       return;
     }
-    int witnessCount = 1;
+    int confirmationCount = 1;
     for (String peer : state.members()) {
       PeerReport report = reports.get(peer);
       if (report == null || peer.equals(leader) || !isRunning(reports, peer)) {
@@ -237,10 +237,10 @@ final class GroupBalancer {
             || peerState.term() > state.term()) {
           return;
         }
-        witnessCount++;
+        confirmationCount++;
       }
     }
-    if (witnessCount > state.members().size() / 2) {
+    if (confirmationCount > state.members().size() / 2) {
       member.replaceLeader(leader);
     }
   }

@@ -85,8 +85,8 @@ final class VoteThreshold {
    * Returns the gateways whose state is still needed; empty if {@code states} suffice.
    *
    * <p>The newest known configuration may be outdated. Enough of its members must therefore answer
-   * to include one that holds any later configuration. A member that has lost or deleted its log is
-   * no such witness, and without enough witnesses any gateway may hold the latest entries.
+   * to include one that holds any later configuration. A member that has lost or deleted its log
+   * does not count, and if too few members count, any gateway may hold the latest entries.
    *
    * @param states the known states by gateway name, that of {@code self} included
    * @param gateways all gateways; a group is new only if none of them knows it
@@ -104,7 +104,9 @@ final class VoteThreshold {
       if (members.stream().filter(member -> !states.containsKey(member)).count() > toleratedCount) {
         awaited.addAll(members);
       } else if (members.stream()
-              .filter(member -> !member.equals(self) && !isWitness(states.get(member), newest))
+              .filter(
+                  member ->
+                      !member.equals(self) && !confirmsNewestState(states.get(member), newest))
               .count()
           > toleratedCount) {
         awaited.addAll(gateways);
@@ -124,7 +126,7 @@ final class VoteThreshold {
    * Returns whether {@code state} shows that its member knows nothing after {@code newest}. A
    * removed member has no log, and one that was added again has a threshold above its partial log.
    */
-  private static boolean isWitness(@Nullable MemberState state, MemberState newest) {
+  private static boolean confirmsNewestState(@Nullable MemberState state, MemberState newest) {
     return state != null
         && state.lastIndex() >= 0
         && state.getVoteThreshold().compareTo(newest.getLastEntry()) <= 0;

@@ -33,7 +33,7 @@ class ConsensusServerTest {
       first.start();
       waitUntilLeadersArePreferred(cluster, 6);
 
-      assertThat(first.server.drain(Duration.ofSeconds(60))).isTrue();
+      assertThat(first.server.transferLeaderships(Duration.ofSeconds(60))).isTrue();
 
       assertThat(cluster.findLostValues()).isEmpty();
       assertThat(cluster.findLeader(0)).isNotEqualTo(first);
@@ -48,7 +48,7 @@ class ConsensusServerTest {
       cluster.startAll();
       waitUntilLeadersArePreferred(cluster, 2);
       standby.stop();
-      assertThat(preferred.server.drain(Duration.ofSeconds(60))).isTrue();
+      assertThat(preferred.server.transferLeaderships(Duration.ofSeconds(60))).isTrue();
       waitUntil("g1 leads both shards", () -> cluster.nodes.get(1).isLeading(0));
 
       standby.start();

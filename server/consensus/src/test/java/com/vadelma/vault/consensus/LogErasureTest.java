@@ -62,7 +62,7 @@ class LogErasureTest {
 
       wiped.start();
       waitUntil("g2 has caught up", () -> wiped.replicas.get(0).getValues().size() >= 5);
-      assertThat(cluster.nodes.get(0).server.drain(Duration.ofSeconds(60))).isTrue();
+      assertThat(cluster.nodes.get(0).server.transferLeaderships(Duration.ofSeconds(60))).isTrue();
       assertThat(cluster.findLostValues()).isEmpty();
       waitUntilLogsAreErased(cluster);
       cluster.nodes.forEach(Node::stop);

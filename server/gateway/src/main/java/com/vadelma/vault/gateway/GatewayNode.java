@@ -66,7 +66,7 @@ public final class GatewayNode implements AutoCloseable {
   /** Sends clients elsewhere, hands over each leadership and finishes the requests in progress. */
   public void drainRequests() throws InterruptedException {
     frontEnd.startDraining();
-    if (!consensus.drain(TRANSFER_TIMEOUT)) {
+    if (!consensus.transferLeaderships(TRANSFER_TIMEOUT)) {
       LOG.warn("No other gateway took over the leadership of every shard");
     }
     HttpServer server = frontEnd.getHttpServer();

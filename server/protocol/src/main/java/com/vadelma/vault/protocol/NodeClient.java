@@ -55,7 +55,7 @@ final class NodeClient {
         () -> {
           isClosed = true;
           if (connection != null) {
-            connection.fail(CLOSED_REASON);
+            connection.failConnection(CLOSED_REASON);
           }
         });
   }

@@ -105,7 +105,7 @@ final class NodeConnection {
   }
 
   /** Closes the connection and answers every outstanding request as unreachable. */
-  void fail(String reason) {
+  void failConnection(String reason) {
     if (failure != null) {
       return;
     }
@@ -158,13 +158,13 @@ final class NodeConnection {
 
   private void failIfSilent() {
     if (isAwaitingReply && System.nanoTime() - awaitingSinceNanos > MAX_SILENCE_NANOS) {
-      fail("the node stopped replying");
+      failConnection("the node stopped replying");
     }
   }
 
   private void failOnError(Future<?> operation) {
     if (!operation.isSuccess()) {
-      fail(String.valueOf(operation.cause()));
+      failConnection(String.valueOf(operation.cause()));
     }
   }
 
@@ -194,19 +194,19 @@ final class NodeConnection {
           isReady = true;
           new LinkedHashMap<>(calls).forEach((id, call) -> writeRequest(id, call.request()));
         } else {
-          fail("TLS handshake failed: " + handshake.cause());
+          failConnection("TLS handshake failed: " + handshake.cause());
         }
       }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      fail("the node closed the connection");
+      failConnection("the node closed the connection");
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      fail(cause.toString());
+      failConnection(cause.toString());
     }
   }
 }

@@ -39,13 +39,13 @@ final class Catalog {
     this.clock = clock;
   }
 
-  synchronized @Nullable ShareLocation find(Label label) {
+  synchronized @Nullable ShareLocation findShare(Label label) {
     return index.find(label);
   }
 
   /** Returns the size of the share under {@code label}, or 0 if there is none. */
   int getShareBytes(Label label) {
-    ShareLocation location = find(label);
+    ShareLocation location = findShare(label);
     return location == null ? 0 : location.chunk().shareBytes;
   }
 
@@ -59,14 +59,14 @@ final class Catalog {
    * @return null if the share is missing or corrupt
    */
   byte @Nullable [] readShare(Label label) {
-    ShareLocation location = find(label);
+    ShareLocation location = findShare(label);
     while (location != null) {
       byte[] share = location.readShare();
       if (share != null) {
         return share;
       }
       // Compaction may have moved the share, and its old segment may already be reused.
-      ShareLocation current = find(label);
+      ShareLocation current = findShare(label);
       if (location.equals(current)) {
         reportCorruptShare(location);
         return null;
@@ -79,7 +79,7 @@ final class Catalog {
   /** Like {@link #readShare} for each label, with one disk read for adjacent shares. */
   List<byte @Nullable []> readShares(List<Label> labels) {
     List<@Nullable ShareLocation> locations = new ArrayList<>(labels.size());
-    labels.forEach(label -> locations.add(find(label)));
+    labels.forEach(label -> locations.add(findShare(label)));
     Iterator<byte @Nullable []> foundShares =
         ShareLocation.readShares(locations.stream().filter(Objects::nonNull).toList()).iterator();
     List<byte @Nullable []> shares = new ArrayList<>(labels.size());

@@ -160,7 +160,7 @@ final class LogWriter {
   }
 
   private boolean isExpected(Append append, Label label) {
-    ShareLocation current = catalog.find(label);
+    ShareLocation current = catalog.findShare(label);
     return Objects.equals(append.movedFrom, current == null ? null : current.chunk());
   }
 
@@ -183,7 +183,7 @@ final class LogWriter {
     }
     ChunkFormat.writeHeader(buffer, chunk);
     indexes.forEach(index -> buffer.put(shares, index * shareBytes, shareBytes));
-    Zeros.fill(buffer, start + chunk.getLength() - buffer.position());
+    Zeros.appendZeros(buffer, start + chunk.getLength() - buffer.position());
     summaryBytes += SegmentSummary.computeHeaderCopyBytes(indexes.size());
     stagedChunks.add(new StagedChunk(chunk, append));
   }
@@ -225,10 +225,10 @@ final class LogWriter {
       }
       var chunks = new ArrayList<>(segment.chunks);
       stagedChunks.forEach(staged -> chunks.add(staged.chunk()));
-      Zeros.fill(commit, pool.getRemainingBytes() - summaryBytes - commit.position());
+      Zeros.appendZeros(commit, pool.getRemainingBytes() - summaryBytes - commit.position());
       commit.put(SegmentSummary.encodeSummary(chunks));
     } else {
-      Zeros.fill(commit, paddedBytes - commit.position());
+      Zeros.appendZeros(commit, paddedBytes - commit.position());
     }
     pool.advanceWriteOffset(segment, commit.position());
     segment.file.write(commit.flip(), offset);

@@ -50,7 +50,7 @@ final class Recovery {
 
   /** A copy that compaction or repair wrote replaces an older one only if it is intact. */
   private static boolean isUsable(ShareLocation location, boolean isNewest, Catalog catalog) {
-    boolean needsCheck = isNewest || catalog.find(location.getLabel()) != null;
+    boolean needsCheck = isNewest || catalog.findShare(location.getLabel()) != null;
     if (needsCheck && location.readShare() == null) {
       location.chunk().segment.isDamaged = true;
       return false;

@@ -111,7 +111,7 @@ final class RepairJob {
   }
 
   private boolean isMissing(Label label) {
-    return catalog.find(label) == null;
+    return catalog.findShare(label) == null;
   }
 
   private void enqueueLabel(Label label, List<Request.Source> sources) {

@@ -75,7 +75,7 @@ final class SegmentScanner {
         LOG.warn("Cannot read segment {} at {}; check the disk", segment.fileNumber, offset, e);
         segment.isDamaged = true;
       }
-      Zeros.fill(window, window.remaining());
+      Zeros.appendZeros(window, window.remaining());
     }
     return offset - windowOffset;
   }

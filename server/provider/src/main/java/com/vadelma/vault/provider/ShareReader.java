@@ -39,7 +39,7 @@ public final class ShareReader implements Closeable {
   }
 
   public Optional<StoredShare> findShare(Label label) {
-    return Optional.ofNullable(catalog.find(label)).map(this::describeShare);
+    return Optional.ofNullable(catalog.findShare(label)).map(this::describeShare);
   }
 
   /** Returns empty if the share is missing or corrupt. */

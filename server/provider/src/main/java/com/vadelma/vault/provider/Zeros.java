@@ -12,7 +12,7 @@ final class Zeros {
   private Zeros() {}
 
   /** Appends {@code byteCount} zeros, at most 256 KiB, to {@code buffer}. */
-  static void fill(ByteBuffer buffer, int byteCount) {
+  static void appendZeros(ByteBuffer buffer, int byteCount) {
     buffer.put(ZEROS.slice(0, byteCount));
   }
 

@@ -186,7 +186,7 @@ public final class BenchOptions {
   int partitionIndex;
 
   /** Throws {@link IllegalArgumentException}, naming the option, if a value is out of range. */
-  public void validate() {
+  public void validateOptions() {
     requireRange("--partition-count", partitionCount, 1, 100_000);
     requireRange("--partition", partitionIndex, 0, partitionCount - 1);
     requireRange("--records", recordCount, partitionCount, 1_000_000_000L * partitionCount);
@@ -204,12 +204,12 @@ public final class BenchOptions {
     if (connectionCount != null) {
       requireRange("--connections", connectionCount, 1, 100_000);
     }
-    require(hotShare >= 0 && hotShare <= 1, "--hot-share is " + hotShare + "; use 0 to 1");
-    require(!search || clientCounts.isEmpty(), "--search is open loop; remove --clients");
-    require(
+    checkCondition(hotShare >= 0 && hotShare <= 1, "--hot-share is " + hotShare + "; use 0 to 1");
+    checkCondition(!search || clientCounts.isEmpty(), "--search is open loop; remove --clients");
+    checkCondition(
         reconnectSeconds.isEmpty() || connectionCount != null,
         "--reconnect-at needs --connections");
-    require(
+    checkCondition(
         dataset.matches("[\\w.-]{1,64}"),
         "--dataset must be 1 to 64 letters, digits, '_', '.' or '-'");
   }
@@ -220,10 +220,11 @@ public final class BenchOptions {
   }
 
   private static void requireRange(String option, long value, long min, long max) {
-    require(value >= min && value <= max, option + " is " + value + "; use " + min + " to " + max);
+    checkCondition(
+        value >= min && value <= max, option + " is " + value + "; use " + min + " to " + max);
   }
 
-  private static void require(boolean condition, String message) {
+  private static void checkCondition(boolean condition, String message) {
     if (!condition) {
       throw new IllegalArgumentException(message);
     }

@@ -46,7 +46,7 @@ public record BenchReport(
 
   /** The generator's machine. */
   record Hardware(int cores, long memoryMib, String system, String javaVersion) {
-    static Hardware detect() {
+    static Hardware detectHardware() {
       var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
       return new Hardware(
           system.getAvailableProcessors(),

@@ -92,7 +92,7 @@ public final class Benchmark {
       PrintStream progress,
       BooleanSupplier stopRequested)
       throws IOException, InterruptedException {
-    options.validate();
+    options.validateOptions();
     // A client of its own, so that monitoring does not queue behind the load.
     try (var monitoringClient = new VaultClient(config.setThreadCount(1).setRouteCacheSize(0));
         var partition =
@@ -176,7 +176,7 @@ public final class Benchmark {
         options.seed,
         recordCount,
         options.limitMillis,
-        BenchReport.Hardware.detect(),
+        BenchReport.Hardware.detectHardware(),
         load,
         readBack,
         expectedRecords,
@@ -231,13 +231,14 @@ public final class Benchmark {
     }
     Driver driver = new Driver(client.getIoExecutors(), seeds, load, this::createTraffic);
     observeSeconds(
-        "warm-up at " + load.describe(), driver.getMeasurement(), warmupSeconds, List.of());
+        "warm-up at " + load.describeLoad(), driver.getMeasurement(), warmupSeconds, List.of());
     ClusterCounters countersBefore = ClusterCounters.read(monitoringClient);
     var usageBefore = resources.readUsage();
     long startUnixMillis = System.currentTimeMillis();
     Measurement measurement = driver.beginMeasurement();
     long startNanos = System.nanoTime();
-    observeSeconds(kind + " at " + load.describe(), measurement, seconds, options.reconnectSeconds);
+    observeSeconds(
+        kind + " at " + load.describeLoad(), measurement, seconds, options.reconnectSeconds);
     long endNanos = System.nanoTime();
     int completedSeconds = measurement.getSeries().size();
     driver.stopAndDrain();

@@ -37,7 +37,7 @@ final class Driver {
       return new Load(0, clientCount);
     }
 
-    String describe() {
+    String describeLoad() {
       return rate > 0 ? rate + "/s" : clientCount + " clients";
     }
   }

@@ -85,11 +85,11 @@ final class FreshnessChecker {
       return offset < fields.length ? fields[offset] : 0;
     }
 
-    void raise(int recordIndex, int field, int value) {
-      raiseAt(recordIndex / STRIPE_COUNT * FIELD_COUNT + field, value);
+    void raiseField(int recordIndex, int field, int value) {
+      raiseFieldAt(recordIndex / STRIPE_COUNT * FIELD_COUNT + field, value);
     }
 
-    void raiseAt(int offset, int value) {
+    void raiseFieldAt(int offset, int value) {
       if (offset >= fields.length) {
         fields = Arrays.copyOf(fields, offset + offset / 8 + FIELD_COUNT);
       }
@@ -142,7 +142,7 @@ final class FreshnessChecker {
     for (Stripe stripe : checker.stripes) {
       int fieldCount = input.readInt();
       for (int offset = 0; offset < fieldCount; offset++) {
-        stripe.raiseAt(offset, input.readInt());
+        stripe.raiseFieldAt(offset, input.readInt());
       }
       for (int remaining = input.readInt(); remaining > 0; remaining--) {
         var write = new Write(input.readInt(), input.readInt(), 0, input.readBoolean(), 0);
@@ -165,7 +165,7 @@ final class FreshnessChecker {
     Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
     synchronized (stripe) {
       int version = stripe.get(recordIndex, LAST_SENT) + 1;
-      stripe.raise(recordIndex, LAST_SENT, version);
+      stripe.raiseField(recordIndex, LAST_SENT, version);
       List<Write> writes = stripe.openWrites.computeIfAbsent(recordIndex, _ -> new ArrayList<>(2));
       int lowestVersion = version;
       for (Write other : writes) {
@@ -188,8 +188,8 @@ final class FreshnessChecker {
       write.state = outcome;
       List<Write> writes = stripe.getOpenWrites(write.recordIndex);
       if (outcome == WriteState.APPLIED) {
-        stripe.raise(write.recordIndex, MIN_VERSION, write.lowestOverlappingVersion);
-        stripe.raise(write.recordIndex, LAST_DELETE, write.delete ? write.version : 0);
+        stripe.raiseField(write.recordIndex, MIN_VERSION, write.lowestOverlappingVersion);
+        stripe.raiseField(write.recordIndex, LAST_DELETE, write.delete ? write.version : 0);
         int minVersion = stripe.get(write.recordIndex, MIN_VERSION);
         writes.removeIf(
             other ->

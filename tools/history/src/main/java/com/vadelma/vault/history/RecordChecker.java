@@ -39,7 +39,7 @@ final class RecordChecker {
         .or(this::checkReadBack);
   }
 
-  private static Optional<Violation> report(Rule rule, Call... calls) {
+  private static Optional<Violation> reportViolation(Rule rule, Call... calls) {
     return Optional.of(rule.createViolation(List.of(calls)));
   }
 
@@ -47,7 +47,7 @@ final class RecordChecker {
     return attempts.stream()
         .filter(call -> !isAllowed(call.invocation().method(), call.answer()))
         .findFirst()
-        .flatMap(call -> report(Rule.VALID_RESPONSE, call));
+        .flatMap(call -> reportViolation(Rule.VALID_RESPONSE, call));
   }
 
   private static boolean isAllowed(Method method, Answer answer) {
@@ -86,7 +86,7 @@ final class RecordChecker {
                   attempt.answer()));
         } else if (earlier.answer().status() != attempt.answer().status()
             || !Objects.equals(earlier.answer().etag(), attempt.answer().etag())) {
-          return report(Rule.IDEMPOTENT_RESULT, earlier, attempt);
+          return reportViolation(Rule.IDEMPOTENT_RESULT, earlier, attempt);
         }
       }
     }
@@ -109,11 +109,11 @@ final class RecordChecker {
       }
       Call store = stores.get(fetch.answer().content());
       if (store == null) {
-        return report(Rule.EXACT_BYTES, fetch);
+        return reportViolation(Rule.EXACT_BYTES, fetch);
       }
       Status status = store.answer().status();
       if (status == Status.REFUSED || status == Status.PRECONDITION_FAILED) {
-        return report(Rule.REFUSED_HAS_NO_EFFECT, store, fetch);
+        return reportViolation(Rule.REFUSED_HAS_NO_EFFECT, store, fetch);
       }
     }
     return Optional.empty();
@@ -131,10 +131,10 @@ final class RecordChecker {
       Call sameContent = firstEvidence.putIfAbsent(content, call);
       Call sameEtag = evidenceByEtag.putIfAbsent(etag, call);
       if (sameContent != null && !etag.equals(sameContent.answer().etag())) {
-        return report(Rule.APPLIED_AT_MOST_ONCE, sameContent, call);
+        return reportViolation(Rule.APPLIED_AT_MOST_ONCE, sameContent, call);
       }
       if (sameContent == null && sameEtag != null) {
-        return report(Rule.ETAG_NEVER_REPEATS, sameEtag, call);
+        return reportViolation(Rule.ETAG_NEVER_REPEATS, sameEtag, call);
       }
     }
     return Optional.empty();
@@ -159,7 +159,7 @@ final class RecordChecker {
       if (evidence != null
           && latestDelete != null
           && evidence.endNanos() < latestDelete.startNanos()) {
-        return report(Rule.DELETED_STAYS_DELETED, evidence, latestDelete, fetch);
+        return reportViolation(Rule.DELETED_STAYS_DELETED, evidence, latestDelete, fetch);
       }
     }
     return Optional.empty();
@@ -187,7 +187,7 @@ final class RecordChecker {
             .max(Comparator.comparingLong(Call::endNanos));
     return lastWrite
         .filter(write -> attempts.stream().noneMatch(call -> isReadBack(call, write)))
-        .flatMap(write -> report(Rule.FINAL_READ_BACK, write, attempts.getLast()));
+        .flatMap(write -> reportViolation(Rule.FINAL_READ_BACK, write, attempts.getLast()));
   }
 
   private static boolean isReadBack(Call call, Call write) {

@@ -33,7 +33,12 @@ record ExportManifest(
 
   static ExportManifest createIncomplete(String token, boolean gzip, int partitionCount) {
     return new ExportManifest(
-        FORMAT_VERSION, false, TokenFingerprint.compute(token), gzip, partitionCount, List.of());
+        FORMAT_VERSION,
+        false,
+        TokenFingerprint.computeFingerprint(token),
+        gzip,
+        partitionCount,
+        List.of());
   }
 
   /**

@@ -175,9 +175,9 @@ public final class Exporter {
         }
         throw new IOException("the stream's record count does not match its last line");
       }
-      RecordLine record = RecordLine.parse(line);
+      RecordLine record = RecordLine.parseLine(line);
       if (writtenIds.add(record.id())) {
-        writeLine(output, record.format());
+        writeLine(output, record.formatLine());
         progress.countRecord();
       }
     }

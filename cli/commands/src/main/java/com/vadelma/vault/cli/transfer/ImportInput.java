@@ -53,7 +53,7 @@ final class ImportInput {
   }
 
   private static InputStream verifyGzip(ReplayableInput input) throws IOException {
-    try (InputStream plain = decompress(input.openFirstPass())) {
+    try (InputStream plain = decompressGzip(input.openFirstPass())) {
       plain.transferTo(OutputStream.nullOutputStream());
     } catch (IOException | IllegalArgumentException e) {
       input.close();
@@ -65,10 +65,10 @@ final class ImportInput {
       input.close();
       throw new IOException(e.getMessage(), e);
     }
-    return decompress(input.openSecondPass());
+    return decompressGzip(input.openSecondPass());
   }
 
-  private static InputStream decompress(InputStream compressed) throws IOException {
+  private static InputStream decompressGzip(InputStream compressed) throws IOException {
     return GzipCompressorInputStream.builder()
         .setInputStream(compressed)
         .setDecompressConcatenated(true)

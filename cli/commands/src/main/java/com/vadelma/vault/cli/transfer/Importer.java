@@ -66,7 +66,7 @@ public final class Importer {
       throw new ConfigException("--concurrency is " + concurrency + "; use 1 to 65536");
     }
     this.store = store;
-    tokenFingerprint = TokenFingerprint.compute(token);
+    tokenFingerprint = TokenFingerprint.computeFingerprint(token);
     maxWindowLines = WINDOW_LINES_PER_STORE * concurrency;
     storePermits = new Semaphore(concurrency);
     this.messages = messages;
@@ -128,7 +128,7 @@ public final class Importer {
         if (lineNumber <= skippedLineCount || RecordLine.isBlank(line)) {
           continue;
         }
-        pending = sendLine(fileIndex, lineNumber, RecordLine.parse(line));
+        pending = sendLine(fileIndex, lineNumber, RecordLine.parseLine(line));
       } catch (BadLineException e) {
         pending = PendingLine.ofRejection(fileIndex, lineNumber, e);
       } catch (IOException e) {

@@ -38,7 +38,7 @@ record RecordLine(String id, byte[] body) {
 
   private record Envelope(String id, byte[] bodyBase64) {}
 
-  static RecordLine parse(byte[] line) throws BadLineException {
+  static RecordLine parseLine(byte[] line) throws BadLineException {
     Map<String, String> values = readValues(line);
     try {
       RecordLine record =
@@ -54,7 +54,7 @@ record RecordLine(String id, byte[] body) {
   }
 
   /** Returns the line, without a line ending, that is read back as exactly this record. */
-  byte[] format() {
+  byte[] formatLine() {
     return isResource() ? body : Json.toBytes(new Envelope(id, body));
   }
 
@@ -77,7 +77,7 @@ record RecordLine(String id, byte[] body) {
       return false;
     }
     try {
-      RecordLine parsed = parse(body);
+      RecordLine parsed = parseLine(body);
       return parsed.id.equals(id) && parsed.body.length == body.length;
     } catch (BadLineException e) {
       return false;

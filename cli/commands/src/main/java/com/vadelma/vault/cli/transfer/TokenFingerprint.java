@@ -10,7 +10,7 @@ final class TokenFingerprint {
   private TokenFingerprint() {}
 
   /** Returns a hash that differs from the one that gateways store. */
-  static String compute(String token) {
+  static String computeFingerprint(String token) {
     return Credentials.hashToken("fingerprint/" + token);
   }
 }

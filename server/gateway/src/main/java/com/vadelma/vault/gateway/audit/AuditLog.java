@@ -44,7 +44,7 @@ public final class AuditLog implements AutoCloseable {
       throws IOException {
     writer = new AuditWriter(directory, new AuditChain(keyring, gatewayName), rotationBytes);
     head = writer.getHead();
-    append(AuditEvent.createMarker(Action.START, 0));
+    appendEvent(AuditEvent.createMarker(Action.START, 0));
     flushBacklog();
     PeriodicTasks.scheduleRepeating(
         flusher, FLUSH_INTERVAL_MILLIS, this::flushBacklog, EventLoopScheduler::haltProcess);
@@ -64,7 +64,7 @@ public final class AuditLog implements AutoCloseable {
     return head.nextNumber() + ":" + HexFormat.of().formatHex(head.mac());
   }
 
-  public synchronized void append(AuditEvent event) {
+  public synchronized void appendEvent(AuditEvent event) {
     if (backlog.remaining() < AuditEvent.MAX_BYTES) {
       lostCount++;
       return;
@@ -103,7 +103,7 @@ public final class AuditLog implements AutoCloseable {
     failing = false;
     available = backlog.position() <= MAX_BACKLOG_BYTES;
     if (lostCount > 0 && backlog.remaining() >= AuditEvent.MAX_BYTES) {
-      append(AuditEvent.createMarker(Action.LOST, lostCount));
+      appendEvent(AuditEvent.createMarker(Action.LOST, lostCount));
       lostCount = 0;
     }
   }
@@ -119,7 +119,7 @@ public final class AuditLog implements AutoCloseable {
   @Override
   public void close() {
     flusher.close();
-    append(AuditEvent.createMarker(Action.STOP, 0));
+    appendEvent(AuditEvent.createMarker(Action.STOP, 0));
     flushBacklog();
   }
 }

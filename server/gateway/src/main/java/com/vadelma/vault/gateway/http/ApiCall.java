@@ -86,7 +86,7 @@ abstract class ApiCall {
     if (caller == null) {
       context.getAnonymousAudit().appendOrCount(event);
     } else {
-      context.getEnvironment().auditLog().append(event);
+      context.getEnvironment().auditLog().appendEvent(event);
     }
   }
 }

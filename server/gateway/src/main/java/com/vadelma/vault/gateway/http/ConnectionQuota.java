@@ -17,7 +17,7 @@ final class ConnectionQuota {
     this.budget = budget;
   }
 
-  /** Returns the size to pass to {@link #release}, or {@link #REFUSED}. */
+  /** Returns the size to pass to {@link #releaseBytes}, or {@link #REFUSED}. */
   int tryReserve(int bodyBytes) {
     boolean withinQuota = smallBytes < budget.getSmallPoolBytes() / 4;
     int chargedBytes =
@@ -29,9 +29,9 @@ final class ConnectionQuota {
     return chargedBytes;
   }
 
-  void release(int chargedBytes) {
+  void releaseBytes(int chargedBytes) {
     smallBytes -= computeSmallBytes(chargedBytes);
-    budget.release(chargedBytes);
+    budget.releaseBytes(chargedBytes);
   }
 
   private static int computeSmallBytes(int chargedBytes) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * RECEIVING -> EXECUTING -> SENDING -> SENT
  * RECEIVING -> SENDING   a refusal; the rest of the body is discarded
- * RECEIVING -> SENT      the client went away
+ * RECEIVING -> SENT      the client disconnected
  * </pre>
  */
 final class Exchange {
@@ -146,7 +146,7 @@ final class Exchange {
 
   private void releaseReservation() {
     if (reservedBytes != NOT_RESERVED) {
-      quota.release(reservedBytes);
+      quota.releaseBytes(reservedBytes);
       reservedBytes = NOT_RESERVED;
     }
   }

@@ -87,7 +87,9 @@ final class ExportWriter {
     var fetch = new Operation.Fetch(tag, Precondition.NONE, false);
     router
         .getLoop()
-        .execute(() -> router.route(fetch, outcome -> result.complete(reserveOutcome(outcome))));
+        .execute(
+            () ->
+                router.routeOperation(fetch, outcome -> result.complete(reserveOutcome(outcome))));
     return new Prefetch(tag, result);
   }
 
@@ -100,7 +102,7 @@ final class ExportWriter {
 
   private void releaseOutcome(Outcome outcome) {
     if (outcome instanceof Outcome.Found found) {
-      environment.budget().release(found.body().length);
+      environment.budget().releaseBytes(found.body().length);
     }
   }
 
@@ -122,7 +124,7 @@ final class ExportWriter {
     }
     environment
         .auditLog()
-        .append(
+        .appendEvent(
             new AuditEvent(
                 System.currentTimeMillis(),
                 AuditEvent.Action.EXPORT,

@@ -57,7 +57,7 @@ public final class HttpServer implements AutoCloseable {
                     ApplicationProtocolNames.HTTP_2,
                     ApplicationProtocolNames.HTTP_1_1))
             .build();
-    anonymousAudit = new AnonymousAudit(environment.auditLog()::append);
+    anonymousAudit = new AnonymousAudit(environment.auditLog()::appendEvent);
     PeriodicTasks.scheduleRepeating(
         routers.keySet().iterator().next(),
         AnonymousAudit.INTERVAL_MILLIS,

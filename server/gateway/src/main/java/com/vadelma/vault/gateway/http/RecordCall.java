@@ -105,7 +105,7 @@ final class RecordCall extends ApiCall {
         };
     context
         .getRouter()
-        .route(
+        .routeOperation(
             operation,
             outcome -> {
               Reply reply = toReply(outcome, exchange);

@@ -75,7 +75,7 @@ public record ClusterReport(
    *
    * @param reachable whether it accepted a connection from the reporting gateway
    * @param inService whether each shard leader reaches it and has checked its extents
-   * @param drained whether it is draining and every shard has moved its extents away
+   * @param drained whether it is draining and every shard has moved its extents to other nodes
    */
   public record NodeReport(
       String name,

@@ -86,7 +86,7 @@ public final class HostedShard implements LogStateMachine {
   }
 
   /** Must be called on the shard thread, where it also calls {@code callback}. */
-  void submit(Operation operation, Consumer<Outcome> callback) {
+  void submitOperation(Operation operation, Consumer<Outcome> callback) {
     if (suspended) {
       callback.accept(Router.NOT_LEADER);
       return;

@@ -107,7 +107,7 @@ final class InboundLink extends Link {
         gateway,
         operation,
         outcome -> {
-          budget.release(bodyBytes);
+          budget.releaseBytes(bodyBytes);
           sendOutcome(number, outcome);
         });
   }

@@ -293,13 +293,13 @@ abstract class Link extends ByteToMessageDecoder {
 
   private void releaseQueuedMessage(LargeMessage message) {
     if (isQueueCharged()) {
-      budget.release(message.body().length);
+      budget.releaseBytes(message.body().length);
     }
   }
 
   private void releasePartialMessage() {
     if (partialMessage != null && partialMessage.body() != null) {
-      budget.release(partialMessage.length());
+      budget.releaseBytes(partialMessage.length());
     }
     partialMessage = null;
   }

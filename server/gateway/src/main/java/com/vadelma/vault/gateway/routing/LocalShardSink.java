@@ -22,8 +22,10 @@ final class LocalShardSink implements OperationSink {
   }
 
   @Override
-  public void submit(Operation operation, Consumer<Outcome> callback) {
+  public void submitOperation(Operation operation, Consumer<Outcome> callback) {
     toShard.execute(
-        () -> shard.submit(operation, outcome -> toLoop.execute(() -> callback.accept(outcome))));
+        () ->
+            shard.submitOperation(
+                operation, outcome -> toLoop.execute(() -> callback.accept(outcome))));
   }
 }

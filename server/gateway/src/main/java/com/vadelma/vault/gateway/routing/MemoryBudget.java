@@ -32,12 +32,12 @@ public final class MemoryBudget {
         Math.clamp(heapBytes / 4, 3 * Operation.MAX_BODY_BYTES, 1 << 30));
   }
 
-  /** Reserves memory for one body, to be returned by {@link #release} with the same size. */
+  /** Reserves memory for one body, to be returned by {@link #releaseBytes} with the same size. */
   public boolean tryReserve(int bodyBytes) {
     return selectPool(bodyBytes).tryAcquire(bodyBytes + OVERHEAD_BYTES);
   }
 
-  public void release(int bodyBytes) {
+  public void releaseBytes(int bodyBytes) {
     selectPool(bodyBytes).release(bodyBytes + OVERHEAD_BYTES);
   }
 

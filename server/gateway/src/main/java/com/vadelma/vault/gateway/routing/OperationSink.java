@@ -6,5 +6,5 @@ import java.util.function.Consumer;
 
 /** Runs operations for one event loop, and calls each callback exactly once on that loop. */
 interface OperationSink {
-  void submit(Operation operation, Consumer<Outcome> callback);
+  void submitOperation(Operation operation, Consumer<Outcome> callback);
 }

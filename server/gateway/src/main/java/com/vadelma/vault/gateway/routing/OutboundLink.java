@@ -45,7 +45,7 @@ final class OutboundLink extends Link {
   }
 
   /** Returns whether the link is open, and its peer is {@code target} or relays to it. */
-  boolean reaches(String target) {
+  boolean canReach(String target) {
     return claimsByGateway.containsKey(target);
   }
 
@@ -53,7 +53,7 @@ final class OutboundLink extends Link {
     return claimsByGateway.getOrDefault(target, List.of());
   }
 
-  void submit(String target, Operation operation, Consumer<Outcome> callback) {
+  void submitOperation(String target, Operation operation, Consumer<Outcome> callback) {
     int number = nextNumber++;
     if (!isOpen()) {
       callback.accept(Router.NOT_LEADER);

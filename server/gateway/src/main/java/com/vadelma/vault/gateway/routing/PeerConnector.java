@@ -50,7 +50,7 @@ final class PeerConnector {
 
   @Nullable OutboundLink getDirectLink(String gateway) {
     OutboundLink link = links.get(gateway);
-    return link != null && link.reaches(gateway) ? link : null;
+    return link != null && link.canReach(gateway) ? link : null;
   }
 
   /** Returns the direct link to {@code gateway}, or else one that relays to it. */
@@ -58,7 +58,7 @@ final class PeerConnector {
     OutboundLink direct = getDirectLink(gateway);
     return direct != null
         ? direct
-        : links.values().stream().filter(link -> link.reaches(gateway)).findFirst().orElse(null);
+        : links.values().stream().filter(link -> link.canReach(gateway)).findFirst().orElse(null);
   }
 
   List<String> listRelayedGateways() {

@@ -70,7 +70,7 @@ public final class Router implements PeerCaller {
   }
 
   /** Runs {@code operation} and calls {@code callback} exactly once, on this router's loop. */
-  public void route(Operation operation, Consumer<Outcome> callback) {
+  public void routeOperation(Operation operation, Consumer<Outcome> callback) {
     new RoutedOperation(operation, callback).startAttempt();
   }
 
@@ -144,7 +144,7 @@ public final class Router implements PeerCaller {
     if (sink == null) {
       callback.accept(NOT_LEADER);
     } else {
-      sink.submit(operation, callback);
+      sink.submitOperation(operation, callback);
     }
   }
 
@@ -154,7 +154,9 @@ public final class Router implements PeerCaller {
       return localSinks[shard];
     }
     OutboundLink link = linkFinder.apply(gateway);
-    return link == null ? null : (operation, callback) -> link.submit(gateway, operation, callback);
+    return link == null
+        ? null
+        : (operation, callback) -> link.submitOperation(gateway, operation, callback);
   }
 
   private void publishRelayedClaims() {
@@ -232,7 +234,7 @@ public final class Router implements PeerCaller {
       if (sink == null) {
         accept(NOT_LEADER);
       } else {
-        sink.submit(operation, this);
+        sink.submitOperation(operation, this);
       }
     }
 

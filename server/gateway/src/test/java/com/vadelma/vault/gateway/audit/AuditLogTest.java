@@ -43,7 +43,7 @@ class AuditLogTest {
       written.add(
           new AuditEvent(
               random.nextLong(1L << 41), Action.FETCH, caller, tag, random.nextLong(), 200));
-      log.append(written.getLast());
+      log.appendEvent(written.getLast());
     }
   }
 

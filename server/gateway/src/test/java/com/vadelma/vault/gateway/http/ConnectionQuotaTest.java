@@ -18,7 +18,7 @@ class ConnectionQuotaTest {
             .toArray();
 
     assertThat(new ConnectionQuota(budget).tryReserve(60_000)).isEqualTo(60_000);
-    budget.release(60_000);
+    budget.releaseBytes(60_000);
     IntStream.of(charges).forEach(stalled::release);
     assertThat(budget.getReservedBytes()).isZero();
     assertThat(stalled.tryReserve(1)).isEqualTo(1);

@@ -34,7 +34,7 @@ final class ProxyNetwork implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   private record Direction(String sender, String receiver) {
-    boolean involves(String name) {
+    boolean hasEndpoint(String name) {
       return sender.equals(name) || receiver.equals(name);
     }
   }
@@ -129,7 +129,7 @@ final class ProxyNetwork implements AutoCloseable {
     }
 
     private boolean isBlocked(boolean toServer) throws IOException {
-      if (blockedDirections.stream().noneMatch(direction -> direction.involves(serverName))) {
+      if (blockedDirections.stream().noneMatch(direction -> direction.hasEndpoint(serverName))) {
         return false;
       }
       String name = clientName;
