@@ -134,7 +134,8 @@ final class ConnectionPool {
   void close() {
     closed = true;
     failQueue("the client is closed");
-    // With no quiet period, Netty can end a loop without closing its sockets.
+    // Closes each socket here, because without a quiet period Netty can end a loop and leave them
+    // open.
     List.copyOf(connections.keySet()).forEach(Channel::close);
   }
 

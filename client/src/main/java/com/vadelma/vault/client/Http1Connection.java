@@ -94,7 +94,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     }
     if (message instanceof LastHttpContent) {
       exchange = null;
-      // An early response is a refusal, and the rest of a large body would delay the next request.
+      // Closes the connection if the response came before the request was sent. It is a refusal,
+      // and the rest of a large body would delay the next request.
       isClosing |= !channel.isWritable();
       if (isClosing) {
         channel.close();

@@ -89,7 +89,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     exchange.abortAction =
         () -> {
           cancelStream(streamId);
-          // The connection itself may be dead.
+          // Also stops using the connection, which may itself be dead.
           closeWhenIdle();
         };
     ApiRequest request = exchange.request;
@@ -159,7 +159,9 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     return data.readableBytes() + padding;
   }
 
-  /** A response ahead of the end of the request is a refusal, so the upload stops. */
+  /**
+   * Completes the exchange, and cancels an unfinished upload, since an early response is a refusal.
+   */
   private void completeExchange(int streamId, Exchange exchange) {
     exchange.completeAttempt();
     Http2Stream stream = handler.connection().stream(streamId);

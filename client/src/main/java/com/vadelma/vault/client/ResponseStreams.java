@@ -50,7 +50,9 @@ final class ResponseStreams {
     }
   }
 
-  /** The JDK reuses a connection only for the same factory. Lazy, since most clients need none. */
+  /**
+   * Returns one lazily created factory, because the JDK reuses a connection only for the same one.
+   */
   private synchronized SSLSocketFactory getSocketFactory() {
     if (socketFactory == null) {
       try {

@@ -60,7 +60,8 @@ final class RetryingCall {
         .whenComplete(
             (response, failure) -> {
               if (exchange.timedOut && request.isReadOnly()) {
-                // The record's size is unknown, and may be the cause of the timeout.
+                // Gives the next attempt the timeout of the largest record, whose size may be what
+                // caused this timeout.
                 expectedResponseBytes = RecordLimits.MAX_BODY_BYTES;
               }
               try {
@@ -129,7 +130,8 @@ final class RetryingCall {
       return false;
     }
     backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
-    // Not the I/O threads' timer, which would drop the task when the client is closed.
+    // Uses the JDK's timer, because that of the I/O threads drops its tasks when the client is
+    // closed.
     CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
         .execute(this::sendAttempt);
     return true;

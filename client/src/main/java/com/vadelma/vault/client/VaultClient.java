@@ -142,7 +142,8 @@ public final class VaultClient implements AutoCloseable {
   }
 
   public CompletableFuture<ApiResponse> sendAsync(int gatewayIndex, ApiRequest request) {
-    // The caller may complete its future on any thread, but an exchange belongs to an I/O thread.
+    // Returns a copy, because the caller may complete it on any thread, and an exchange belongs to
+    // an I/O thread.
     return transport.sendAttempt(gatewayIndex, new Exchange(request, 0)).copy();
   }
 

@@ -19,8 +19,8 @@ public final class DataDirectory implements AutoCloseable {
   private static final String IDENTITY_FILE = "identity.json";
   private static final String LOCK_FILE = "lock";
 
-  // Closing any descriptor of a file drops the process's POSIX lock on it, so a second open in
-  // this process must be refused before it touches the lock file.
+  // Refuses a second open in this process before it touches the lock file. Closing any descriptor
+  // of a file drops the process's POSIX lock on it.
   private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
   private final Path path;

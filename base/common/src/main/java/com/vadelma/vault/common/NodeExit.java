@@ -13,12 +13,16 @@ public final class NodeExit {
   private static final int INTERNAL_ERROR = 70;
 
   /**
-   * Forbids a restart. After a failed fsync, the page cache can hold bytes that the disk lacks, and
-   * a new process would read them and sync them without an error.
+   * The code after which systemd does not restart the node. After a failed fsync, the page cache
+   * can hold bytes that the disk lacks, and a new process would read and sync them without an
+   * error.
    */
   private static final int DISK_ERROR = 74;
 
-  /** Permits a restart, since a key service or a mounted passphrase can come back by itself. */
+  /**
+   * The code after which systemd restarts the node, since a key service or a mounted passphrase can
+   * come back by itself.
+   */
   private static final int KEY_UNWRAP_FAILURE = 75;
 
   private NodeExit() {}

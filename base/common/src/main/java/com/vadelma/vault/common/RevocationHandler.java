@@ -62,7 +62,8 @@ final class RevocationHandler extends ChannelDuplexHandler {
   private boolean closeIfRevoked(ChannelHandlerContext context) {
     boolean isRevoked = peer != null && revocations.getList().isRevoked(peer);
     if (isRevoked) {
-      // Closing in front of the SslHandler discards its pending writes, which it would flush.
+      // Closes the socket directly, which discards the pending writes that the SslHandler would
+      // flush.
       ChannelHandlerContext tlsContext = context.pipeline().context(tls);
       if (tlsContext != null) {
         tlsContext.close();

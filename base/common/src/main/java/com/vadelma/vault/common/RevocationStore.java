@@ -64,7 +64,8 @@ public final class RevocationStore {
         list.writeDurably(file);
         isSaved = true;
       } catch (IOException e) {
-        // A node with a full disk must keep its connections, or nothing could free space on it.
+        // Only logs the failure. A node with a full disk must keep its connections, or nothing
+        // could free space on it.
         LOG.error("Cannot write {}; the next connection retries: {}", file, e.toString());
       }
     }

@@ -81,7 +81,10 @@ final class CertificatesCommand {
     }
   }
 
-  /** A misspelled name would revoke nothing, so a name outside the topology needs the option. */
+  /**
+   * Refuses a name outside the topology without {@code --removed}, and one inside it with that
+   * option. A misspelled name would otherwise revoke nothing.
+   */
   private static void checkNames(Deployment deployment, List<String> names, boolean isRemoved) {
     List<String> memberNames =
         ClusterFile.read(deployment.getClusterFile()).nodes().stream()

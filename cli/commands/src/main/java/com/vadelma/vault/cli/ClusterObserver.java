@@ -47,7 +47,10 @@ final class ClusterObserver implements AutoCloseable {
     return Objects.requireNonNull(lastReport);
   }
 
-  /** A gateway that is cut off reports an outage, so such a report is checked with the others. */
+  /**
+   * Returns the first report without an outage, or else the one with the most reachable gateways. A
+   * gateway that is cut off reports an outage that the others do not have.
+   */
   ClusterReport fetchReport() throws UnreachableException {
     var failures = new ArrayList<String>();
     ClusterReport best = null;

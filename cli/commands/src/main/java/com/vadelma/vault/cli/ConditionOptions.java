@@ -19,7 +19,7 @@ final class ConditionOptions {
   private @Nullable String idempotencyKey;
 
   WriteOptions toWriteOptions(boolean ifAbsent) {
-    // A shell removes the quotes of an ETag that is pasted as printed.
+    // Adds the quotes that a shell removes from an ETag that is pasted as printed.
     String etag =
         ifMatch == null || ifMatch.equals("*") || ifMatch.contains("\"")
             ? ifMatch

@@ -69,7 +69,8 @@ final class KeysCommand {
   }
 
   /**
-   * Repeats the retirement itself, because an obstacle can arise just after a status shows none.
+   * Repeats the retirement until one generation is left. Waiting for a status without obstacles
+   * would not suffice, because an obstacle can arise just after it.
    */
   private static KeyStatus retireAfterSweep(ClusterOption cluster)
       throws IOException, InterruptedException {
@@ -78,7 +79,8 @@ final class KeysCommand {
       try {
         requestStatus(cluster, "POST", RETIRE_PATH);
       } catch (VaultException e) {
-        // A conflict counts as an unknown outcome if an earlier attempt of the call had no answer.
+        // Ignores every 409, which is an OutcomeUnknownException if an earlier attempt of the call
+        // had no answer.
         if (e.getStatus() != HttpURLConnection.HTTP_CONFLICT) {
           throw e;
         }

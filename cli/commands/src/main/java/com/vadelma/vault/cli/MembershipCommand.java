@@ -114,7 +114,9 @@ final class MembershipCommand {
     }
   }
 
-  /** The next step may drain the nodes that the added ones replace. */
+  /**
+   * Waits until the added nodes are in service, because the next step may drain those they replace.
+   */
   private static void waitForAddedNodes(ClusterObserver observer, MembershipChange step)
       throws IOException, InterruptedException {
     observer.waitUntilClear(

@@ -18,7 +18,10 @@ import picocli.CommandLine.Option;
       "Exit code: 0 if healthy, 7 if degraded, 5 if requests are refused."
     })
 final class StatusCommand implements Callable<Integer> {
-  /** Routers hold requests for this long during a transfer, so none is refused before. */
+  /**
+   * How long to wait for a leadership transfer before reporting an outage. Routers hold requests
+   * for this long, so none is refused before.
+   */
   private static final Duration LEADER_CHANGE_TIMEOUT = Duration.ofSeconds(6);
 
   @Mixin private ClusterOption cluster = new ClusterOption();

@@ -71,7 +71,7 @@ final class BundleWriter {
   List<Path> renewCertificates() throws IOException {
     var files = new ArrayList<Path>();
     for (var entry : listCertificateHosts().entrySet()) {
-      // Replaces a revoked key first, which a renewal would make valid again.
+      // Replaces a revoked key first, because a new certificate would make it valid again.
       writeTlsFiles(entry.getKey(), entry.getValue());
       Path file = getTlsFile(entry.getKey(), NodeTls.CERTIFICATE_FILE);
       PublicKey publicKey = PemFiles.readCertificate(file).getPublicKey();
@@ -130,7 +130,8 @@ final class BundleWriter {
   private ClusterFile.Node writeProviderBundle(Topology.Node node) throws IOException {
     Path bundle = deployment.getBundleDirectory(node.name());
     long capacityMib = requireNonNullElse(node.capacityMib(), 0L);
-    // The sweep starts at half of the deadline; the node gets at most a quarter.
+    // The node gets at most a quarter of the erasure deadline, since the sweep starts at half of
+    // it.
     long erasureDeadlineSeconds = topology.resolveSettings().toSettings().erasureDeadlineSeconds();
     long defaultReserveMib =
         capacityMib == 0 ? DEFAULT_RESERVE_MIB : Math.min(DEFAULT_RESERVE_MIB, capacityMib / 32);
@@ -184,7 +185,7 @@ final class BundleWriter {
     Json.writeFileDurably(
         bundle.resolve(GatewayConfig.FILE_NAME), createGatewayConfig(gateway, wrapping));
     if (topology.keyring() == null) {
-      // Release 0.1.0 put a copy of the passphrase here.
+      // Deletes the copy of the passphrase that release 0.1.0 put into the bundle.
       DurableFiles.deleteRecursively(bundle.resolve(Deployment.PASSPHRASE_FILE));
     }
     return new ClusterFile.Node(

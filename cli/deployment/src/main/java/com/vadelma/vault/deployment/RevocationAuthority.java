@@ -47,7 +47,8 @@ public final class RevocationAuthority {
         throw new ConfigException(
             "'" + name + "' is not a node name; use lowercase letters, digits and hyphens");
       }
-      // Nodes use only the key generation. The actual serial number serves other TLS programs.
+      // Lists the serial number of the bundle's certificate if there is one, for other TLS
+      // programs. Nodes read only its key generation.
       BigInteger serialNumber =
           findValidSerialNumber(name, current)
               .orElseGet(

@@ -56,7 +56,8 @@ final class Checkpointer implements AutoCloseable {
       throws IOException {
     intervalBytes = config.checkpointIntervalBytes();
     erasurePeriod = config.getErasurePeriod();
-    // Counting from the checkpoint keeps frequent restarts from postponing the erasure.
+    // The first expiry is due one period after the last checkpoint, not after this start, so that
+    // frequent restarts cannot postpone the erasure.
     nextExpiryNanos =
         System.nanoTime()
             + TimeUnit.NANOSECONDS.convert(erasurePeriod.minus(storage.getCheckpointAge()));
@@ -115,7 +116,7 @@ final class Checkpointer implements AutoCloseable {
       OpenLogSegment.closeSegment(member.getLog());
       expiredIndex = Long.MAX_VALUE;
     }
-    // A new leader may have truncated the log.
+    // Limits the index to the end of the log, which a new leader may have truncated.
     expiredIndex = Math.min(expiredIndex, member.getLog().getNextIndex() - 1);
   }
 
@@ -126,7 +127,8 @@ final class Checkpointer implements AutoCloseable {
 
   private boolean isCheckpointDue() {
     long newBytes = member.getStateMachine().getAppliedBytes() - checkpointedBytes;
-    // After a repair the state may be ahead of the log, and must not be recorded as its checkpoint.
+    // No checkpoint is written while the state is ahead of the committed log, as it can be after a
+    // repair has discarded entries.
     boolean isStateInLog = driver.getSubmittedIndex() <= member.getLog().getLastCommittedIndex();
     return isStateInLog
         && (isCheckpointRequested
@@ -160,7 +162,8 @@ final class Checkpointer implements AutoCloseable {
     for (Path segment : segments.values()) {
       storage.retainForErasure(segment);
     }
-    // Ratis ignores an index that it was given before, even if it could purge nothing then.
+    // Purges up to the end of a closed segment, not up to the limit. Ratis ignores an index that it
+    // was given before, even if it could purge nothing then.
     member.getLog().purge(segments.lastKey()).get();
     storage.eraseRetainedFiles();
   }
@@ -179,7 +182,8 @@ final class Checkpointer implements AutoCloseable {
       retainedIntervalCount = 0;
       unretainedNanos = System.nanoTime();
     }
-    // A reopened server reads the entries that the checkpoint covers again.
+    // Keeps the entries that this Ratis server has not applied. A reopened server reads them again,
+    // even if the checkpoint covers them.
     return Math.min(limit, member.getStateMachine().getLastAppliedTermIndex().getIndex());
   }
 }

@@ -50,7 +50,8 @@ public final class ConsensusServer implements AutoCloseable {
     network = new PeerNetwork(config);
     monitor = new PeerMonitor(network, groups.keySet());
     DurableFiles.createDirectories(config.directory());
-    // Peers take a missing group for an empty one, so every group on disk is opened first.
+    // Opens every group on disk before it listens, because peers treat a group that is missing from
+    // a report as one with an empty log.
     updateGroups();
     try {
       network.startListening(this::handleRequest);
@@ -85,7 +86,8 @@ public final class ConsensusServer implements AutoCloseable {
       while (Files.exists(request) && System.nanoTime() - deadlineNanos < 0) {
         Thread.sleep(TICK_INTERVAL);
       }
-      // A request that stayed would take effect at some later start, when nobody expects it.
+      // Withdraws a request that no server took, which would otherwise take effect at a later
+      // start.
       if (!Files.deleteIfExists(request)) {
         return;
       }

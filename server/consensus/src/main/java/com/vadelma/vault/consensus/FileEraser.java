@@ -15,7 +15,7 @@ import java.util.List;
  * stay in the free blocks of the disk.
  */
 final class FileEraser {
-  /** Bounds the writes behind which an fsync of the log can queue. */
+  /** Zeros are synced in steps of this size, so that an fsync of the log waits for little. */
   private static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
   private FileEraser() {}
@@ -48,7 +48,8 @@ final class FileEraser {
         channel.force(false);
       }
     } catch (IOException e) {
-      // A copy-on-write file system needs space to overwrite, and only the deletion frees any.
+      // On a full disk the file is deleted without being zeroed. A copy-on-write file system needs
+      // space to overwrite, and only the deletion frees any.
       if (!GroupStorage.isDiskFull(e)) {
         throw e;
       }

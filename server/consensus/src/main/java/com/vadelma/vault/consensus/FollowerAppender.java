@@ -95,12 +95,16 @@ final class FollowerAppender extends LogAppenderBase {
    */
   long getPurgeLimit(long checkpointIndex) {
     boolean isLive = System.nanoTime() - lastReplyNanos < LOG_RETENTION_TIMEOUT.toNanos();
-    // A request names the entry before its first, which the log or the checkpoint must supply.
+    // Keeps the entry before the follower's next one too, because an append request must name its
+    // term, unless the checkpoint ends there.
     long previousIndex = getFollower().getNextIndex() - 1;
     return isLive && previousIndex < checkpointIndex ? previousIndex - 1 : checkpointIndex;
   }
 
-  /** Keeps the leader from stepping down over a short stall of the follower's disk. */
+  /**
+   * Counts a follower that replied recently as having replied now, so that a slow fsync at the
+   * follower does not make the leader step down.
+   */
   void extendResponseTime() {
     if (connection != null && System.nanoTime() - lastReplyNanos < SLOW_REPLY_ALLOWANCE.toNanos()) {
       getFollower().updateLastRpcResponseTime();
@@ -165,13 +169,13 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void replicateBatch() throws IOException, InterruptedException {
-    // Connecting first saves reading a full batch from disk for each attempt at a dead follower.
+    // Connects before it reads a batch, so that attempts at a dead follower read nothing from disk.
     PeerConnection _ = getOrOpenConnection();
     long nextIndex = getFollower().getNextIndex();
     TermIndex previous = getPrevious(nextIndex);
     long endIndex = getRaftLog().getNextIndex();
     long firstIndex = getRaftLog().getStartIndex();
-    // The log of an idle shard is purged completely.
+    // An empty log starts at its end. Checkpointer purges the whole log of an idle shard.
     long startIndex = firstIndex == RaftLog.INVALID_LOG_INDEX ? endIndex : firstIndex;
     if (nextIndex >= startIndex && (previous != null || nextIndex == 0)) {
       sendEntries(previous, readBatch(nextIndex));

@@ -27,7 +27,8 @@ final class GroupBalancer {
   private static final Logger LOG = LoggerFactory.getLogger(GroupBalancer.class);
 
   /**
-   * How long the preferred leader must have kept up, so that a crash loop attracts no leadership.
+   * How long a member must have followed closely before it gets the leadership back. A gateway that
+   * keeps crashing then gets none.
    */
   private static final Duration MIN_READY_TIME = Duration.ofSeconds(3);
 
@@ -101,7 +102,8 @@ final class GroupBalancer {
       pendingChange = member.transferLeadership(successor.get());
     } else {
       List<String> members = planMembers(state.members(), desired, reports);
-      // A leader that is leaving hands over first: new members may not know its address.
+      // A leader that is leaving the group changes no members while one of the desired members can
+      // take over, because new members may not know its address.
       boolean awaitsSuccessor =
           !desired.contains(self)
               && desired.stream()

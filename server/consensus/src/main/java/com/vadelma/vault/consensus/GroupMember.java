@@ -223,7 +223,7 @@ final class GroupMember {
     Map<String, MemberState> states = collectStates(reports);
     Set<String> gateways = Set.copyOf(membership.listGatewayNames());
     Set<String> awaited = VoteThreshold.findAwaitedPeers(config.gatewayName(), states, gateways);
-    // A newer membership may name further gateways, which must be asked too.
+    // Also waits while a peer has a newer membership, which may name further gateways to ask.
     reports.forEach(
         (peer, report) -> {
           if (report.membershipVersion() > membership.version()) {
@@ -336,7 +336,8 @@ final class GroupMember {
         needsVoteThreshold = true;
         break;
       }
-      // Ratis ignores the term of a member that is still joining, and so could never add it.
+      // Reopens with the term of a joining member if that is higher. Ratis ignores the term of such
+      // a member, which would refuse this leader for ever.
       long followerTerm =
           running.getAppenders().stream()
               .mapToLong(FollowerAppender::getIgnoredTerm)

@@ -49,7 +49,8 @@ public final class GroupSeeder {
     if (checkpoint == null) {
       return;
     }
-    // A term and an index from the clock exceed those of any old disk that comes back later.
+    // Derives the term and the index from the clock, so that they exceed those of any old disk that
+    // comes back later.
     TermIndex lastEntry = TermIndex.valueOf(now.getEpochSecond(), now.toEpochMilli() * 100);
     LogEntryProto configuration =
         LogEntryProto.newBuilder()

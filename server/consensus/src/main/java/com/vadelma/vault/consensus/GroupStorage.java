@@ -97,7 +97,8 @@ record GroupStorage(int shard, Path root) {
       if (cause instanceof LogSyncException) {
         return false;
       }
-      // Java exposes no errno. A message that is not recognized stops the gateway, which is safe.
+      // Matches the message, because Java exposes no errno. An unrecognized failure stops the
+      // gateway, which is safe.
       String message = String.valueOf(cause.getMessage());
       isFull |= message.contains("No space left on device") || message.contains("quota exceeded");
     }

@@ -13,7 +13,10 @@ final class LeaderSilenceDetector {
   private final AtomicInteger activeAppendCount = new AtomicInteger();
   private final AtomicInteger silentTickCount = new AtomicInteger();
 
-  /** The leader sends nothing until {@link #finishAppend}, however long the fsync takes. */
+  /**
+   * Suspends the detection until {@link #finishAppend}, because the leader sends nothing while it
+   * waits for this member's fsync.
+   */
   void startAppend() {
     activeAppendCount.incrementAndGet();
     silentTickCount.set(0);

@@ -27,7 +27,8 @@ final class LogDirectorySync {
 
   /** Syncs if the segments have changed. The log's writer thread calls this before each fsync. */
   void syncChanges() throws IOException {
-    // A truncation may replace the open segment with another of the same name.
+    // Skips the sync if the open segment still exists, except during a truncation, which may
+    // replace it with another of the same name.
     long firstRemovedIndex = truncationIndex;
     if (firstRemovedIndex == NO_TRUNCATION && openSegment != null && Files.exists(openSegment)) {
       return;

@@ -168,7 +168,10 @@ final class PeerConnection implements AutoCloseable {
     }
   }
 
-  /** Runs for each frame, because the trust manager sees no open connection or resumed session. */
+  /**
+   * Closes the connection and throws if the peer is revoked or not allowed. It runs for each frame,
+   * because the trust manager sees no open connection or resumed session.
+   */
   private void checkPeer() throws IOException {
     if (peer == null) {
       tlsSocket.startHandshake();

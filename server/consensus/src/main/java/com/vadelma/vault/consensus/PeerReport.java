@@ -19,7 +19,8 @@ record PeerReport(
     Map<Integer, MemberState> groups) {
 
   PeerReport {
-    // A gateway of release 0.1.0 reports no access, and must still be able to take a leadership.
+    // Defaults to CONNECTED, so that a gateway of release 0.1.0, which reports no access, can still
+    // take a leadership.
     providerAccess = Objects.requireNonNullElse(providerAccess, ProviderAccess.CONNECTED);
   }
 

@@ -225,7 +225,8 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   /** Appends a leader's entries. Success means that the log is on disk up to the last of them. */
   AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
     try {
-      // Ratis acknowledges a repeated entry at once, even while its first write is still queued.
+      // Runs one append at a time. Ratis acknowledges a repeated entry at once, even while its
+      // first write is still queued.
       if (!appendLock.tryLock(1, TimeUnit.SECONDS)) {
         throw new IOException("an earlier append is still being written");
       }
@@ -336,7 +337,8 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
       stopCacheEviction();
     }
     server.close();
-    // If Ratis began to close by itself, that call returns while the files are still in use.
+    // Waits until the division has closed. If Ratis began to close by itself, server.close()
+    // returns while the files are still in use.
     long deadlineNanos = System.nanoTime() + CLOSE_TIMEOUT.toNanos();
     while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
       if (System.nanoTime() - deadlineNanos > 0) {
@@ -355,7 +357,8 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     var protocol = (RaftServerAsynchronousProtocol) division;
     if (!division.getInfo().isFollower()) {
-      // Stepping down waits for the election thread, which may need the monitor.
+      // Makes this member a follower with an empty append, outside the monitor. Stepping down waits
+      // for the election thread, which may need the monitor.
       var heartbeat =
           protocol.appendEntriesAsync(
               request.toBuilder().clearEntries().setLeaderCommit(-1).build());
@@ -372,8 +375,8 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   }
 
   private CompletableFuture<RaftClientReply> submitRequest(long term, RaftClientRequest request) {
-    // Ratis changes the term under this monitor. Calling the division directly keeps proposals in
-    // order and saves a round trip to the client thread pool.
+    // Checks the term and submits under the monitor with which Ratis changes the term. Calling the
+    // division directly keeps proposals in order and bypasses the client thread pool.
     synchronized (division) {
       try {
         return isLeading(term)

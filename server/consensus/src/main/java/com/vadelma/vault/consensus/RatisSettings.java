@@ -28,17 +28,20 @@ final class RatisSettings {
     properties.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisTransport.Type.class.getName());
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.getRatisDirectory().toFile()));
 
-    // A fallback, which fires after one to two timeouts. GroupBalancer starts most elections.
+    // The election timeout is a fallback, since GroupBalancer starts most elections. It fires after
+    // one to two timeouts.
     Rpc.setTimeoutMin(properties, toDuration(1100));
     Rpc.setTimeoutMax(properties, toDuration(1300));
-    // The preferred leader gets a head start, which saves a transfer after the cluster starts.
+    // The preferred leader has a shorter first timeout, so that it usually wins the first election
+    // and needs no transfer.
     boolean isPreferred =
         config.getDesiredMembers(storage.shard()).indexOf(config.gatewayName()) == 0;
     Rpc.setFirstElectionTimeoutMin(properties, toDuration(isPreferred ? 100 : 700));
     Rpc.setFirstElectionTimeoutMax(properties, toDuration(isPreferred ? 150 : 900));
     LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(1000));
     RaftServerConfigKeys.setStagingTimeout(properties, toDuration(30_000));
-    // By default Ratis closes itself after a pause of a minute.
+    // Keeps Ratis from closing itself after a process pause, which it does by default after a
+    // minute.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
 
     Log.setLogMetadataEnabled(properties, false);
@@ -51,7 +54,7 @@ final class RatisSettings {
     Log.setSegmentCacheNumMax(properties, 2);
     Log.Appender.setBufferByteLimit(properties, MAX_BATCH_SIZE);
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_BATCH_SIZE.getSize() + 8));
-    // No proposal is ever retried.
+    // Expires cached replies early, because no proposal is ever retried.
     RetryCache.setExpiryTime(properties, toDuration(100));
     return properties;
   }

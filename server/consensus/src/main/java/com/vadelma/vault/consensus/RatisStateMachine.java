@@ -128,7 +128,8 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
     logFailureListener.run();
-    // Ratis syncs in the task that writes the last entry of a batch.
+    // Treats a failure at the index being synced as a failed fsync. Ratis syncs in the task that
+    // writes the last entry of a batch.
     boolean isSyncFailure = failedEntry != null && failedEntry.getIndex() == syncingIndex;
     logFailure.compareAndSet(null, isSyncFailure ? new LogSyncException(cause) : cause);
   }

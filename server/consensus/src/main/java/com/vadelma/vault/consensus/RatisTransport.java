@@ -122,8 +122,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
       tally.recordVote(request.getCandidateTerm(), RaftPeerId.valueOf(peer));
     }
-    // Without the voter's last entry Ratis counts the vote of a member that is still catching
-    // up, which the vote threshold makes safe. GroupMember decides when a removed member stops.
+    // Clears the voter's last entry, so that Ratis counts the vote of a member that is still
+    // catching up; the vote threshold makes that safe. Clears the shutdown flag, because
+    // GroupMember decides when a removed member stops.
     return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();
   }
 

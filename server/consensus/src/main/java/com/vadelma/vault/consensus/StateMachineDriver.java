@@ -96,7 +96,8 @@ final class StateMachineDriver {
   }
 
   /**
-   * Checks {@code isStillLeading} on the executor, since a step-down may have been queued first.
+   * Tells the state machine to lead if {@code isStillLeading} holds on the executor. A step-down
+   * may have been queued first.
    */
   void startLeading(ReplicatedLog log, long term, BooleanSupplier isStillLeading) {
     submitTask(

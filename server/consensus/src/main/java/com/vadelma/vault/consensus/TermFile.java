@@ -36,7 +36,8 @@ final class TermFile {
     try {
       DurableFiles.writeAtomically(file, "version=1\nterm=" + term + "\n");
     } catch (IOException e) {
-      // Ratis interrupts the threads of an election that has ended, which is no disk fault.
+      // An interrupt is not recorded as a disk failure: Ratis interrupts the threads of an election
+      // that has ended.
       if (!(e instanceof ClosedByInterruptException)) {
         failure = e;
       }

@@ -35,7 +35,8 @@ final class VoteTally {
     }
     recordVote(term, self);
     Collection<RaftPeer> oldMembers = configuration.getPreviousPeers();
-    // Ratis lets the only old member win alone.
+    // Needs a majority of the old and of the new members, except that Ratis lets the only old
+    // member win alone.
     if (term != votedTerm
         || !(oldMembers.isEmpty() || hasMajority(oldMembers))
         || !(oldMembers.size() == 1 || hasMajority(configuration.getCurrentPeers()))) {

@@ -99,7 +99,8 @@ final class VoteThreshold {
       awaited.addAll(gateways);
     }
     for (List<String> members : List.of(newest.members(), newest.oldMembers())) {
-      // A committed entry is on size / 2 + 1 members, of which this one may have lost it.
+      // How many other members may be silent. A committed entry is on size / 2 + 1 members, and one
+      // of them other than this member, which may have lost it, must answer.
       int toleratedCount = members.size() / 2 - (members.contains(self) ? 1 : 0);
       if (members.stream().filter(member -> !states.containsKey(member)).count() > toleratedCount) {
         awaited.addAll(members);
@@ -112,7 +113,8 @@ final class VoteThreshold {
         awaited.addAll(gateways);
       }
     }
-    // A live leader may still count an acknowledgement that this member has lost.
+    // Also waits for any current leader, which may still count an acknowledgement that this member
+    // has lost.
     for (MemberState state : states.values()) {
       if (state.leader() != null && state.term() >= newest.term()) {
         awaited.add(state.leader());

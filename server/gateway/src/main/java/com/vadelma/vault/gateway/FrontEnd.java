@@ -216,7 +216,8 @@ final class FrontEnd {
   void removeShard(int shard) {
     shards.removeShard(shard);
     for (EventLoop loop : routers.keySet()) {
-      // The first task follows the router's update, and the second its last batch of operations.
+      // Waits for two tasks in turn: the first runs after the router's update, and the second after
+      // the router has handed over its last batch of operations.
       loop.submit(() -> {}).awaitUninterruptibly();
       loop.submit(() -> {}).awaitUninterruptibly();
     }

@@ -117,7 +117,8 @@ public final class GatewayRecovery {
       updateCredentials(config, keyring, membership, transport);
       if (restored.values().stream()
           .anyMatch(result -> result.keyGeneration() > keyring.getCurrentGeneration())) {
-        // The keyring was saved before its pending generation was activated.
+        // The backup uses a generation that was still pending when the keyring was saved, so this
+        // activates it.
         config
             .keyWrapping()
             .writeSecretDurably(config.keyringFile(), keyring.activateNewestGeneration().toBytes());
@@ -134,7 +135,7 @@ public final class GatewayRecovery {
     }
   }
 
-  /** Replaces the bundle's credentials by newer ones, which may lack revoked tokens. */
+  /** Updates the bundle's credentials from their backup, so that revoked tokens stay revoked. */
   private static void updateCredentials(
       GatewayConfig config, Keyring keyring, Membership membership, StorageTransport transport)
       throws IOException {

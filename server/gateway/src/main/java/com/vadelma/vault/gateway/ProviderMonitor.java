@@ -33,11 +33,15 @@ final class ProviderMonitor implements AutoCloseable {
   private static final int UNSTABLE_AFTER_TICKS = 7;
   private static final int CUT_OFF_AFTER_TICKS = 14;
 
-  /** Longer than a connection takes to reopen, by which gateways differ after an outage. */
+  /**
+   * The ticks without silence after which the access is CONNECTED again. This exceeds the time to
+   * reopen a connection, by which gateways differ at the end of an outage.
+   */
   private static final int RECOVERY_TICKS = 30;
 
   /**
-   * Hundreds of handshakes at once would delay the rounds of the shards that this gateway leads.
+   * Limits the probes of further nodes, because hundreds of handshakes at once would delay the
+   * rounds of the shards that this gateway leads.
    */
   private static final int MAX_SEARCH_PROBES_PER_TICK = 4;
 

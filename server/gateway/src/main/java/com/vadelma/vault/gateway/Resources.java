@@ -22,7 +22,10 @@ final class Resources implements AutoCloseable {
   private static final int MAX_DEFAULT_STORAGE_THREADS = 2;
   private static final int SHUTDOWN_TIMEOUT_MILLIS = 2000;
 
-  /** With no quiet period, Netty can end a loop without closing its sockets. */
+  /**
+   * How long an event loop keeps running after its shutdown starts. With 0, Netty can end a loop
+   * without closing its sockets.
+   */
   private static final int QUIET_PERIOD_MILLIS = 50;
 
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();

@@ -110,7 +110,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
                     .start(task));
     var replica = new ShardReplica(instrumentation.shardDecorator().apply(environment));
     scheduler.execute(() -> maintainConnections(transport, scheduler));
-    // A leader with an outdated keyring could meet pages that it cannot open.
+    // The replica leads only while the documents are current, because with an outdated keyring it
+    // could meet pages that it cannot open.
     HostedShard hosted =
         frontEnd.getShards().addShard(shard, replica, scheduler, documents::isCurrent);
     warmUpIfNeeded(hosted, scheduler);
@@ -142,7 +143,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
         frontEnd.getDocuments().getMembership().get().nodes().stream()
             .filter(node -> node.kind() == Membership.StorageKind.NATIVE)
             .toList();
-    // Hundreds of probes at once would delay the rounds of the shards that this gateway leads.
+    // Spaces the probes out, because hundreds at once would delay the rounds of the shards that
+    // this gateway leads.
     for (int index = 0; index < nodes.size(); index++) {
       var node = nodes.get(index);
       scheduler.schedule(

@@ -120,7 +120,8 @@ final class ServerClient {
       logChangeOfState(NO_FAILURE);
       return reply;
     } catch (SQLException | RuntimeException e) {
-      // The server is untrusted, so a malformed result is a fault and not a bug.
+      // Also catches unchecked exceptions, which a malformed result of the untrusted server can
+      // cause.
       if (session != null) {
         session.close();
       }
@@ -132,7 +133,10 @@ final class ServerClient {
     }
   }
 
-  /** A share may arrive as hexadecimal text, at twice its size. */
+  /**
+   * Returns the limit for the reply to {@code request}. A share may arrive in hexadecimal, at twice
+   * its size.
+   */
   private long computeMaxReplyBytes(Request request) {
     return MAX_OVERHEAD_BYTES
         + switch (request) {
@@ -144,7 +148,10 @@ final class ServerClient {
         };
   }
 
-  /** The server chooses its error texts, so the rate limit keeps it from filling the log. */
+  /**
+   * Logs a change of {@code failure} at most once a second, so that the server, which chooses its
+   * error texts, cannot fill the log.
+   */
   private void logChangeOfState(String failure) {
     if (failure.equals(loggedFailure) || !claimPeriod(nextLogNanos, MIN_LOG_INTERVAL_NANOS)) {
       return;
@@ -168,7 +175,10 @@ final class ServerClient {
     return now - due >= 0 && dueNanos.compareAndSet(due, now + periodNanos);
   }
 
-  /** Runs with a listing, which leaders send periodically and no client waits for. */
+  /**
+   * Truncates an empty partition and checks the capacity. It runs with a listing, which leaders
+   * send periodically and no client waits for.
+   */
   private void maintainTables(Session session) throws SQLException {
     session.truncateEmptyPartition();
     Long capacityMib = config.readPostgresqlConnection(name).capacityMib();

@@ -12,8 +12,8 @@ final class Statements {
   static final int PARTITION_COUNT = 8;
 
   /**
-   * A plan made while a table was small would go on scanning all of it. Warnings, and nothing below
-   * them, must reach the client, because a warning fails a put.
+   * Forbids sequential scans, because a plan made while a table was small would go on scanning all
+   * of it. Sends the client warnings and nothing below them, because a warning fails a put.
    */
   static final String CONFIGURE_SESSION =
       """
@@ -22,8 +22,9 @@ final class Statements {
       """;
 
   /**
-   * Each server process counts its own inserts, so concurrent rounds never wait for one row's lock
-   * and a listing does not scan the shares. Shares are incompressible, hence EXTERNAL.
+   * Creates the tables. An extent has one count row for each server process, so concurrent rounds
+   * never wait for one row's lock and a listing does not scan the shares. Shares are stored
+   * EXTERNAL, because they are incompressible.
    */
   static final String CREATE_SCHEMA =
       """
@@ -88,7 +89,10 @@ final class Statements {
   static final String GET =
       "SELECT label, share FROM vadelma_v1_shares WHERE label = ANY (?::uuid[])";
 
-  /** Counts go first: a concurrent put then either loses its shares too, or is listed again. */
+  /**
+   * Deletes the counts before the shares, so that a concurrent put either loses its shares too, or
+   * is listed again.
+   */
   static final String DELETE =
       """
       DELETE FROM vadelma_v1_extents WHERE extent = ANY (?::uuid[]);
@@ -104,8 +108,9 @@ final class Statements {
       "SELECT coalesce(sum(share_bytes), 0) FROM vadelma_v1_extents";
 
   /**
-   * A put holds its partition's lock until its count commits, so the second check sees every share.
-   * Requests queue behind the lock, hence the timeout; a failed attempt is repeated later.
+   * Truncates one partition without extents. It checks again under the partition's lock, which a
+   * put holds until its count commits. Requests queue behind the lock, so the attempt times out and
+   * is repeated later.
    */
   static final String TRUNCATE_EMPTY_PARTITION =
       """

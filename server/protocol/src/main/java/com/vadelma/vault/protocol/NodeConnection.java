@@ -38,7 +38,8 @@ final class NodeConnection {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
-  // A machine that lost power or its link resets nothing, and TCP backs off for minutes.
+  // The time without a reply after which the connection is closed. A machine that lost power or its
+  // link sends no reset, and TCP retries for minutes.
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -48,7 +49,7 @@ final class NodeConnection {
   private final RevocationStore revocations;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
 
-  // A random origin keeps the ids of two providers' connections apart.
+  // Starts at a random value, so that two providers cannot match their requests by id.
   private long nextRequestId = RANDOM.nextLong();
   private RevocationList sentList = RevocationList.EMPTY;
   private long unsentBytes;

@@ -65,7 +65,8 @@ final class Catalog {
       if (share != null) {
         return share;
       }
-      // Compaction may have moved the share, and its old segment may already be reused.
+      // Looks the label up again before it reports corruption. Compaction may have moved the share,
+      // and its old segment may already be reused.
       ShareLocation current = findShare(label);
       if (location.equals(current)) {
         reportCorruptShare(location);

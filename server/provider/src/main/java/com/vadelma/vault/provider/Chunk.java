@@ -82,7 +82,7 @@ final class Chunk {
     try {
       segment.file.read(buffer, getSharePosition(firstIndex));
     } catch (IOException e) {
-      // A bad sector must cost only the shares on it.
+      // Reads each share alone, so that a bad sector costs only the shares on it.
       for (int index = firstIndex; index < firstIndex + count; index++) {
         shares.add(count == 1 ? null : readShares(index, 1).getFirst());
       }

@@ -45,15 +45,15 @@ final class Cleaner {
   private static final int TOLERATED_DEAD_SEGMENTS = 4;
   private static final long SURPLUS_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Zeroing surplus files has no deadline, and takes disk bandwidth from group commits. */
+  /** Limits the zeroing of surplus files, which has no deadline and slows group commits. */
   private static final long SURPLUS_BYTES_PER_SECOND = 2 << 20;
 
   private static final int SPARE_SEGMENTS = 1;
 
   /**
-   * A store varies by several percent with its load, and zeroing and unlinking a file delays the
-   * disk's syncs by tens of milliseconds. A node therefore keeps one free file for this many used
-   * ones, and recycling erases it.
+   * A node keeps one free file for this many used ones, and recycling erases it. The stored size
+   * varies by several percent with the load, and zeroing and unlinking a file delays the disk's
+   * syncs by tens of milliseconds.
    */
   private static final int USED_SEGMENTS_PER_SPARE = 8;
 
@@ -152,7 +152,10 @@ final class Cleaner {
         .min(Comparator.comparingDouble(Cleaner::computeUtilization));
   }
 
-  /** Allows for the padding that the moved chunks will get, so that compaction always gains. */
+  /**
+   * Returns the live fraction of {@code segment}, counting one block for the padding that its moved
+   * chunks will get, so that compaction always frees space.
+   */
   private static double computeUtilization(Segment segment) {
     return (double) (segment.liveBytes + LogWriter.BLOCK_BYTES) / segment.fileBytes;
   }
@@ -189,7 +192,7 @@ final class Cleaner {
             });
   }
 
-  /** When space is short, cleaning must keep up with the writes. */
+  /** Returns the pause between steps: none when space is short, so that cleaning keeps up. */
   private long getStepDelayNanos() {
     return pool.needsCompaction() ? 0 : STEP_DELAY_NANOS;
   }
@@ -219,7 +222,7 @@ final class Cleaner {
             () -> {
               var appends = new ArrayList<Append>();
               step.forEach(chunk -> readLiveShares(chunk, appends::add));
-              // Submitted from the writer thread, the appends share one commit.
+              // Submits the appends from the writer thread, so that they share one commit.
               writer.execute(
                   () -> {
                     appends.forEach(log::appendDurably);

@@ -109,7 +109,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private static void sendReply(ChannelHandlerContext context, long requestId, Reply reply) {
-    // Encoding on the event loop takes the buffer from that thread's own pool.
+    // Encodes on the event loop, so that the buffer comes from that thread's own pool.
     context
         .executor()
         .execute(() -> context.writeAndFlush(ReplyCodec.encode(context.alloc(), requestId, reply)));

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class GetHandler {
   private static final int MAX_REPLY_BYTES = WireFormat.MAX_FRAME_BYTES / 2;
 
-  /** Overrides the rate limit, since a peer that times out copies without this node's digests. */
+  /**
+   * The longest delay of a repair read, whatever the rate limit. A peer whose read times out copies
+   * without this node's digests.
+   */
   private static final long MAX_REPAIR_DELAY_NANOS = RepairJob.SOURCE_TIMEOUT_NANOS / 3;
 
   private final StorageEnvironment environment;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerCopier {
   private static final int MAX_QUEUED_JOBS = 256;
 
-  /** A job waits for each batch, so one alone would not reach its sources' rate limit. */
+  /** Two jobs run at once, because one waits for each batch and would not reach the rate limit. */
   private static final int MAX_RUNNING_JOBS = 2;
 
   private final StorageEnvironment environment;

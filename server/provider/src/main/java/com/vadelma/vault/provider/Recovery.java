@@ -38,7 +38,8 @@ final class Recovery {
     for (Scan scan : scans) {
       boolean isNewest = scan.segment().sequence == scans.getLast().segment().sequence;
       if (isNewest) {
-        // After a process crash, the last group commit may be in the page cache only.
+        // Syncs the newest segment: after a process crash, its last commit may be only in the page
+        // cache.
         scan.segment().file.sync();
       }
       for (Chunk chunk : scan.chunks()) {

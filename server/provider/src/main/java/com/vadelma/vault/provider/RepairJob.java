@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class RepairJob {
   static final long SOURCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** A gateway's request may wait for one batch, at the source's CPU or at this node's disk. */
+  /**
+   * Keeps batches small, because a gateway's request may wait for one, at the source or this disk.
+   */
   private static final int SHARES_PER_BATCH = 64;
 
   private final StorageEnvironment environment;

@@ -50,7 +50,8 @@ final class RequestLog implements Closeable {
     DurableFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
     output = new FileOutputStream(file.toFile(), true);
     this.storedShareBytes = storedShareBytes;
-    // Each line is longer than one byte, so counting from the size keeps batch unique in the file.
+    // Starts at the file's size, which exceeds every earlier batch number, since each batch wrote
+    // more than one byte.
     batch = Files.size(file);
   }
 

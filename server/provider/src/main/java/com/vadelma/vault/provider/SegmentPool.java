@@ -21,8 +21,8 @@ final class SegmentPool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
 
   /**
-   * The reserve takes what the shards write beyond their budgets, since a sweep rewrites pages
-   * before it can delete their extents.
+   * Sizes the reserve, which takes what the shards write beyond their budgets: a sweep rewrites
+   * pages before it can delete their extents.
    */
   private static final int LIVE_BYTES_PER_RESERVE_BYTE = 16;
 
@@ -169,7 +169,10 @@ final class SegmentPool implements Closeable {
     }
   }
 
-  /** A short file would have to grow again, and a damaged one may lie on bad sectors. */
+  /**
+   * Returns whether the file has its full size and no damage. A short one would have to grow again,
+   * and a damaged one may lie on bad sectors.
+   */
   boolean isRecyclable(Segment segment) {
     return !segment.isDamaged && segment.fileBytes >= settings.segmentBytes();
   }

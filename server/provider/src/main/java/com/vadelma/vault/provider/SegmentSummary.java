@@ -116,7 +116,8 @@ final class SegmentSummary {
       segment.file.read(headers, (long) footerOffset - length);
       return Chunk.computeChecksum(headers.clear()) == checksum ? headers.clear() : null;
     } catch (IOException e) {
-      // A summary that was not seen would not be invalidated, so the file must not be recycled.
+      // Marks the file as damaged, so that it is not recycled: it may have a summary that nothing
+      // would invalidate.
       segment.isDamaged = true;
       return null;
     }

@@ -36,7 +36,10 @@ public final class Benchmark {
   private static final int MAX_ROUTE_CACHE_SIZE = 1 << 26;
   private static final int STEADY_SAMPLE_SECONDS = 10;
 
-  /** A store of millions of records can grow by a third at under 2% per sample. */
+  /**
+   * The samples over which growth is judged, since a large store can grow by a third at under 2%
+   * per sample.
+   */
   private static final int STEADY_WINDOW_SAMPLES = 6;
 
   private static final int TRIAL_WARMUP_SECONDS = 3;
@@ -242,7 +245,8 @@ public final class Benchmark {
     long endNanos = System.nanoTime();
     int completedSeconds = measurement.getSeries().size();
     driver.stopAndDrain();
-    // An overloaded cluster answers long after the last send, which must not count as throughput.
+    // Includes the wait for the last answers, so that the backlog of an overloaded cluster does not
+    // raise its throughput.
     double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
     var perOperation =
         ResourceMonitor.divideUsage(

@@ -116,7 +116,7 @@ final class FreshnessChecker {
   void writeTo(DataOutput output) throws IOException {
     for (Stripe stripe : stripes) {
       synchronized (stripe) {
-        // Without the spare capacity, which would otherwise grow with each run.
+        // Omits the trailing zeros, which would otherwise grow with each run.
         int fieldCount = stripe.fields.length;
         while (fieldCount > 0 && stripe.fields[fieldCount - 1] == 0) {
           fieldCount--;

@@ -90,7 +90,10 @@ record Partition(String idPrefix, long bodySeed, FreshnessChecker checker, @Null
         .array();
   }
 
-  /** The file's run number is the higher one after a failed store of the owner record. */
+  /**
+   * Returns whether {@code ownerRecord} is this file's. Its run number is lower than the file's
+   * after a failed store of the record.
+   */
   private static boolean isOwner(Header header, byte[] ownerRecord) {
     ByteBuffer fields = ByteBuffer.wrap(ownerRecord);
     return ownerRecord.length == OWNER_RECORD_BYTES

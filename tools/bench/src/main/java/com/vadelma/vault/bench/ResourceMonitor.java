@@ -22,7 +22,10 @@ final class ResourceMonitor {
 
   private final List<JsonNode> nodes = new ArrayList<>();
 
-  /** Per-process counts would be wrong: the kernel charges a whole folio for each write into it. */
+  /**
+   * The device's I/O counters. Those of a process are too high, because the kernel charges a whole
+   * folio for each write into it.
+   */
   private String deviceStatisticsFile = "";
 
   /** The cumulative value of {@code resource} at one source, such as a process. */

@@ -71,7 +71,7 @@ final class StateFile implements Closeable {
   FreshnessChecker readChecker() throws IOException {
     file.seek(HEADER_BYTES);
     try {
-      // Closing a stream on the descriptor would close the file and release its lock.
+      // Leaves the stream open, because closing it would close the file and release its lock.
       var input =
           new DataInputStream(
               new BufferedInputStream(new GZIPInputStream(new FileInputStream(file.getFD()))));

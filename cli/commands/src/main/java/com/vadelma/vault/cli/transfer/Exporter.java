@@ -82,7 +82,8 @@ public final class Exporter {
     ExportManifest manifest =
         ExportManifest.createIncomplete(token, gzip, partitionCount)
             .openDirectory(directory, resume);
-    // A second export would replace this one's temporary files just before they get their names.
+    // Locks the manifest, because a second export would replace this one's temporary files just
+    // before they are renamed.
     Path manifestFile = directory.resolve(ExportManifest.FILE_NAME);
     try (var lockChannel = FileChannel.open(manifestFile, StandardOpenOption.WRITE)) {
       if (lockChannel.tryLock() == null) {

@@ -64,7 +64,9 @@ final class LineReader {
     return stripLine(line.toByteArray());
   }
 
-  /** Any line may start with a byte order mark, since files get concatenated. */
+  /**
+   * Removes a trailing CR, and a byte order mark, which any line of concatenated files may have.
+   */
   private static byte[] stripLine(byte[] bytes) {
     int markLength = BYTE_ORDER_MARK.length;
     int start =

@@ -33,7 +33,8 @@ final class LineWriter {
     while (line[braceIndex] != '}') {
       braceIndex--;
     }
-    // The buffer is flushed only between calls of write, so this must be one call.
+    // Writes the withheld end of the previous line and the start of this one in one call. The
+    // buffer is flushed only between calls, so the output never ends with a complete line.
     byte[] bytes = Arrays.copyOf(withheldBytes, withheldBytes.length + braceIndex);
     System.arraycopy(line, 0, bytes, withheldBytes.length, braceIndex);
     output.write(bytes);

@@ -104,7 +104,7 @@ record RecordLine(String id, byte[] body) {
         throw new BadLineException("the line holds several JSON values; end each with LF or CRLF");
       }
     } catch (JsonProcessingException e) {
-      // Jackson's message would quote patient data.
+      // Reports only the offset, because Jackson's message would quote patient data.
       String location =
           e.getLocation() == null ? "" : " near byte " + e.getLocation().getByteOffset();
       throw new BadLineException(
@@ -124,7 +124,10 @@ record RecordLine(String id, byte[] body) {
     return value;
   }
 
-  /** Stray white space or punctuation would silently file the record under another id. */
+  /**
+   * Returns the resource type if it is one word. Stray white space or punctuation would silently
+   * store the record under another id.
+   */
   private static String requireType(Map<String, String> values) throws BadLineException {
     String type = requireValue(values, TYPE_KEY);
     if (!TYPE_PATTERN.matcher(type).matches()) {

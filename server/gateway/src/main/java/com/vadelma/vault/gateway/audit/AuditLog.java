@@ -26,7 +26,10 @@ public final class AuditLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
   private static final int FLUSH_INTERVAL_MILLIS = 100;
 
-  /** The other half of the buffer is for requests that were admitted before the refusals began. */
+  /**
+   * The backlog above which requests are refused. The rest of the buffer takes the events of
+   * requests that were already admitted.
+   */
   private static final int MAX_BACKLOG_BYTES = AuditChain.MAX_EVENT_BYTES / 2;
 
   private final AuditWriter writer;
@@ -90,7 +93,7 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  /** Appends go behind the view, so the writer may read it without the lock. */
+  /** Returns the events so far. Later ones are appended after them, so the writer needs no lock. */
   private synchronized ByteBuffer viewBacklog() {
     return backlog.duplicate().flip();
   }

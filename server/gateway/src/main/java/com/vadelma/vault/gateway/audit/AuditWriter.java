@@ -45,10 +45,12 @@ final class AuditWriter {
         return;
       }
       long firstBlockNumber = AuditFiles.getFirstBlockNumber(candidate);
-      // Without an older file to continue, the numbers of archived files would be used again.
+      // This file has no authentic block. If it is damaged, or if older files were archived, the
+      // log continues at the next number, with a visible break in the chain. That keeps the damaged
+      // file, and reuses no number of an archived one. An empty file is otherwise skipped.
       if (scan.damageOffset() >= 0
           || (candidate.equals(files.getFirst()) && firstBlockNumber > 0)) {
-        // Keep the damaged file: continue under the next name, with a visible break in the chain.
+
         head = new Head(firstBlockNumber + 1, Head.EMPTY.mac());
         return;
       }
@@ -67,7 +69,8 @@ final class AuditWriter {
     }
     Block block = chain.sealBlock(head, events);
     ByteBuffer[] parts = {ByteBuffer.wrap(block.content()), ByteBuffer.wrap(block.mac())};
-    // With APPEND, a truncation by another program after the check above leaves no hole.
+    // Opens with APPEND, so that a truncation by another program after the check above leaves no
+    // hole.
     try (var channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       channel.truncate(fileBytes);

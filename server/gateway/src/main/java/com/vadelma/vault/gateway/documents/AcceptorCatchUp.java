@@ -31,7 +31,7 @@ final class AcceptorCatchUp implements AutoCloseable {
           .unstarted(this::catchUpUntilDone);
   private volatile boolean isOverridden;
 
-  /** {@code isReachable} spares the transfer of the documents while too few gateways are up. */
+  /** Transfers the documents only once enough gateways pass {@code isReachable}. */
   AcceptorCatchUp(
       List<ReplicatedDocument<?>> documents,
       Supplier<GatewayQuorum> quorumSource,
@@ -87,11 +87,15 @@ final class AcceptorCatchUp implements AutoCloseable {
     return quorum.membership().equals(quorumSource.get().membership());
   }
 
-  /** {@code answerCount} includes this gateway, whose own state proves nothing. */
+  /**
+   * Returns whether {@code answerCount} gateways suffice. The count includes this gateway, whose
+   * own state may be outdated.
+   */
   private boolean isEnough(GatewayQuorum quorum, long answerCount) {
     int gatewayCount = quorum.membership().gateways().size();
     int silentCount = gatewayCount - (int) answerCount;
-    // A vote is forgotten only if the silent gateways and this one form a majority.
+    // The answers suffice unless the silent gateways and this one form a majority, which could have
+    // made a decision that no answer contains.
     return silentCount == 0
         || !quorum.isMajority(silentCount + 1L)
         || (isOverridden && quorum.isMajority(answerCount));

@@ -138,7 +138,9 @@ public final class ClusterDocuments implements AutoCloseable {
     return new NewerValues(values);
   }
 
-  /** The call to this gateway itself makes it count towards the quorum like any other. */
+  /**
+   * Pulls from each gateway that is due, including this one, which so counts towards the quorum.
+   */
   private void pullFromPeers() {
     GatewayQuorum quorum = getQuorum();
     for (GatewayMember member : quorum.membership().gateways()) {

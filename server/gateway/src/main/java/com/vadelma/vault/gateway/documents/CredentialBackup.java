@@ -104,7 +104,8 @@ public final class CredentialBackup {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            // Two periods, so that gateways whose clocks differ do not delete each other's copy.
+            // Accepts a copy of up to two periods' age, so that gateways whose clocks differ do not
+            // delete each other's copy.
             openCopies(node, WRITE_TIMEOUT).writeCopy(copy, period.multipliedBy(2));
             return true;
           } catch (IOException e) {

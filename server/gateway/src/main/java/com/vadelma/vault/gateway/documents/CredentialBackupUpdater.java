@@ -18,7 +18,7 @@ public final class CredentialBackupUpdater implements AutoCloseable {
   /** Every bundle starts with this version, so it needs no backup. */
   private static final long INITIAL_VERSION = 1;
 
-  /** With two providers, neither can hide a revocation. */
+  /** A revocation must reach this many providers, so that no single provider can hide it. */
   private static final int MIN_PROVIDER_COUNT = 2;
 
   private static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
@@ -43,7 +43,10 @@ public final class CredentialBackupUpdater implements AutoCloseable {
             .start(this::checkCopiesUntilClosed);
   }
 
-  /** A new credential does not need the backup, and an error would lose its token. */
+  /**
+   * Backs up {@code next}, and throws if a revocation reached too few providers. An added
+   * credential never throws, because the caller would not get its token.
+   */
   private void backUpChange(Credentials previous, Credentials next) {
     if (writeCredentials(next) < MIN_PROVIDER_COUNT
         && !next.credentials().containsAll(previous.credentials())) {

@@ -80,8 +80,8 @@ final class CredentialCopies {
     if (copies.values().stream().noneMatch(isAdequate)) {
       Sealed sealed = cipher.sealDocument(encodeCanonically(expected), blockBytes);
       putBlocks(sealed);
-      // Unreadable extents are deleted only now; at other times, another gateway may be writing
-      // one.
+      // Deletes unreadable extents only after it has written a copy. At other times, such an extent
+      // may be one that another gateway is still writing.
       listing.forEach(summary -> garbage.add(summary.extent()));
       garbage.removeAll(copies.keySet());
       garbage.remove(toLabel(sealed.name()));
@@ -151,7 +151,7 @@ final class CredentialCopies {
     byte[] name =
         ByteBuffer.allocate(Label.BYTES).putLong(extent.high()).putLong(extent.low()).array();
     var sealed = new ByteArrayOutputStream();
-    // The listed count is only a bound. The copy ends at the first missing block.
+    // Reads up to the first missing block. The node's share count is only an upper bound.
     for (int start = 0;
         start < summary.shareCount() && sealed.size() == start * blockBytes;
         start += BLOCKS_PER_REQUEST) {

@@ -70,7 +70,8 @@ final class DocumentReplica<T> {
 
   synchronized Vote acceptProposal(Proposal proposal) throws IOException {
     if (!isVoting) {
-      // A vote would count as agreement if the ballot was promised before the start.
+      // Throws instead of returning the current vote, which would count as agreement if this ballot
+      // was promised before the start.
       throw new IOException("the " + format.getName() + " acceptor has not caught up");
     }
     if (proposal.ballot() >= state.promisedBallot()) {
@@ -123,7 +124,8 @@ final class DocumentReplica<T> {
   }
 
   private void saveState(long promisedBallot, @Nullable Proposal accepted) throws IOException {
-    // An outdated proposal must not keep a retired key on disk.
+    // Replaces the value of an outdated proposal with the committed one, so that no retired key
+    // stays on disk.
     Proposal kept =
         isOutdated(accepted)
             ? new Proposal(getBallot(accepted), format.encode(committed))

@@ -14,7 +14,8 @@ record KeyringFormat(Path file, KeyWrapping wrapping) implements DocumentFormat<
   }
 
   /**
-   * A rotation raises the newest generation, an activation the current, a retirement the oldest.
+   * Returns the sum of the newest, the current and the oldest generation. A rotation, an activation
+   * and a retirement each raise one of them.
    */
   @Override
   public long getVersion(Keyring value) {

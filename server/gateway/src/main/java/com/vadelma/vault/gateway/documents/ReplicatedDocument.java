@@ -130,7 +130,10 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     return votes.stream().filter(vote -> vote.promisedBallot() == ballot).toList();
   }
 
-  /** A committed value counts too, since a gateway that joined later has accepted nothing. */
+  /**
+   * Returns the newest of the committed values and the last accepted one. The committed values are
+   * needed because a gateway that joined later has accepted nothing.
+   */
   private T selectNewestValue(List<Vote> promises) {
     Stream<byte[]> latestAccepted =
         promises.stream()
@@ -150,7 +153,8 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     try {
       next = change.apply(current);
     } catch (ProblemException refusal) {
-      // The refusal may rest on an interrupted change, such as a revocation: complete that first.
+      // Commits the current value before it refuses. The refusal may depend on an interrupted
+      // change, such as a revocation, which must then take effect.
       replicateValue(quorum, ballot, current);
       throw refusal;
     }

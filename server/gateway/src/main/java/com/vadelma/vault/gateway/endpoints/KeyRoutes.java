@@ -59,7 +59,10 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
     return describeKeys();
   }
 
-  /** The saved keyring proves that the new key exists outside the gateways before it is used. */
+  /**
+   * Activates the pending generation if the saved keyring holds every key, which proves that the
+   * new key exists outside the gateways.
+   */
   private Reply activateKeys(Route.Request request) throws IOException, InterruptedException {
     Keyring saved = openSavedKeyring(request.parseBody(Activation.class).savedKeyring());
     documents
@@ -103,8 +106,8 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
   }
 
   /**
-   * Every gateway must answer. One that does not may lack the current generation, and could still
-   * write pages under an old one.
+   * Finds the oldest generation that is still needed. All are needed while a gateway does not
+   * answer, because it may lack the current one and write pages under an old one.
    */
   private KeyStatus collectKeyStatus() throws InterruptedException {
     List<Keyring> keyrings = documents.getKeyring().readCommittedValues();

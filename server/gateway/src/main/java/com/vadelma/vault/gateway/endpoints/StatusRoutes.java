@@ -81,7 +81,7 @@ public record StatusRoutes(
       LeaderClaim claim = claims.get(shard);
       leaders.add(claim == null ? null : findUrl(claim.gateway()));
     }
-    // Only a caller that could learn the shard of any id by fetching it gets the key.
+    // Gives the key only to a caller that may read all ids, and so could learn their shards anyway.
     String routingKey =
         caller.mayReadAllIds()
             ? HexFormat.of().formatHex(RecordLocator.deriveRoutingKey(documents.getKeyring().get()))

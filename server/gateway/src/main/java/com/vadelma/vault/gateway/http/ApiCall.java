@@ -19,7 +19,8 @@ abstract class ApiCall {
   ApiCall(LoopContext context, RequestHead head) {
     this.context = context;
     this.head = head;
-    // In this order, so that a lookup in outdated credentials never counts as current.
+    // Reads whether the credentials are current before the lookup, so that a lookup in outdated
+    // credentials never counts as current.
     credentialsCurrent = context.getEnvironment().credentialsCurrent().getAsBoolean();
     caller = context.getEnvironment().authenticator().findCaller(head.authorization);
   }

@@ -54,7 +54,7 @@ enum CheckedHeader {
         }
       }
       case IF_UNMODIFIED_SINCE -> {
-        // If-Match takes its place (RFC 9110, section 13.1.4).
+        // Ignored beside If-Match (RFC 9110, section 13.1.4), and refused without it.
         if (head.ifMatch == null) {
           throw createFailure("is not supported, since records have no date. Use If-Match.");
         }

@@ -192,7 +192,8 @@ final class Exchange {
   }
 
   void sendReply(Reply reply) {
-    // A client that is still uploading a large body should stop at once.
+    // Delays an overload refusal to slow the client down, but not during the upload of a large
+    // body, which should stop at once.
     boolean mayDelay =
         reply.problem() == Problem.OVERLOADED
             && ageSeconds == 0
@@ -306,7 +307,7 @@ final class Exchange {
         if (idleSeconds > UPLOAD_IDLE_SECONDS
             || ageSeconds > UPLOAD_GRACE_SECONDS + bodyLength / MIN_UPLOAD_BYTES_PER_SECOND) {
           refuseRequest(Problem.UPLOAD_STALLED);
-          // A client that has stopped sending needs no time to finish its body.
+          // Skips the discard period, because this client has stopped sending.
           idleSeconds = DISCARD_SECONDS;
         }
       }

@@ -78,7 +78,8 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
     waitingMessages.add((HttpObject) message);
     dispatchMessages();
     if (accepted.isAnonymous() && !waitingMessages.isEmpty()) {
-      // Anonymous requests are answered at once, so this client sends more but does not read.
+      // Closes a connection whose anonymous requests queue up. They are answered at once, so its
+      // client is sending without reading.
       accepted.closeImmediately();
     }
   }
@@ -185,7 +186,8 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
         RESPONSE_HEADERS.newHeaders().add(HttpHeaderNames.DATE, context.getDate());
     headerSource.accept(headers::add);
     boolean streamed = reply.bodyWriter() != null;
-    // After these answers the client may or may not send the rest of its body.
+    // Closes the connection after these answers, because the client may or may not send the rest of
+    // its body.
     boolean bodyInDoubt = awaitingContinue || reply.status() == 408 || reply.status() == 413;
     keepAlive &= !(draining || bodyInDoubt || (streamed && http10));
     if (!keepAlive) {

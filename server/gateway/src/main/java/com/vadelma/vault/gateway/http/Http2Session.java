@@ -157,7 +157,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
     }
   }
 
-  /** The highest stream id lets requests that are already on their way be served. */
+  /** Sends GOAWAY with the highest stream id, so that requests in transit are still served. */
   @Override
   public void startDraining() {
     handler.goAway(
@@ -251,7 +251,8 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
         handler.resetStream(handlerContext, streamId, error.code(), handlerContext.newPromise());
         flushTask.requestRun();
       } else {
-        // A client that does not read its socket would not see the reset either.
+        // Closes the connection, because a client that does not read its socket would not see a
+        // reset.
         handlerContext.close();
       }
     }

@@ -32,7 +32,7 @@ public final class HttpServer implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
 
-  /** Long enough for the last of a storm of reconnecting clients. */
+  /** Allows for the queue of handshakes when all clients reconnect at once. */
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 30;
 
   private final SslContext sslContext;
@@ -131,7 +131,9 @@ public final class HttpServer implements AutoCloseable {
       }
     }
 
-    /** The default logs each failure, with which anyone could fill the disk. */
+    /**
+     * Closes without logging. Netty logs each failure by default, which lets anyone fill the disk.
+     */
     @Override
     protected void handshakeFailure(ChannelHandlerContext context, Throwable cause) {
       context.close();

@@ -52,7 +52,8 @@ final class RecordCall extends ApiCall {
   void admitRequest() {
     checkAvailability();
     try {
-      // The id comes first so that a denial is audited with it, but a bad token outranks a bad id.
+      // Decodes the id first, so that a denial is audited with it. If both the id and the token are
+      // bad, the answer is 401.
       id = RecordIds.decodeId(head.target, PATH_PREFIX.length());
       tag = context.getLocator().computeTag(id);
     } catch (ProblemException invalidId) {

@@ -22,8 +22,6 @@ interface Responder {
   /** The response is sent and the request is read. */
   void finishExchange();
 
-  /**
-   * Closes the stream or the connection. {@code responseComplete} tells whether that is an error.
-   */
+  /** Closes the stream or the connection, with an error unless {@code responseComplete}. */
   void cancelExchange(boolean responseComplete);
 }

@@ -37,7 +37,7 @@ final class RouteCall extends ApiCall {
   void admitRequest() {
     Route found = findRoute();
     route = found;
-    // Metrics and status are served during an outage, since operators diagnose it with them.
+    // Skips the check for metrics and status, with which operators diagnose an outage.
     if (found.right() != null && found.right() != Right.MONITOR) {
       checkAvailability();
     }
@@ -76,7 +76,7 @@ final class RouteCall extends ApiCall {
       throw new ProblemException(Problem.UNKNOWN_PATH);
     }
     for (Route candidate : candidates) {
-      // HAProxy checks with OPTIONS unless it is told otherwise.
+      // Public routes also answer HEAD and OPTIONS, the default method of HAProxy's health check.
       boolean isProbe = !candidate.needsToken() && (head.isRead() || head.method.equals("OPTIONS"));
       if (candidate.method().equals(head.method) || isProbe) {
         return candidate;

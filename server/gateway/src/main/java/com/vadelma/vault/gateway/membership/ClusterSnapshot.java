@@ -26,7 +26,8 @@ import java.util.stream.Stream;
 /** Merges the gateways' own views into one {@link ClusterReport}. */
 final class ClusterSnapshot {
   /**
-   * The statuses are not simultaneous, and a busy shard commits hundreds of log entries a second.
+   * The log entries by which an up-to-date member may lag. The statuses are not simultaneous, and a
+   * busy shard commits hundreds a second.
    */
   private static final int MAX_COMMIT_LAG = 500;
 
@@ -103,7 +104,10 @@ final class ClusterSnapshot {
     return leadersByShard.stream().flatMap(Optional::stream);
   }
 
-  /** Only then does "no shard uses this member" also hold for the future. */
+  /**
+   * Returns whether every shard has a leader with a quorum and this membership. Only then will a
+   * member that no shard uses stay unused.
+   */
   private boolean areAllLeadersCurrent() {
     return streamLeaders()
             .filter(leader -> leader.gateway().membershipVersion() == membership.version())

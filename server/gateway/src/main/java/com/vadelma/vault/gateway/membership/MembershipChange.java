@@ -172,7 +172,10 @@ public record MembershipChange(Membership current, Membership next) {
     }
   }
 
-  /** A drain takes nodes out of use for writes at once, so the others must be able to take over. */
+  /**
+   * Refuses PostgreSQL under erasure coding, and a drain that leaves less than a replica set in
+   * service. Draining nodes take no writes from the start of the drain.
+   */
   private void checkProvider(
       Predicate<String> isInService, int provider, int dataPieces, List<String> obstacles) {
     List<StorageMember> active = next.listActiveNodes(provider);

@@ -25,7 +25,10 @@ public final class StopCheck {
                     "the cluster has no member '" + name + "'; 'vadelma status' lists them"));
   }
 
-  /** A restarted replica needs the vote threshold from a majority of its group without itself. */
+  /**
+   * Requires a majority of the gateways and of each group without {@code gateway}. Its replicas
+   * need such a majority to establish their vote thresholds after the restart.
+   */
   private static List<String> checkGateway(ClusterReport report, GatewayReport gateway) {
     var obstacles = new ArrayList<String>();
     long otherCount =

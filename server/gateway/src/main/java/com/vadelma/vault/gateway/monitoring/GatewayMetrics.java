@@ -76,7 +76,9 @@ public final class GatewayMetrics {
     return Reply.ofContent(200, writer.getContentType(), text.toByteArray());
   }
 
-  /** Only leaders report, so a sum over all gateways counts each shard once. */
+  /**
+   * Returns the shards that this gateway leads, so that a sum over all gateways counts each once.
+   */
   private List<ShardStatus> listLedShards() {
     return shards.getShards().stream()
         .map(HostedShard::getRecentStatus)

@@ -101,14 +101,18 @@ public final class HostedShard implements LogStateMachine {
   }
 
   void pollStatus() {
-    // The scheduler halts on an exception in recordStatus, which a dependent stage would swallow.
+    // Runs recordStatus as a scheduler task, where an exception halts the process. A dependent
+    // stage of the future would swallow it.
     shard
         .getStatus()
         .whenComplete(
             (current, failure) -> scheduler.execute(() -> recordStatus(current, failure)));
   }
 
-  /** Reading the status changes no state, so the shard keeps serving after a {@code failure}. */
+  /**
+   * Stores the status and schedules the next poll. The shard keeps serving after a {@code failure},
+   * because reading the status changes no state.
+   */
   private void recordStatus(@Nullable ShardStatus current, @Nullable Throwable failure) {
     if (failure != null && !isStatusFailing) {
       LOG.error("Shard {} cannot report its status", index, failure);
@@ -170,10 +174,14 @@ public final class HostedShard implements LogStateMachine {
     shard.stopLeading();
   }
 
-  /** New operations wait in the routers and running ones finish, so no outcome becomes unknown. */
+  /**
+   * Sends new operations back to the routers, and completes when the running ones have finished or
+   * timed out. So the transfer makes no outcome unknown unless one is that slow.
+   */
   @Override
   public CompletableFuture<?> prepareTransfer() {
-    // The next leader could not serve in an outage either, so routers must not wait for it.
+    // Announces the transfer, so that routers wait for the next leader, except in a provider's
+    // outage, when that leader could not serve either.
     transferredTerm = hasUnreachableProvider() ? NOT_LEADING : term;
     long transferNumber = ++transferCount;
     scheduler.schedule(TRANSFER_TIMEOUT_NANOS, () -> expireTransfer(transferNumber));

@@ -49,7 +49,8 @@ final class InboundLink extends Link {
     writeClaims(output, environment.shards().getClaims());
     for (String gateway : relayTargets) {
       OutboundLink link = router.getDirectLink(gateway);
-      // A write that is relayed to a gateway that has just frozen would end as unknown.
+      // Offers a relay only to a responsive gateway. A write that is relayed to one that has just
+      // frozen would end as unknown.
       if (link != null && link.isResponsive()) {
         OperationCodec.writeText(output, gateway);
         writeClaims(output, link.getClaims(gateway));

@@ -53,7 +53,7 @@ abstract class Link extends ByteToMessageDecoder {
 
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 
-  /** A peer that is rejected reconnects many times a second. */
+  /** Limits the warnings, because a rejected peer reconnects many times a second. */
   private static final Bucket WARNING_LIMIT =
       Bucket.builder()
           .addLimit(limit -> limit.capacity(10).refillGreedy(10, Duration.ofMinutes(1)))
@@ -70,7 +70,10 @@ abstract class Link extends ByteToMessageDecoder {
   private static final int MAX_UNSENT_BYTES = 16 << 20;
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Counting intervals, not time, keeps a pause of this process from timing out its peers. */
+  /**
+   * The heartbeat intervals of silence after which a link closes. Counting intervals, not time,
+   * keeps a pause of this process from timing out its peers.
+   */
   private static final int MAX_SILENT_INTERVALS = 11;
 
   private static final int MAX_LATE_INTERVALS = 3;
@@ -312,13 +315,15 @@ abstract class Link extends ByteToMessageDecoder {
     pendingSilentIntervals = pending ? pendingSilentIntervals + 1 : 0;
     if (++silentIntervals >= MAX_SILENT_INTERVALS + idleHeartbeatIntervals
         || pendingSilentIntervals > MAX_SILENT_INTERVALS) {
-      // Closing below the TLS handler does not wait for the peer to read a close_notify.
+      // Closes the socket directly, because the TLS handler would wait for the peer to read a
+      // close_notify.
       channel.pipeline().firstContext().close();
     } else {
       if (intervalCount++ % idleHeartbeatIntervals == 0 || pending) {
         sendHeartbeat();
       }
-      // Aligned deadlines let all links of an event loop share one wake-up.
+      // Schedules the next check at a multiple of the interval, so that all links of an event loop
+      // share one wake-up.
       loop.schedule(
           HEARTBEAT_INTERVAL_NANOS - Math.floorMod(loop.nanoTime(), HEARTBEAT_INTERVAL_NANOS),
           this::checkLiveness);

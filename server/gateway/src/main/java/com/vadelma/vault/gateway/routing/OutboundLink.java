@@ -121,7 +121,8 @@ final class OutboundLink extends Link {
   @Override
   void handleMessage(FrameType type, int number, ByteBuf header, byte @Nullable [] body) {
     if (type == FrameType.OPERATION) {
-      // Only the outcome of a fetch has a body, so dropping one never hides a write.
+      // Reports a body that had no memory as a refusal. That never hides a write, because only the
+      // outcome of a fetch has a body.
       Outcome outcome = body == null ? Router.OVERLOADED : OperationCodec.readOutcome(header, body);
       requireRequest(operations.remove(number), number).accept(outcome);
     } else if (header.readBoolean() && body != null) {
@@ -139,7 +140,7 @@ final class OutboundLink extends Link {
     return request;
   }
 
-  /** The client's request already holds a reservation for its body. */
+  /** Returns false, because the client's request already holds a reservation for its body. */
   @Override
   boolean isQueueCharged() {
     return false;

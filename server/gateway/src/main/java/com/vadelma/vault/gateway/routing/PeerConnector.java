@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class PeerConnector {
   private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The others refuse, and log, each connection of a gateway that has not been added yet. */
+  /**
+   * The slower reconnect interval of a gateway that is not a member yet, because the others refuse
+   * and log each of its connections.
+   */
   private static final long JOIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;

@@ -9,14 +9,14 @@ final class RetryDeadline {
   private static final long ROUTING_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1750);
 
   /**
-   * A shard gives up on an operation after 1.5 s. When it is the shard that reports an unknown
-   * outcome or a lost quorum later than this, a second such wait would exceed 2 s.
+   * The age until which an operation is retried after a shard reports an unknown outcome or a lost
+   * quorum. A shard gives up after 1.5 s, so a later retry would exceed 2 s in all.
    */
   private static final long SHARD_RETRY_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /**
-   * No attempt starts later, however many transfers follow each other. A shard may hold the last
-   * one for 1.5 s before its proposal and 1.5 s after, and clients time out at 10 s.
+   * The age after which no attempt starts, however many transfers follow each other. A shard may
+   * hold the last one for 1.5 s before its proposal and 1.5 s after, and clients time out at 10 s.
    */
   private static final long TOTAL_DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(6500);
 
@@ -42,7 +42,8 @@ final class RetryDeadline {
     if (++failureCount == 1
         && nowNanos - startNanos > ROUTING_DEADLINE_NANOS
         && failure.equals(Router.NOT_LEADER)) {
-      // Only a large record runs this long. Its progress must not count as time spent routing.
+      // Restarts the deadlines if the first attempt outlasted them. Only a large record takes this
+      // long, and its transfer must not count as time spent routing.
       startNanos = nowNanos;
       routingStartNanos = nowNanos;
     }
@@ -57,7 +58,10 @@ final class RetryDeadline {
     return nowNanos - routingStartNanos < getDeadlineNanos(failure);
   }
 
-  /** A leader that starts slowly reports the log or the providers as the cause. */
+  /**
+   * Returns whether a transfer explains {@code failure}. A new leader that is still starting
+   * reports a lack of quorum or of providers.
+   */
   private static boolean mayBeCausedByTransfer(Outcome failure) {
     return failure instanceof Outcome.Refused(RefusalCause cause)
         && (cause == RefusalCause.NOT_LEADER
@@ -66,8 +70,9 @@ final class RetryDeadline {
   }
 
   /**
-   * An attempt can spend its timeout while the new leader starts. The refusal then arrives after
-   * the transfer has ended, and names overload as its cause.
+   * Returns whether an attempt that began during a transfer was refused late. Such an attempt can
+   * time out while the new leader starts; its refusal arrives after the transfer and names
+   * overload.
    */
   private boolean hasTimedOutAtNewLeader(Outcome failure, long nowNanos) {
     return attemptBeganInTransfer
