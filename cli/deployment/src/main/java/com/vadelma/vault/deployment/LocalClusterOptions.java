@@ -87,7 +87,7 @@ public final class LocalClusterOptions {
   }
 
   public LocalClusterOptions overrideSettings(SettingsOverrides overrides) {
-    settings = settings.withOverrides(overrides);
+    settings = settings.merge(overrides);
     return this;
   }
 

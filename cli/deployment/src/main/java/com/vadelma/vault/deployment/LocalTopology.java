@@ -98,7 +98,7 @@ public final class LocalTopology {
   }
 
   private static Topology applyOptions(Topology topology, LocalClusterOptions options) {
-    SettingsOverrides settings = topology.resolveSettings().withOverrides(options.settings);
+    SettingsOverrides settings = topology.resolveSettings().merge(options.settings);
     return new Topology(
         options.shardCount != null ? options.shardCount : topology.shards(),
         options.replicaCount != null ? options.replicaCount : topology.replicas(),

@@ -42,7 +42,7 @@ public record SettingsOverrides(@JsonValue Map<String, BigDecimal> values) {
   }
 
   /** Returns these overrides with {@code newer} on top. */
-  public SettingsOverrides withOverrides(SettingsOverrides newer) {
+  public SettingsOverrides merge(SettingsOverrides newer) {
     var merged = new TreeMap<>(values);
     merged.putAll(newer.values);
     return new SettingsOverrides(merged);
@@ -52,7 +52,7 @@ public record SettingsOverrides(@JsonValue Map<String, BigDecimal> values) {
   public ShardSettings toSettings() {
     try {
       return Json.MAPPER.convertValue(
-          of(ShardSettings.DEFAULT).withOverrides(this).values, ShardSettings.class);
+          of(ShardSettings.DEFAULT).merge(this).values, ShardSettings.class);
     } catch (IllegalArgumentException e) {
       throw e.getCause() instanceof ValueInstantiationException wrapper
               && wrapper.getCause() instanceof IllegalArgumentException refusal

@@ -19,7 +19,7 @@ class ConnectionQuotaTest {
 
     assertThat(new ConnectionQuota(budget).tryReserve(60_000)).isEqualTo(60_000);
     budget.releaseBytes(60_000);
-    IntStream.of(charges).forEach(stalled::release);
+    IntStream.of(charges).forEach(stalled::releaseBytes);
     assertThat(budget.getReservedBytes()).isZero();
     assertThat(stalled.tryReserve(1)).isEqualTo(1);
   }

@@ -105,7 +105,10 @@ final class FaultyCluster implements AutoCloseable {
     return new LocalClusterOptions().setShardSettings(SETTINGS);
   }
 
-  /** The smallest cache holds all records, so the other gateways have none and must read pages. */
+  /**
+   * Gives one gateway a cache. Even the smallest holds all records, so the others get none and must
+   * read pages.
+   */
   private void enableCache(String name) throws IOException {
     Path file = cluster.getNode(name).bundleDirectory().resolve(GatewayConfig.FILE_NAME);
     var config = (ObjectNode) Json.MAPPER.readTree(file.toFile());
@@ -304,7 +307,10 @@ final class FaultyCluster implements AutoCloseable {
     }
   }
 
-  /** A gateway halts after EFBIG on its log, but after a pause or a short fault it does so late. */
+  /**
+   * Kills the gateways with full disks at a known time. Each would halt after EFBIG on its log, but
+   * late after a pause or a short fault.
+   */
   void killGatewaysWithFullDisks() throws IOException {
     cluster.killNodes(getGatewayNames().stream().filter(fullDiskNames::contains).toList());
   }

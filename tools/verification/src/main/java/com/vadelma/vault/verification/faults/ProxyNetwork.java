@@ -30,7 +30,7 @@ final class ProxyNetwork implements AutoCloseable {
   private final SocketOwners owners;
   private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
 
-  /** Interrupting a virtual thread closes the socket on which it blocks. */
+  /** Virtual threads, because interrupting one closes the socket on which it blocks. */
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   private record Direction(String sender, String receiver) {

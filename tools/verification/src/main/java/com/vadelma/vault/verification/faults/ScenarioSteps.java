@@ -47,7 +47,9 @@ final class ScenarioSteps {
     run.checkService();
   }
 
-  /** The leader wakes, with requests in its sockets, after its successor has written. */
+  /**
+   * Pauses a leader, which resumes with requests in its sockets after its successor has written.
+   */
   void pauseLeader() throws IOException, InterruptedException {
     cluster.pauseNodes(drawGateway());
     run.checkService();
@@ -55,7 +57,10 @@ final class ScenarioSteps {
     Thread.sleep(FAULT_DURATION.dividedBy(2));
   }
 
-  /** The leader keeps its clients and providers, so only the log can stop stale answers. */
+  /**
+   * Cuts a leader off from the other gateways but not from clients and providers, so that only the
+   * log can prevent stale answers.
+   */
   void isolateLeader() throws InterruptedException {
     List<String> gateway = drawGateway();
     cluster.blockBothWays(gateway, listOthers(cluster.getGatewayNames(), gateway));
@@ -150,7 +155,7 @@ final class ScenarioSteps {
     cluster.damageDisks(names, damage, random);
   }
 
-  /** No original disk is left, so the records survive only if each repair was complete. */
+  /** Wipes every disk in turn, so that the records survive only if each repair was complete. */
   void wipeEveryDiskInTurn() throws IOException {
     for (int index = 0; index < cluster.getGatewayNames().size(); index++) {
       List<String> names = new ArrayList<>(List.of(cluster.getGatewayNames().get(index)));
@@ -256,7 +261,7 @@ final class ScenarioSteps {
     return names;
   }
 
-  /** Every gateway is the preferred leader of one shard. */
+  /** Returns a random gateway. Each is the preferred leader of one shard. */
   private List<String> drawGateway() {
     return List.of(drawElement(cluster.getGatewayNames()));
   }

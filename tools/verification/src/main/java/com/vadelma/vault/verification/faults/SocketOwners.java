@@ -40,7 +40,8 @@ final class SocketOwners {
   synchronized Optional<String> findOwner(int clientPort, int serverPort, long acceptNanos) {
     if (scanStartNanos - acceptNanos <= 0) {
       scanStartNanos = System.nanoTime();
-      // File reads occupy a virtual thread's carrier, and would stop the other proxies.
+      // Reads /proc on a platform thread. File reads occupy a virtual thread's carrier, and would
+      // stop the other proxies.
       owners =
           CompletableFuture.supplyAsync(
                   this::scanOwners, task -> Thread.ofPlatform().daemon().start(task))
