@@ -146,6 +146,13 @@ final class FakeCluster implements AutoCloseable {
     }
   }
 
+  /** Waits until all gateways vote on changes. A ready one may still need every peer for that. */
+  void waitUntilVoting() throws IOException {
+    for (FrontEnd frontEnd : frontEnds) {
+      waitUntil(frontEnd.getDocuments()::isVoting);
+    }
+  }
+
   int getReservedBytes(int gateway) {
     return budgets[gateway].getReservedBytes();
   }

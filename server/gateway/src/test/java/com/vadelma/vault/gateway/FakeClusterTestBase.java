@@ -27,6 +27,7 @@ abstract class FakeClusterTestBase {
   @BeforeAll
   void startCluster(@TempDir Path directory) throws IOException, GeneralSecurityException {
     cluster = new FakeCluster(directory);
+    cluster.waitUntilVoting();
   }
 
   @AfterEach
@@ -38,6 +39,7 @@ abstract class FakeClusterTestBase {
     }
     cluster.electLeader(0);
     cluster.waitUntilReady();
+    cluster.waitUntilVoting();
     cluster.checkNothingIsHeld();
   }
 

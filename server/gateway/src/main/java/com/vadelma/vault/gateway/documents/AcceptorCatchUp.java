@@ -30,6 +30,7 @@ final class AcceptorCatchUp implements AutoCloseable {
           .uncaughtExceptionHandler((_, cause) -> EventLoopScheduler.haltProcess(cause))
           .unstarted(this::catchUpUntilDone);
   private volatile boolean isOverridden;
+  private volatile boolean isDone;
 
   /** Transfers the documents only once enough gateways pass {@code isReachable}. */
   AcceptorCatchUp(
@@ -43,6 +44,10 @@ final class AcceptorCatchUp implements AutoCloseable {
 
   void start() {
     thread.start();
+  }
+
+  boolean isDone() {
+    return isDone;
   }
 
   /** Makes a majority that includes this gateway enough to catch up. */
@@ -62,6 +67,7 @@ final class AcceptorCatchUp implements AutoCloseable {
           Thread.sleep(POLL_INTERVAL);
         } else if (adoptStates(quorum)) {
           documents.forEach(ReplicatedDocument::startVoting);
+          isDone = true;
           return;
         } else {
           Thread.sleep(RETRY_INTERVAL);

@@ -101,6 +101,11 @@ public final class ClusterDocuments implements AutoCloseable {
     catchUp.overrideQuorum();
   }
 
+  /** Returns whether this gateway has caught up since its start, and so votes on changes. */
+  public boolean isVoting() {
+    return catchUp.isDone();
+  }
+
   /** Change at most one gateway at a time, so that consecutive majorities overlap. */
   public ReplicatedDocument<Membership> getMembership() {
     return membership;
