@@ -48,7 +48,7 @@ It follows the design, with four additions.
 - The override was first a file that the next start consumed. A forgotten file would disable the floor months later, so
   the command now needs a running gateway and withdraws the request otherwise.
 
-`VoteFloorTest` runs one fault sequence three ways: with the floor nothing is lost, and without it, or with the
+`VoteThresholdTest` runs one fault sequence three ways: with the floor nothing is lost, and without it, or with the
 override, exactly the one entry is.
 
 ## Safety fixes that Ratis has not released
