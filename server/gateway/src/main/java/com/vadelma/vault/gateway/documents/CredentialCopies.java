@@ -14,7 +14,6 @@ import com.vadelma.vault.protocol.Response.ExtentSummary;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -84,7 +83,7 @@ final class CredentialCopies {
       // may be one that another gateway is still writing.
       listing.forEach(summary -> garbage.add(summary.extent()));
       garbage.removeAll(copies.keySet());
-      garbage.remove(toLabel(sealed.name()));
+      garbage.remove(Label.fromBytes(sealed.name()));
     }
     copies.forEach(
         (extent, copy) -> {
@@ -115,7 +114,8 @@ final class CredentialCopies {
       byte[] blocks =
           Arrays.copyOfRange(
               sealed.bytes(), start * blockBytes, (start + labels.size()) * blockBytes);
-      var put = new Request.Put(cipher.computeOwner(), toLabel(sealed.name()), labels, blocks);
+      var put =
+          new Request.Put(cipher.computeOwner(), Label.fromBytes(sealed.name()), labels, blocks);
       sendRequest(put, Response.Done.class);
     }
   }
@@ -148,8 +148,7 @@ final class CredentialCopies {
 
   private @Nullable Copy readCopy(ExtentSummary summary) throws IOException {
     Label extent = summary.extent();
-    byte[] name =
-        ByteBuffer.allocate(Label.BYTES).putLong(extent.high()).putLong(extent.low()).array();
+    byte[] name = extent.toBytes();
     var sealed = new ByteArrayOutputStream();
     // Reads up to the first missing block. The node's share count is only an upper bound.
     for (int start = 0;
@@ -167,7 +166,7 @@ final class CredentialCopies {
   /** Returns the labels of the request that starts with the block at {@code startIndex}. */
   private List<Label> computeLabels(byte[] name, int startIndex, int blockCount) {
     return IntStream.range(startIndex, Math.min(blockCount, startIndex + BLOCKS_PER_REQUEST))
-        .mapToObj(index -> toLabel(cipher.computeBlockLabel(name, index)))
+        .mapToObj(index -> Label.fromBytes(cipher.computeBlockLabel(name, index)))
         .toList();
   }
 
@@ -179,10 +178,5 @@ final class CredentialCopies {
           "node " + node.name() + " answered " + response.getClass().getSimpleName());
     }
     return responseType.cast(response);
-  }
-
-  private static Label toLabel(byte[] bytes) {
-    var buffer = ByteBuffer.wrap(bytes);
-    return new Label(buffer.getLong(), buffer.getLong());
   }
 }
