@@ -55,9 +55,28 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- From 32 cores on, the fault suite and the leakage suite run at once. -->
+          <!-- From 32 cores on, two test classes run at once. -->
           <forkCount>0.0625C</forkCount>
         </configuration>
+        <!-- Runs the fault scenarios after the other tests. The leakage runs use all cores, and
+             some scenarios limit the time until service resumes. -->
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>faults</excludedGroups>
+            </configuration>
+          </execution>
+          <execution>
+            <id>fault-scenarios</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>faults</groups>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -65,6 +65,18 @@ final class LeakageSuite implements AutoCloseable {
         "Exact checks with sequential ids and all-zero records", waitForRun(markerChecks));
     report.printRunChecks(results);
     report.printChecks("Controls of the exact checks", List.of(checkReadOnceControl(results)));
+    printScores(rows, results, report);
+  }
+
+  /** Runs only the experiments of {@code rows}, and checks their limits. */
+  void checkRows(List<Row> rows, Report report) throws InterruptedException {
+    Map<Experiment, RunResult> results = runExperiments(rows, report);
+    report.printRunChecks(results);
+    printScores(rows, results, report);
+  }
+
+  private static void printScores(
+      List<Row> rows, Map<Experiment, RunResult> results, Report report) {
     report.printRows(
         "Linking tests: success must be at most the limit",
         rows.stream().filter(row -> !row.isControl()).toList(),

@@ -3,33 +3,53 @@ package com.vadelma.vault.verification.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
-/** The short form of the fault suite, on real processes. A failure's files stay in target/. */
+/**
+ * Runs about half of the fault suite, on real processes; {@link RemainingScenariosTest} runs the
+ * rest in another JVM. A failure's files stay in target/.
+ */
+@Tag("faults")
 class FaultSuiteTest {
+  static final List<Scenario> BASIC_SCENARIOS =
+      List.of(
+          Scenario.PAUSED_LEADER,
+          Scenario.ISOLATED_LEADER,
+          Scenario.PROVIDER_OUTAGE,
+          Scenario.TORN_TAILS,
+          Scenario.WIPED_DISKS,
+          Scenario.OLD_DISK_ELECTION,
+          Scenario.FULL_PROVIDER_DISKS,
+          Scenario.CLUSTER_RESTART);
+  static final List<Scenario> PARTITION_SCENARIOS =
+      List.of(
+          Scenario.GATEWAY_PROVIDER_CUT,
+          Scenario.BROKEN_GATEWAY_LINK,
+          Scenario.HALF_OF_GATEWAYS_DOWN);
+
   @Test
   void promisesHoldUnderFaults() {
-    int exitCode =
-        new CommandLine(new FaultsCommand())
-            .execute(
-                "--seed=1",
-                "--records=400",
-                "--output-directory=" + Path.of("target", "faults").toAbsolutePath(),
-                "--scenario=paused-leader,isolated-leader,provider-outage,torn-tails,wiped-disks,"
-                    + "old-disk-election,full-provider-disks,cluster-restart");
-    assertThat(exitCode).isZero();
+    assertScenariosPass(BASIC_SCENARIOS);
   }
 
   @Test
   void serviceContinuesThroughPartialPartitions() {
+    assertScenariosPass(PARTITION_SCENARIOS);
+  }
+
+  static void assertScenariosPass(List<Scenario> scenarios) {
+    String names = scenarios.stream().map(Scenario::toString).collect(Collectors.joining(","));
     int exitCode =
         new CommandLine(new FaultsCommand())
             .execute(
                 "--seed=1",
                 "--records=400",
                 "--output-directory=" + Path.of("target", "faults").toAbsolutePath(),
-                "--scenario=gateway-provider-cut,broken-gateway-link,half-of-gateways-down");
-    assertThat(exitCode).isZero();
+                "--scenario=" + names);
+    assertThat(exitCode).as("the exit code of verify faults --scenario=%s", names).isZero();
   }
 }
