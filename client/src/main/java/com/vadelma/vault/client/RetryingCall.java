@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetryingCall {
   private static final Set<Integer> NO_EFFECT_STATUSES =
-      Set.of(400, 401, 403, 404, 405, 408, 409, 413, 422, 429, 501, 503);
+      Set.of(400, 401, 403, 404, 405, 408, 409, 413, 415, 422, 429, 501, 503);
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 

@@ -65,6 +65,7 @@ class VaultClientTest {
   @ParameterizedTest
   @CsvSource({
     "403, RefusedException",
+    "415, RefusedException",
     "429, RefusedException",
     "503, RefusedException",
     "412, PreconditionFailedException",

@@ -55,7 +55,8 @@ final class AuditCommand {
       AuditReader.Report report = readLog(log, knownHead, _ -> {});
       intact &= report.errors().isEmpty();
       System.out.printf(
-          "%s: %s, %d events, head %s%n",
+          // Scripts match the released word "entries".
+          "%s: %s, %d entries, head %s%n",
           log.gateway(),
           report.errors().isEmpty() ? "intact" : "BROKEN",
           report.eventCount(),

@@ -1,5 +1,6 @@
 package com.vadelma.vault.consensus;
 
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DescriptorBudget;
 import com.vadelma.vault.common.EvictionQueue;
 import com.vadelma.vault.common.Membership.GatewayMember;
@@ -73,7 +74,7 @@ final class PeerNetwork implements AutoCloseable {
     try {
       listener.bind(address, MAX_CONNECTION_COUNT);
     } catch (IOException e) {
-      throw new IOException(
+      throw new ConfigException(
           "cannot bind the Raft port " + address + "; free it or change raft_port", e);
     }
     SSLSocketFactory factory = config.tls().createSocketFactory(this::isMember);

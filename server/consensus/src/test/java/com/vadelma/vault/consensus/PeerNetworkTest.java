@@ -2,7 +2,9 @@ package com.vadelma.vault.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.consensus.PeerConnection.FrameType;
 import java.io.IOException;
@@ -25,6 +27,19 @@ class PeerNetworkTest {
         assertThatIOException()
             .isThrownBy(() -> sendRequest(stranger, FrameType.FETCH_CHECKPOINT))
             .isNotInstanceOf(PeerConnection.RefusedException.class);
+      }
+    }
+  }
+
+  /** An IOException would end the gateway with the exit code of a disk error. */
+  @Test
+  void busyRaftPortIsAConfigurationMistake() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      try (var duplicate = createNetwork(cluster, "g1")) {
+        assertThatThrownBy(() -> duplicate.startListening((_, _) -> new byte[0]))
+            .isInstanceOf(ConfigException.class)
+            .hasMessageContaining("raft_port");
       }
     }
   }

@@ -106,6 +106,7 @@ final class PeerConnector {
           }
         });
     channels.values().removeIf(channel -> !channel.isOpen());
+    links.keySet().retainAll(channels.keySet());
     for (GatewayMember member : membership.gateways()) {
       if (!member.name().equals(environment.shards().getGatewayName())) {
         channels.computeIfAbsent(member.name(), _ -> openChannel(member));
