@@ -31,9 +31,8 @@ classes of field arithmetic). Not checked: the JDK, the annotation jars, Maven p
 
 ## Known and without a fixed release
 
-- **The JDBC driver trusts a message's length.** Its change log says that a server can make it allocate
-  up to 2 GB with a 5-byte header. A PostgreSQL provider is untrusted, and an allocation beyond the heap ends
-  the gateway. `maxResultBuffer` covers only rows. Not reproduced. Upgrade when 42.7.16 appears.
+- **The JDBC driver trusts the lengths that a server declares**, up to 2 GB. A [filter](lying-nodes.md#postgresql-messages)
+  checks each message before the driver reads it. It mirrors how version 42.7.15 parses, so compare them at an upgrade.
 - **Jackson's table of property names** can be made slow or large (CVE-2026-160080, 160388 and 161181, for
   2.23.2). A gateway parses a client's JSON only on routes that need the admin right. Upgrade before a
   route for ordinary tokens takes JSON.

@@ -42,8 +42,26 @@ first batch had reached one provider only. An extent now counts as under an unkn
 ## Not fixed
 
 - A node that keeps denying its backup copies causes checkpoints for a third of the time, if its provider has no spare node.
-- A PostgreSQL reply is limited in bytes at the socket, but the driver allocates for a message's declared length, and keeps
-  unrequested notifications. Closing that needs a filter for the wire protocol.
+
+## PostgreSQL messages
+
+A limit on the bytes of a reply did not limit the driver's memory. `LyingServerTest` measured what the thread allocated,
+with and without TLS:
+
+| The server sends | Before the filter |
+| --- | --- |
+| A row of 11 bytes whose column declares 200 MiB | 210 MB |
+| That row inside a `CloseComplete`, whose length the driver ignores | 210 MB |
+| 50,000 errors of 9 bytes, each of which becomes an exception | 229 MB |
+| Notifications, or new parameter names | Accepted, and kept until the connection closes |
+| An error that declares 200 MiB | Under 32 MiB. The first guess was wrong: that buffer grows only as bytes arrive. |
+
+| Option | Verdict |
+| --- | --- |
+| Check only each message's length | Misses the first two rows. |
+| `maxResultBuffer` | By its source, the driver goes on after exceeding it and reads the row's contents as messages. Removed. |
+| Wrap the operator's socket factories | Not built. It needs a second forwarding class, for plain sockets. |
+| **Check each message's fields, and refuse URL parameters that bypass the check** | Chosen. It costs one more copy of each reply, which was not measured. |
 
 ## Log entries
 

@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.Driver;
 
 /**
  * Connects to the hosts of one member's URL in turn, starting with the last one that accepted a
@@ -27,10 +29,21 @@ final class Connector {
           "sslmode", "verify-full",
           "connectTimeout", "2",
           "socketTimeout", "3",
-          "maxResultBuffer", "64M",
-          "socketFactory", BoundedSocketFactory.class.getName(),
           "prepareThreshold", "1",
           "logServerErrorDetail", "false");
+
+  /**
+   * The URL must not override these. Other factories and GSSAPI encryption bypass {@link
+   * MessageFilter}, a login timeout connects on a thread that has no byte limit, and after
+   * exceeding {@code maxResultBuffer} the driver reads a row's contents as messages.
+   */
+  private static final Map<String, String> FIXED_PROPERTIES =
+      Map.of(
+          "socketFactory", BoundedSocketFactory.class.getName(),
+          "sslfactory", BoundedSslSocketFactory.class.getName(),
+          "gssEncMode", "disable",
+          "loginTimeout", "0",
+          "maxResultBuffer", "");
 
   private static final String URL_PREFIX = "jdbc:postgresql://";
   private static final Pattern HOSTS_AND_SUFFIX = Pattern.compile(URL_PREFIX + "([^/?]+)(.*)");
@@ -40,6 +53,8 @@ final class Connector {
   Connection openConnection(PostgresqlConnection settings) throws SQLException {
     var properties = new Properties();
     properties.putAll(DEFAULT_PROPERTIES);
+    properties.putAll(FIXED_PROPERTIES);
+    checkFixedProperties(settings.url(), properties);
     properties.setProperty("user", settings.user());
     properties.setProperty("password", settings.password());
     List<String> urls = splitUrl(settings.url());
@@ -52,10 +67,33 @@ final class Connector {
         lastHostIndex = hostIndex;
         return connection;
       } catch (SQLException e) {
-        failures.add("host %d of %d: %s".formatted(hostIndex + 1, urls.size(), e.getMessage()));
+        String cause = e.getCause() == null ? "" : " (" + e.getCause().getMessage() + ")";
+        failures.add(
+            "host %d of %d: %s%s".formatted(hostIndex + 1, urls.size(), e.getMessage(), cause));
       }
     }
     throw new SQLException(String.join("; ", failures));
+  }
+
+  private static void checkFixedProperties(String url, Properties defaults) throws SQLException {
+    Properties effective = Objects.requireNonNullElse(Driver.parseURL(url, defaults), defaults);
+    for (Map.Entry<String, String> fixed : FIXED_PROPERTIES.entrySet()) {
+      String value = effective.getProperty(fixed.getKey());
+      if (!fixed.getValue().equals(value) && !isBoundedFactory(value)) {
+        throw new SQLException(
+            "remove %s from the URL, because it disables the limits on the server's replies"
+                .formatted(fixed.getKey()));
+      }
+    }
+  }
+
+  /** Such a factory can only return bounded sockets. */
+  private static boolean isBoundedFactory(String className) {
+    try {
+      return BoundedSocketFactory.class.isAssignableFrom(Class.forName(className));
+    } catch (ClassNotFoundException _) {
+      return false;
+    }
   }
 
   /** Returns one URL for each host of {@code url}. */

@@ -6,6 +6,7 @@ import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.Polling;
@@ -16,6 +17,7 @@ import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,6 +92,32 @@ class PostgresqlProviderTest {
     StorageContract.checkMember(storage, SINGLE);
   }
 
+  /** Channel binding needs the TLS session, which the driver gets through the message filter. */
+  @Test
+  void serverMeetsTheStorageContractWithTlsAndScram() throws IOException, SQLException {
+    Path tls = cluster.nodes.getNode("p0-n0").bundleDirectory().resolve("tls");
+    Path data = single.getDataDirectory();
+    Files.copy(tls.resolve(NodeTls.CERTIFICATE_FILE), data.resolve("server.crt"));
+    Path key = Files.copy(tls.resolve(NodeTls.KEY_FILE), data.resolve("server.key"));
+    Files.setOwner(key, Files.getOwner(data));
+    Files.setOwner(data.resolve("server.crt"), Files.getOwner(data));
+    Path rules = data.resolve("pg_hba.conf");
+    Files.writeString(rules, "hostssl all scram all scram-sha-256\n" + Files.readString(rules));
+    single.executeSql("CREATE ROLE scram SUPERUSER LOGIN PASSWORD 'secret'");
+    single.setSetting("ssl", "on");
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d/postgres?sslmode=verify-ca&sslrootcert=%s&channelBinding=require"
+            .formatted(single.getPort(), tls.resolve(NodeTls.PROVIDER_AUTHORITY_FILE));
+    writeConnection(new PostgresqlConnection(url, "scram", "secret", null, true));
+    try (var client = new StorageClient(cluster.nodes, "g0")) {
+      Polling.waitUntil(
+          TIMEOUT, () -> client.call(SINGLE, new Request.Probe()) instanceof Response.Done);
+      StorageContract.checkMember(client, SINGLE);
+    } finally {
+      setConnection(null, true);
+    }
+  }
+
   @Test
   void floodOfNoticesAndLongErrorTextAreCutOff() throws IOException, SQLException {
     assertThat(sendPutThatRuns("FOR i IN 1 .. 100000 LOOP RAISE INFO 'notice'; END LOOP"))
@@ -100,6 +128,22 @@ class PostgresqlProviderTest {
         .isInstanceOfSatisfying(
             Response.Unreachable.class,
             failure -> assertThat(failure.reason()).contains("line?line").hasSize(1000));
+  }
+
+  @Test
+  void serverThatDeclaresAHugeColumnEndsNoGateway() throws IOException {
+    Map<String, byte[]> records = storeRecords("huge");
+    single.killProcesses();
+    try (var _ = new HugeColumnServer(single.getPort())) {
+      assertThat(Polling.waitUntil(TIMEOUT, () -> readGatewayLogs().contains("'D' is malformed")))
+          .isTrue();
+      assertThat(getStatus("huge/0")).isEqualTo(503);
+    } finally {
+      single.startProcess();
+      single.waitUntilReady();
+    }
+    assertThat(cluster.nodes.getGatewayNames()).allMatch(cluster.nodes::isRunning);
+    cluster.assertRecords(records);
   }
 
   /** Sends a put of a new owner, for which a trigger runs {@code statement}. */
@@ -330,13 +374,19 @@ class PostgresqlProviderTest {
 
   private static void setConnection(@Nullable Long capacityMib, @Nullable Boolean replicatedStorage)
       throws IOException {
+    writeConnection(
+        new PostgresqlConnection(
+            PostgresqlServer.formatUrl(single.getPort()),
+            PostgresqlServer.USER,
+            "unused",
+            capacityMib,
+            replicatedStorage));
+  }
+
+  private static void writeConnection(PostgresqlConnection connection) throws IOException {
     for (String name : cluster.nodes.getGatewayNames()) {
       var config = GatewayConfig.load(cluster.nodes.getNode(name).bundleDirectory());
-      PostgresqlConnection current = config.readPostgresqlConnection(SINGLE);
-      Json.writeFileDurably(
-          config.postgresqlDirectory().resolve(SINGLE + ".json"),
-          new PostgresqlConnection(
-              current.url(), current.user(), current.password(), capacityMib, replicatedStorage));
+      Json.writeFileDurably(config.postgresqlDirectory().resolve(SINGLE + ".json"), connection);
     }
   }
 

@@ -1,22 +1,20 @@
 package com.vadelma.vault.acceptance;
 
+import com.vadelma.vault.postgresql.BoundedSocketFactory;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
-import javax.net.SocketFactory;
 
 /**
  * Creates unconnected sockets for the JDBC driver that time out as if the host were 4 ms away. On
  * loopback, a connect succeeds within any timeout.
  */
-public final class RemoteSocketFactory extends SocketFactory {
+public final class RemoteSocketFactory extends BoundedSocketFactory {
   private static final int ROUND_TRIP_MILLIS = 4;
 
   @Override
-  public Socket createSocket() {
-    return new Socket() {
+  public BoundedSocket createSocket() {
+    return new BoundedSocket() {
       @Override
       public void connect(SocketAddress address, int timeoutMillis) throws IOException {
         if (timeoutMillis > 0 && timeoutMillis < ROUND_TRIP_MILLIS) {
@@ -25,25 +23,5 @@ public final class RemoteSocketFactory extends SocketFactory {
         super.connect(address, timeoutMillis);
       }
     };
-  }
-
-  @Override
-  public Socket createSocket(String host, int port) {
-    throw new UnsupportedOperationException("the driver connects its sockets itself");
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port) {
-    throw new UnsupportedOperationException("the driver connects its sockets itself");
-  }
-
-  @Override
-  public Socket createSocket(String host, int port, InetAddress localHost, int localPort) {
-    throw new UnsupportedOperationException("the driver connects its sockets itself");
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort) {
-    throw new UnsupportedOperationException("the driver connects its sockets itself");
   }
 }
