@@ -25,12 +25,14 @@
     <module>tools/history</module>
     <module>tools/simulation</module>
     <module>tools/verification</module>
+    <module>tools/commands</module>
     <module>tools/acceptance</module>
   </modules>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <library.list.directory>${maven.multiModuleProjectDirectory}/target/library-lists</library.list.directory>
     <slf4j.version>2.0.17</slf4j.version>
   </properties>
 
@@ -143,6 +145,11 @@
         <version>${project.version}</version>
       </dependency>
       <dependency>
+        <groupId>com.vadelma.vault</groupId>
+        <artifactId>vadelma-tools</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-api</artifactId>
         <version>${slf4j.version}</version>
@@ -212,6 +219,28 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.8.1</version>
+          <executions>
+            <!-- Lists a program's libraries. The module of each of the four programs sets the phase. -->
+            <execution>
+              <id>list-libraries</id>
+              <phase>none</phase>
+              <goals>
+                <goal>build-classpath</goal>
+              </goals>
+              <configuration>
+                <includeScope>runtime</includeScope>
+                <outputFile>${library.list.directory}/${project.artifactId}.txt</outputFile>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -231,6 +260,9 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <systemPropertyVariables>
+            <vadelma.libraryListDirectory>${library.list.directory}</vadelma.libraryListDirectory>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

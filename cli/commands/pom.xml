@@ -28,14 +28,6 @@
       <artifactId>vadelma-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.vadelma.vault</groupId>
-      <artifactId>vadelma-bench</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.vadelma.vault</groupId>
-      <artifactId>vadelma-verification</artifactId>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -52,50 +44,13 @@
   </dependencies>
 
   <build>
-    <finalName>vadelma</finalName>
     <plugins>
       <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifest>
-              <mainClass>com.vadelma.vault.cli.VadelmaCommand</mainClass>
-              <addClasspath>true</addClasspath>
-              <classpathPrefix>lib/</classpathPrefix>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
-        </configuration>
-      </plugin>
-      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
-        <configuration>
-          <includeScope>runtime</includeScope>
-        </configuration>
         <executions>
           <execution>
-            <id>copy-libraries</id>
-            <phase>package</phase>
-            <goals>
-              <goal>copy-dependencies</goal>
-            </goals>
-            <configuration>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
-            </configuration>
-          </execution>
-          <!-- ./vadelma rebuilds when a source file is newer than this list. -->
-          <execution>
             <id>list-libraries</id>
-            <phase>package</phase>
-            <goals>
-              <goal>build-classpath</goal>
-            </goals>
-            <configuration>
-              <outputFile>${project.build.directory}/libraries.txt</outputFile>
-              <prefix>lib</prefix>
-              <regenerateFile>true</regenerateFile>
-            </configuration>
+            <phase>process-classes</phase>
           </execution>
         </executions>
       </plugin>

@@ -20,13 +20,32 @@ ADVICE
   exit 2
 }
 
-# run_jar JAR OPTIONS_DIRECTORY ARGUMENT... replaces the shell with the vadelma command.
-run_jar() {
-  local jar=$1 options_directory=$2 options extra_options scheduler=()
+# run_vadelma LIBRARY_DIRECTORY OPTIONS_DIRECTORY ARGUMENT... replaces the shell with the program
+# that the arguments select. LIBRARY_DIRECTORY/vadelma-PROGRAM.txt lists the jars of its class path.
+run_vadelma() {
+  local library_directory=$1 options_directory=$2 options extra_options scheduler=()
   shift 2
+  local command=${1:-} program=cli main_class=cli.VadelmaCommand jars
+  case $command in
+    gateway | provider)
+      if [[ $# == 2 && $2 != -* || $# == 3 && $2 == -- ]]; then
+        program=$command main_class=$command.${command^}Main
+        set -- "${@: -1}"
+      else
+        # The command line prints the help text or the usage error.
+        command=help
+      fi
+      ;;
+    bench | verify)
+      program=tools main_class=tools.ToolsMain
+      ;;
+  esac
+  IFS=: read -ra jars <"$library_directory/vadelma-$program.txt"
+  local class_path
+  printf -v class_path '%s:' "${jars[@]/#/"$library_directory/"}"
   # A node's heap starts at its maximum, because the page faults of a growing heap stall requests.
   local fixed_heap=(-XX:InitialRAMPercentage=100 -XX:MaxHeapFreeRatio=100 -XX:+AlwaysPreTouch)
-  case ${1:-} in
+  case $command in
     gateway)
       options=("@$options_directory/gateway.jvm" "${fixed_heap[@]}")
       read -ra extra_options <<<"${VADELMA_GATEWAY_OPTS:-}"
@@ -55,9 +74,9 @@ run_jar() {
       read -ra extra_options <<<"${VADELMA_OPTS:-}"
       ;;
   esac
-  if [[ ${1:-} =~ ^(put|get|delete|status|safe-to-stop)$ && -w ${jar%/*} ]]; then
+  if [[ $command =~ ^(put|get|delete|status|safe-to-stop)$ && -w $library_directory ]]; then
     # The first run after a build saves its parsed classes for the later ones.
-    options+=(-XX:+AutoCreateSharedArchive "-XX:SharedArchiveFile=${jar%/*}/$1.jsa" -Xlog:disable)
+    options+=(-XX:+AutoCreateSharedArchive "-XX:SharedArchiveFile=$library_directory/$command.jsa" -Xlog:disable)
     # One compiler thread saves a quarter of the CPU time on a machine with many cores.
     options+=(-XX:CICompilerCount=1)
   fi
@@ -65,5 +84,6 @@ run_jar() {
   umask 077
   # The JVM decodes arguments and file names in the locale's encoding, and ids are UTF-8.
   LC_ALL=C.UTF-8 exec "${scheduler[@]}" "$JAVA_HOME/bin/java" "@$options_directory/common.jvm" \
-    "${options[@]}" "${extra_options[@]}" -jar "$jar" "$@"
+    "${options[@]}" "${extra_options[@]}" "-Dvadelma.libraryListDirectory=$library_directory" \
+    -cp "${class_path%:}" "com.vadelma.vault.$main_class" "$@"
 }

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>com.vadelma.vault</groupId>
-      <artifactId>vadelma-cli</artifactId>
+      <artifactId>vadelma-tools</artifactId>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
@@ -52,10 +52,9 @@
 
   <build>
     <plugins>
-      <!-- For GeneratedClientTest. As dependencies, these would be on the class path of every node. -->
+      <!-- For GeneratedClientTest. As dependencies, these would be on the class path of every test. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
         <executions>
           <execution>
             <phase>process-test-resources</phase>

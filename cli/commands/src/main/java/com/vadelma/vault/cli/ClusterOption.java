@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin of every command that talks to a cluster. */
-final class ClusterOption {
+public final class ClusterOption {
   @Option(
       names = "--cluster",
       paramLabel = "FILE",
@@ -27,7 +27,7 @@ final class ClusterOption {
       description = "The bearer token to use instead of the one that cluster.json names.")
   private @Nullable Path tokenFile;
 
-  Path getClusterFile() {
+  public Path getClusterFile() {
     if (clusterFile == null) {
       throw new ConfigException("no cluster is given; add --cluster DIR/cluster.json");
     }
@@ -38,11 +38,11 @@ final class ClusterOption {
     return clusterFile;
   }
 
-  @Nullable Path getTokenFile() {
+  public @Nullable Path getTokenFile() {
     return tokenFile;
   }
 
-  ClientConfig readClientConfig() throws IOException {
+  public ClientConfig readClientConfig() throws IOException {
     ClientConfig config;
     try {
       config = ClientConfig.readClusterFile(getClusterFile());

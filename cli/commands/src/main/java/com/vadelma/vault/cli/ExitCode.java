@@ -1,11 +1,11 @@
 package com.vadelma.vault.cli;
 
 /** The exit codes of all commands. docs/cli.md lists them. */
-final class ExitCode {
-  static final int OK = 0;
+public final class ExitCode {
+  public static final int OK = 0;
 
   /** An I/O error, a failed check, or input of which a part was rejected. */
-  static final int FAILURE = 1;
+  public static final int FAILURE = 1;
 
   /** A mistake in the arguments or in a configuration file. */
   static final int USAGE = 2;

@@ -1,7 +1,6 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.cli.transfer.StandardStreams;
-import com.vadelma.vault.verification.VerifyCommand;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -35,12 +34,12 @@ public final class VadelmaCommand {
           CredentialsCommand.class,
           KeysCommand.class,
           AuditCommand.class,
-          BenchCommand.class,
-          VerifyCommand.class,
+          ExternalCommand.Bench.class,
+          ExternalCommand.Verify.class,
           StatusCommand.class,
           InitCommand.class,
-          GatewayCommand.class,
-          ProviderCommand.class,
+          ExternalCommand.Gateway.class,
+          ExternalCommand.Provider.class,
           MembershipCommand.class,
           SafeToStopCommand.class,
           CertificatesCommand.class,
@@ -50,11 +49,16 @@ public final class VadelmaCommand {
   private VadelmaCommand() {}
 
   public static void main(String[] arguments) {
+    executeAndExit(SUBCOMMANDS, arguments);
+  }
+
+  /** Runs the one of {@code subcommands} that {@code arguments} name, and ends the process. */
+  public static void executeAndExit(List<Class<?>> subcommands, String[] arguments) {
     if (hasInvalidUtf8(arguments)) {
       System.err.println("vadelma: an argument is not valid UTF-8; convert it to UTF-8");
       System.exit(ExitCode.USAGE);
     }
-    int exitCode = executeCommand(arguments);
+    int exitCode = createCommandLine(subcommands, arguments).execute(arguments);
     // System.out swallows write errors, and remembers only that there was one.
     if (System.out.checkError()) {
       System.err.println(
@@ -68,18 +72,18 @@ public final class VadelmaCommand {
 
   /** Runs the command in this process and returns its exit code. */
   public static int executeCommand(String... arguments) {
-    return createCommandLine(arguments).execute(arguments);
+    return createCommandLine(SUBCOMMANDS, arguments).execute(arguments);
   }
 
   /** Loads only the subcommand that {@code arguments} name, which shortens start-up. */
-  private static CommandLine createCommandLine(String[] arguments) {
+  private static CommandLine createCommandLine(List<Class<?>> subcommands, String[] arguments) {
     String name = arguments.length == 0 ? "" : arguments[0];
     List<Class<?>> named =
-        SUBCOMMANDS.stream()
+        subcommands.stream()
             .filter(type -> type.getAnnotation(Command.class).name().equals(name))
             .toList();
     var commandLine = new CommandLine(new VadelmaCommand());
-    (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+    (named.isEmpty() ? subcommands : named).forEach(commandLine::addSubcommand);
     return commandLine
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -18,9 +18,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A cluster on this machine, with one process for each node, on the caller's class path. Its state
- * is in its directory, so any process may reopen it. Different nodes may be controlled from
- * different threads.
+ * A cluster on this machine, with one process for each node, each a {@link Program}. Its state is
+ * in its directory, so any process may reopen it. Different nodes may be controlled from different
+ * threads.
  *
  * <p>Beside the files of a {@link Deployment}, the directory holds {@code data/NAME}, {@code
  * audit/NAME}, {@code logs/NAME.log} and {@code run/NAME.pid}.

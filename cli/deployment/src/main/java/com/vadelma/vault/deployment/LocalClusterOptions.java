@@ -30,7 +30,7 @@ public final class LocalClusterOptions {
   SettingsOverrides settings = SettingsOverrides.NONE;
   final Map<Integer, PostgresqlConnection> postgresqlProviders = new TreeMap<>();
   UnaryOperator<Topology> topologyEditor = UnaryOperator.identity();
-  String gatewayMainClass = "com.vadelma.vault.gateway.GatewayMain";
+  @Nullable String gatewayMainClass;
   List<String> gatewayJvmArguments = List.of();
   Function<String, Map<String, String>> environment = _ -> Map.of();
   boolean detached;
@@ -118,7 +118,10 @@ public final class LocalClusterOptions {
     return this;
   }
 
-  /** The class receives the bundle directory as its only argument. */
+  /**
+   * Runs the gateways from {@code className}, on the caller's class path instead of the production
+   * one. The class receives the bundle directory as its only argument.
+   */
   public LocalClusterOptions setGatewayMainClass(String className) {
     gatewayMainClass = className;
     return this;

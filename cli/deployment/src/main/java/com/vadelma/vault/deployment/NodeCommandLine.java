@@ -2,19 +2,21 @@ package com.vadelma.vault.deployment;
 
 import com.sun.management.OperatingSystemMXBean;
 import com.vadelma.vault.common.GatewayConfig;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Builds a local node's command from the {@code *.jvm} files that the launcher also uses. */
 final class NodeCommandLine {
-  private static final String PROVIDER_MAIN_CLASS = "com.vadelma.vault.provider.ProviderMain";
   private static final int GATEWAY_MEMORY_PERCENT = 40;
   private static final int PROVIDER_MEMORY_PERCENT = 25;
   private static final int MAX_GATEWAY_HEAP_MIB = 2048;
@@ -43,9 +45,20 @@ final class NodeCommandLine {
     command.addAll(splitWords(System.getenv().getOrDefault(variable, "")));
     boolean isGateway = node.hasGatewayRole();
     command.addAll(isGateway ? options.gatewayJvmArguments : List.of());
-    command.add(isGateway ? options.gatewayMainClass : PROVIDER_MAIN_CLASS);
+    if (isGateway && options.gatewayMainClass != null) {
+      command.addAll(List.of("-cp", getOwnClassPath(), options.gatewayMainClass));
+    } else {
+      Program program = isGateway ? Program.GATEWAY : Program.PROVIDER;
+      command.addAll(List.of("-cp", program.readClassPath(), program.getMainClass()));
+    }
     command.add(node.bundleDirectory().toString());
     return command;
+  }
+
+  private static String getOwnClassPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
   }
 
   private static long computeHeapMib(

@@ -7,12 +7,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.Collectors;
 
 /**
  * One local node's process, found through its pid file. The process's start time is stored beside
@@ -44,7 +42,6 @@ final class NodeProcess {
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
-    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
     builder.environment().putAll(environment);
     Process process = builder.start();
     String startTime = readStat(process.pid()).map(stat -> stat.get(START_TIME_INDEX)).orElse("");
@@ -106,11 +103,5 @@ final class NodeProcess {
     } catch (IOException e) {
       return Optional.empty();
     }
-  }
-
-  private static String getAbsoluteClassPath() {
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
   }
 }

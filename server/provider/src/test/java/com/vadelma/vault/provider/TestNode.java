@@ -5,6 +5,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.Response.ExtentSummary;
 import com.vadelma.vault.protocol.Response.Reply;
+import com.vadelma.vault.simulation.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -3,12 +3,17 @@ package com.vadelma.vault.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.client.StoredRecord;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.deployment.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -17,6 +22,22 @@ import org.junit.jupiter.api.io.TempDir;
 /** Builds the tarball from a clone of the working tree, and uses it after the clone is gone. */
 @ExtendWith(SharedCluster.class)
 class PackageTest {
+  private static final Map<String, List<String>> MODULES_BY_ROLE =
+      Map.of(
+          "provider",
+          List.of("network", "common", "protocol", "provider"),
+          "gateway",
+          List.of(
+              "network",
+              "common",
+              "protocol",
+              "postgresql",
+              "crypto",
+              "consensus",
+              "directory",
+              "shard",
+              "gateway"));
+
   @TempDir static Path directory;
   private static Path release;
 
@@ -99,6 +120,7 @@ class PackageTest {
               .start();
       try {
         cluster.runCli("status", "--wait", "240").assertSuccess();
+        assertModules(process.pid(), node.role());
         process.destroy();
         assertThat(process.waitFor(Duration.ofMinutes(1))).isTrue();
         assertThat(unit).contains("SuccessExitStatus=" + process.exitValue());
@@ -107,6 +129,80 @@ class PackageTest {
       }
       cluster.restoreNodes();
     }
+  }
+
+  @Test
+  void localNodesLoadOnlyTheirOwnModulesAndServeBench() throws IOException {
+    Path clusterDirectory = directory.resolve("local cluster");
+    try {
+      runScript(
+              """
+              export VADELMA_GATEWAY_OPTS='-Xms1g -Xmx1g'
+              "$1" cluster start --dir "$2" --cache-mib 1
+              "$1" cluster stop-node --dir "$2" p0-n0
+              "$1" cluster start-node --dir "$2" p0-n0
+              """,
+              clusterDirectory)
+          .assertSuccess();
+      for (var node : ClusterFile.read(clusterDirectory.resolve("cluster.json")).nodes()) {
+        assertModules(Long.parseLong(Files.readString(node.pidFile()).strip()), node.role());
+      }
+
+      CommandResult bench =
+          runScript(
+              """
+              VADELMA_OPTS=-Xms256m "$1" bench --cluster "$2/cluster.json" --records 20 --load-only --retry --read-back
+              """,
+              clusterDirectory);
+      JsonNode report =
+          Json.MAPPER.readTree(bench.assertSuccess().getText().lines().toList().getLast());
+      assertThat(report.at("/read_back/records").asInt()).isEqualTo(20);
+    } finally {
+      runScript("\"$1\" cluster stop --dir \"$2\"", clusterDirectory);
+    }
+  }
+
+  @Test
+  void verifyRunsItsOwnCluster() throws IOException {
+    String verify =
+        "\"$1\" verify faults --scenario no-faults --records 50 --clients 4 --seed 1"
+            + " --output-directory \"$2\"";
+    assertThat(runScript(verify, directory).assertSuccess().getText()).contains("PASSED");
+  }
+
+  @Test
+  void helpCoversTheCommandsOfEveryProgram() throws IOException {
+    String help = runScript("\"$1\" --help", directory).assertSuccess().getText();
+    for (String command : List.of("gateway", "provider", "bench", "verify")) {
+      assertThat(help).contains("\n  " + command + " ");
+      assertThat(runScript("\"$1\" " + command + " --help", directory).assertSuccess().getText())
+          .startsWith("Usage: vadelma " + command);
+    }
+    assertThat(runScript("\"$1\" provider", directory).assertExitCode(2).errorText())
+        .contains("BUNDLE");
+    String missingBundle = "VADELMA_PROVIDER_OPTS=-Xmx64m \"$1\" provider -- absent";
+    assertThat(runScript(missingBundle, directory).assertExitCode(2).errorText())
+        .contains("absent");
+  }
+
+  /**
+   * Checks the jars that the node has open. These are all on its class path, manifests included,
+   * because SLF4J searches each for its service file.
+   */
+  private static void assertModules(long pid, String role) throws IOException {
+    var modules = new ArrayList<String>();
+    try (var descriptors = Files.newDirectoryStream(Path.of("/proc/" + pid + "/fd"))) {
+      for (Path descriptor : descriptors) {
+        // A socket may close meanwhile, and getCanonicalFile does not throw for it.
+        String name = descriptor.toFile().getCanonicalFile().getName();
+        if (name.matches("vadelma.*\\.jar")) {
+          modules.add(name.replaceAll("^vadelma-|-\\d.*", ""));
+        }
+      }
+    }
+    assertThat(modules)
+        .as("the modules of a %s", role)
+        .hasSameElementsAs(MODULES_BY_ROLE.get(role));
   }
 
   private static CommandResult runScript(String script, Path argument) throws IOException {

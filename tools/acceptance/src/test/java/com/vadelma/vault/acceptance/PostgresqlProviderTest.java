@@ -10,6 +10,7 @@ import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.gateway.GatewayMain;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -63,6 +64,8 @@ class PostgresqlProviderTest {
         addResource(
             TestCluster.start(
                 TestCluster.createOptions()
+                    // Puts RemoteSocketFactory on the gateways' class path.
+                    .setGatewayMainClass(GatewayMain.class.getName())
                     .setShardCount(2)
                     .setShardSettings(new ShardSettings(4608, 3, 4000, 86_400, 60, 64, 16))
                     .setPostgresqlProvider(2, PostgresqlServer.describeConnection(single.getPort()))

@@ -2,7 +2,6 @@ package com.vadelma.vault.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.cli.VadelmaCommand;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.StoredRecord;
@@ -11,6 +10,7 @@ import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.PemFiles;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.deployment.Program;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,17 +112,29 @@ final class TestCluster implements AutoCloseable {
     return CommandResult.run(buildCommand(arguments), input);
   }
 
+  /** Selects the program by the first of {@code arguments}, as launcher.sh does. */
   static ProcessBuilder buildCommand(List<String> arguments) {
+    return switch (arguments.isEmpty() ? "" : arguments.getFirst()) {
+      case "gateway" -> buildCommand(Program.GATEWAY, arguments.subList(1, arguments.size()));
+      case "provider" -> buildCommand(Program.PROVIDER, arguments.subList(1, arguments.size()));
+      case "bench", "verify" -> buildCommand(Program.TOOLS, arguments);
+      default -> buildCommand(Program.CLI, arguments);
+    };
+  }
+
+  private static ProcessBuilder buildCommand(Program program, List<String> arguments) {
+    String property = Program.LIST_DIRECTORY_PROPERTY;
     var command =
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:TieredStopAtLevel=1",
-                VadelmaCommand.class.getName()));
+                "-D" + property + "=" + System.getProperty(property),
+                program.getMainClass()));
     command.addAll(arguments);
     var builder = new ProcessBuilder(command);
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", program.readClassPath());
     return builder;
   }
 

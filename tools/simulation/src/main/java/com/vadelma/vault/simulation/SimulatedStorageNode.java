@@ -5,7 +5,6 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.provider.MemoryDisk;
 import com.vadelma.vault.provider.StorageEnvironment;
 import com.vadelma.vault.provider.StorageService;
 import com.vadelma.vault.provider.StorageSettings;

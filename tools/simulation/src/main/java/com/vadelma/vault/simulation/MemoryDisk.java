@@ -1,5 +1,6 @@
-package com.vadelma.vault.provider;
+package com.vadelma.vault.simulation;
 
+import com.vadelma.vault.provider.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

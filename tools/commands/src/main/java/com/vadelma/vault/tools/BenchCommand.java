@@ -1,8 +1,10 @@
-package com.vadelma.vault.cli;
+package com.vadelma.vault.tools;
 
 import com.vadelma.vault.bench.BenchOptions;
 import com.vadelma.vault.bench.BenchReport;
 import com.vadelma.vault.bench.Benchmark;
+import com.vadelma.vault.cli.ClusterOption;
+import com.vadelma.vault.cli.ExitCode;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.common.ConfigException;
 import java.io.IOException;
