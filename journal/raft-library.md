@@ -49,7 +49,8 @@ It follows the design, with four additions.
   the command now needs a running gateway and withdraws the request otherwise.
 
 `VoteThresholdTest` runs one fault sequence three ways: with the floor nothing is lost, and without it, or with the
-override, exactly the one entry is.
+override, exactly the one entry is. The switch for the run without it was later removed from the production code;
+the override and a mutation patch remain as controls.
 
 ## Safety fixes that Ratis has not released
 

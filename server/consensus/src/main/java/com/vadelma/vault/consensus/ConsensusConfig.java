@@ -19,8 +19,6 @@ import java.util.function.Supplier;
  * @param membership read again several times a second
  * @param checkpointIntervalBytes the least log volume between two checkpoints
  * @param erasureDeadline the time within which dead data, such as a pad seed, leaves every disk
- * @param isVoteThresholdEnabled false only in tests that show that writes are lost without the
- *     threshold
  */
 public record ConsensusConfig(
     String gatewayName,
@@ -31,8 +29,7 @@ public record ConsensusConfig(
     Supplier<Membership> membership,
     NodeTls tls,
     long checkpointIntervalBytes,
-    Duration erasureDeadline,
-    boolean isVoteThresholdEnabled) {
+    Duration erasureDeadline) {
   private static final long DEFAULT_CHECKPOINT_INTERVAL_BYTES = 64L << 20;
 
   /** Creates the production configuration of {@code gateway}. */
@@ -46,8 +43,7 @@ public record ConsensusConfig(
         membership,
         tls,
         DEFAULT_CHECKPOINT_INTERVAL_BYTES,
-        Duration.ofSeconds(gateway.shardSettings().erasureDeadlineSeconds()),
-        true);
+        Duration.ofSeconds(gateway.shardSettings().erasureDeadlineSeconds()));
   }
 
   /** Returns the directory of the Raft state of {@code gateway}. */

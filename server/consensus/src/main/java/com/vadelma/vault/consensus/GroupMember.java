@@ -232,26 +232,20 @@ final class GroupMember {
         });
     MemberState newest = VoteThreshold.findNewestState(states);
     boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
-    if (config.isVoteThresholdEnabled()) {
-      if (isOverdue && isOverrideRequested.getAndSet(false)) {
-        applyOverride(newest.getLastEntry());
-      } else if (awaited.isEmpty()) {
-        threshold.raiseDurably(newest.getLastEntry());
-      } else {
-        if (isOverdue) {
-          setDetail(
-              "waiting for gateways "
-                  + awaited
-                  + " to establish the vote threshold"
-                  + OVERRIDE_HINT);
-        }
-        return false;
+    if (isOverdue && isOverrideRequested.getAndSet(false)) {
+      applyOverride(newest.getLastEntry());
+    } else if (awaited.isEmpty()) {
+      threshold.raiseDurably(newest.getLastEntry());
+    } else {
+      if (isOverdue) {
+        setDetail(
+            "waiting for gateways " + awaited + " to establish the vote threshold" + OVERRIDE_HINT);
       }
-      minimumTerm =
-          Math.max(
-              minimumTerm,
-              Collections.max(states.values().stream().map(MemberState::term).toList()));
+      return false;
     }
+    minimumTerm =
+        Math.max(
+            minimumTerm, Collections.max(states.values().stream().map(MemberState::term).toList()));
     List<String> members =
         newest.members().isEmpty() ? config.getDesiredMembers(shard) : newest.members();
     initialMembers = members.contains(config.gatewayName()) ? members : List.of();

@@ -40,7 +40,6 @@ final class TestCluster implements AutoCloseable {
   final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   long checkpointIntervalBytes = 64 << 10;
   Duration erasureDeadline = Duration.ofDays(1);
-  boolean isVoteThresholdEnabled = true;
 
   private final Path root;
   private final int replicaCount;
@@ -215,8 +214,7 @@ final class TestCluster implements AutoCloseable {
           this::getMembership,
           nodeTls,
           checkpointIntervalBytes,
-          erasureDeadline,
-          isVoteThresholdEnabled);
+          erasureDeadline);
     }
 
     void start() throws IOException {

@@ -31,16 +31,7 @@ class VoteThresholdTest {
     }
   }
 
-  @Test
-  void withoutTheThresholdTheSameFaultsLoseAnAcknowledgedEntry() throws Exception {
-    try (var cluster = new TestCluster(root, 3, 3, 1)) {
-      cluster.isVoteThresholdEnabled = false;
-      leaveOneCopy(cluster);
-
-      assertThat(cluster.findLostValues()).hasSize(1);
-    }
-  }
-
+  /** The control of the test above: once the threshold is overridden, the faults lose an entry. */
   @Test
   void overrideGivesUpTheEntriesOfAnUnreachableMember() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {

@@ -95,8 +95,7 @@ class MissedRevocationTest {
             () -> membership,
             NodeTls.load(gateway.tlsDirectory()),
             Long.MAX_VALUE,
-            Duration.ofDays(1),
-            true),
+            Duration.ofDays(1)),
         new EmptyHost());
   }
 

@@ -37,7 +37,6 @@ public final class CheckpointingGatewayMain {
                     config.membership(),
                     config.tls(),
                     CHECKPOINT_INTERVAL_BYTES,
-                    LOG_ERASURE_DEADLINE,
-                    config.isVoteThresholdEnabled())));
+                    LOG_ERASURE_DEADLINE)));
   }
 }
