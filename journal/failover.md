@@ -33,7 +33,7 @@ division's monitor, and waits 5 s for appenders that want that monitor. The caus
 duration; no thread dump was taken. `FollowerAppender.stopAsync` no longer waits.
 
 **A cold process.** In a loop by themselves, the ciphers took 286 ms for a process's first 1,000 pages, and 13 ms after
-`CipherWarmUp`. Followers also keep their connections to the providers open.
+`CipherWarmUp`, which was [later deleted](warm-ups.md). Followers also keep their connections to the providers open.
 
 ## The successor's load
 

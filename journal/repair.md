@@ -67,8 +67,8 @@ the time or the latency on one-core machines.
 
 **The JIT was the surprise.** Every node's CPU use tripled, whether it was a source or not, and about half
 of it was the compiler. Presumably a node's first outgoing connection invalidates its compiled network code.
-Nodes now connect to themselves, at intervals that double up to 64 s. That removed 40% of the
-compilation; the repair code itself is still compiled on first use.
+Nodes then connected to themselves, at intervals that double up to 64 s. That removed 40% of the
+compilation; the repair code itself was still compiled on first use. This warm-up was [later deleted](warm-ups.md).
 
 An earlier run, without the warm-up, killed a node in all four providers, with all traffic in one
 user-space tunnel that added 3 ms. The 32 remaining nodes took 10 of the 16 cores, and 45% of the requests

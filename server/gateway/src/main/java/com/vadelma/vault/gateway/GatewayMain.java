@@ -3,7 +3,6 @@ package com.vadelma.vault.gateway;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.NodeExit;
-import com.vadelma.vault.crypto.CipherWarmUp;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +27,6 @@ public final class GatewayMain {
   public static void runGateway(GatewayConfig config, Instrumentation instrumentation)
       throws IOException, InterruptedException {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    Thread.ofPlatform().daemon().name("warm-up").start(CipherWarmUp::warmUpCiphers);
     GatewayNode node = GatewayNode.start(config, instrumentation);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGateway(node), "shutdown"));
     Thread.currentThread().join();

@@ -106,7 +106,6 @@ public final class ProviderNode implements Closeable {
       resources.addLast(requestLog);
     }
     startListener(config, network, tls, service, requestLog);
-    new PeerPathWarmUp(network, tls, config).start();
     LOG.info(
         "Node {} of provider {} listens on {}:{} after {} ms",
         config.name(),
