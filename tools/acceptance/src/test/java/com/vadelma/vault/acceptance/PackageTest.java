@@ -22,6 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Builds the tarball from a clone of the working tree, and uses it after the clone is gone. */
 @ExtendWith(SharedCluster.class)
 class PackageTest {
+  /** A node's default heap takes a quarter of the machine's memory at its start. */
+  private static final String SMALL_HEAPS =
+      "export VADELMA_GATEWAY_OPTS='-Xms1g -Xmx1g' VADELMA_PROVIDER_OPTS='-Xms256m -Xmx256m'; ";
+
   private static final Map<String, List<String>> MODULES_BY_ROLE =
       Map.of(
           "provider",
@@ -114,7 +118,7 @@ class PackageTest {
               .replace("/opt/vadelma/bin/vadelma", "\"$1\"")
               .replace("/etc/vadelma/%i", "\"$2\"");
       Process process =
-          createScript(command, node.bundleDirectory())
+          createScript(SMALL_HEAPS + command, node.bundleDirectory())
               .redirectErrorStream(true)
               .redirectOutput(directory.resolve(name + ".log").toFile())
               .start();
