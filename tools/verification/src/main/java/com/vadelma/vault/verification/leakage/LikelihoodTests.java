@@ -38,10 +38,12 @@ final class LikelihoodTests {
   private static final double CHART_QUERY_FRACTION = 0.5;
   private static final double PERIOD_QUANTILE = 0.95;
   private static final int AGE_BUCKETS_PER_PERIOD = 40;
-  private static final int INTERVAL_UNITS_PER_PERIOD = 64;
 
-  /** Lags count in steps of {@code stepRounds}, with {@code resolution} buckets per doubling. */
-  private record LagScale(int stepRounds, int resolution) {}
+  /**
+   * Lags count in steps of {@code stepRounds}, with {@code resolution} buckets per doubling. The
+   * distribution of lags is learned separately for each bucket of intervals.
+   */
+  private record LagScale(int stepRounds, int resolution, int intervalStepsPerPeriod) {}
 
   private record Guess(double confidence, double successRate, double chance) {}
 
@@ -95,9 +97,9 @@ final class LikelihoodTests {
   /** The first scale suits a page written with its store, and the others a delayed flush. */
   private Score findBestScore(Function<LagScale, Score> scorer) {
     return Stream.of(
-            new LagScale(1, 2),
-            new LagScale(Math.ceilDiv(periodRounds, 128), 4),
-            new LagScale(Math.ceilDiv(periodRounds, 32), 4))
+            new LagScale(1, 2, 16),
+            new LagScale(Math.ceilDiv(periodRounds, 128), 4, 64),
+            new LagScale(Math.ceilDiv(periodRounds, 32), 4, 64))
         .map(scorer)
         .max(Comparator.comparingDouble(Score::success))
         .orElseThrow();
@@ -106,7 +108,7 @@ final class LikelihoodTests {
   /** Describes the put of a label of {@code age} relative to the previous access of the query. */
   private long describeLag(LagScale scale, KnownFetch query, int age) {
     long lag = Math.floorDiv(query.interval - age, scale.stepRounds);
-    long interval = (long) INTERVAL_UNITS_PER_PERIOD * query.interval / periodRounds;
+    long interval = (long) scale.intervalStepsPerPeriod * query.interval / periodRounds;
     return combineFeatures(
         computeBucket(lag, scale.resolution),
         computeBucket(interval, 2),
