@@ -26,7 +26,7 @@ There were three causes, one behind the other.
 
 The three were measured only together.
 
-## Result
+## First result
 
 Virtual time, 512-byte pages, 60 s after the last request. No page is written in the next 20 s.
 
@@ -41,3 +41,26 @@ Virtual time, 512-byte pages, 60 s after the last request. No page is written in
 A shrunken store settles at about twice the target, where a steady one takes about 1.45 times: the extents behind the
 cursor count as pinned only beyond one more target. Each request renews the credit, so a store that cannot reach its
 target and gets a request every minute keeps sweeping.
+
+## A tighter bound
+
+The independent check imported 56,160 FHIR records and deleted 80%. Writes stopped, but 31,574 to 32,443 slots remained,
+2.6 times the target, where the manual said "about twice". My guess that one more target behind the cursor was harmless
+was wrong for small stores: with the slack and an extent it left nearly as much as before the deletes.
+
+Pages now count as pinning beyond the longest pad delay. That limit applies only to an idle shard whose sweep has been
+far behind, because flushing the relocation pool that early would shorten its delays in ordinary quiet traffic.
+
+| Records, fraction kept | Stored per target: before | One pass | Repeated, 8 pages a round | Repeated, 64 pages (kept) | Slots written: before | Kept |
+| --- | --- | --- | --- | --- | --- | --- |
+| 18,700, a fifth (three seeds) | 2.49 to 2.57 | 2.27 to 2.29 | 1.80 to 2.02 | 1.15 to 1.41 | 13,398 to 13,591 | 16,318 to 16,422 |
+| 40,000, a fifth | 2.44 | 2.14 | 1.45 | 1.05 | 29,577 | 34,545 |
+| 100,000, a fifth | 2.25 | 2.37 | 1.34 | 0.99 | 74,112 | 87,344 |
+| 40,000, a twentieth | 2.15 | 2.15 | 2.25 | 1.43 | 35,255 | 32,303 |
+| 100,000, a thousandth | 2.46 | 2.46 | 2.51 | 2.10 | 81,616 | 80,136 |
+
+With 8 pages in a round, one case of `SweepConvergenceTest` still wrote 60 s after its last request. I guessed that the
+passes repeated without end and tried a single pass; it failed the same way and freed little. The passes were just slow.
+
+The last row stays above twice the least target. The likely cause is one large extent from before the deletes, so the
+manual gives the bound as a sum that includes an extent, and both tests use that sum.

@@ -13,8 +13,8 @@ class ShrinkingStoreTest {
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration IDLE_DURATION = Duration.ofSeconds(4);
 
-  /** Twice the sweep's least target of 4,096 slots, and eight pad pools. */
-  private static final int MAX_STORED_SLOTS = 16_384;
+  /** The bound of docs/architecture.md for the sweep's least target of 4,096 slots. */
+  private static final int MAX_STORED_SLOTS = 12_970;
 
   @Test
   void writesStopAndSpaceReturnsAfterDeletes() throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.ShardReplica;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
@@ -104,18 +105,21 @@ class SweepConvergenceTest {
         .isZero();
   }
 
-  /** The bound is the sweep's target ahead of its cursor, as much behind it, and the slack. */
+  /** The bound is that of docs/architecture.md. */
   private void assertConvergence() {
     assertWritesStop();
     long livePages = leader.getDirectory().getRecords().estimateLivePages();
     long targetSlots = Math.max((long) (spaceFactor * livePages), 4L * MIN_PAD_POOL_SIZE);
+    long padPoolSize =
+        Math.max(MIN_PAD_POOL_SIZE, (long) (ShardSettings.DEFAULT_PAD_POOL_FRACTION * targetSlots));
     long storedSlots =
         leader.getDirectory().getPages().getExtents().stream()
             .mapToLong(Extent::getWrittenSlotCount)
             .sum();
     assertThat(storedSlots)
         .as("stored slots for %d live pages", livePages)
-        .isLessThanOrEqualTo(2 * targetSlots + 8L * MIN_PAD_POOL_SIZE);
+        .isLessThanOrEqualTo(
+            targetSlots + 8 * padPoolSize / 3 + 2 * MIN_PAD_POOL_SIZE + Slots.MAX_EXTENT_SLOTS);
   }
 
   private List<Outcome> runOperations(int count, IntFunction<Operation> createOperation) {

@@ -1,5 +1,7 @@
 package com.vadelma.vault.shard.store.pages;
 
+import static com.vadelma.vault.shard.core.RoundSizes.FULL_ROUND_PAGES;
+
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
@@ -81,6 +83,12 @@ public final class Sweeper {
   /** The count of committed slots at which an idle shard stops freeing space. */
   private long idleSlotLimit = Long.MAX_VALUE;
 
+  /**
+   * Whether the sweep fell far behind, as after many deletes, and its pads may still pin extents.
+   */
+  private boolean hasShrunk;
+
+  private boolean isIdle;
   private int uncommittedFences;
   private int uncommittedReleases;
 
@@ -132,6 +140,8 @@ public final class Sweeper {
     if (hasRecentRequest || idleSlotLimit == Long.MAX_VALUE) {
       idleSlotLimit = padPool.getCommittedSlotCount() + IDLE_WRITES_PER_STORED_SLOT * storedSlots;
     }
+    isIdle = !hasRecentRequest;
+    hasShrunk |= getBacklog() > context.settings.minPadPoolSize();
     long surplusPadCount = Math.max(0, padPool.size() - padPool.getTargetSize());
     budget.updateLimits(storedSlots, getSlotsAhead(), padPool.getMaxDelaySlots() + surplusPadCount);
   }
@@ -177,16 +187,17 @@ public final class Sweeper {
    * shard.
    */
   public long findLastOverdueExtent() {
-    return Math.max(isUrgent() ? NO_EXTENT : lastUrgentExtent, findLastPinningExtent());
+    return Math.max(
+        isUrgent() ? NO_EXTENT : lastUrgentExtent, findLastPinningExtent(getAllowedPages()));
   }
 
   /**
-   * Returns the last extent with a page that has a share far behind the cursor, or {@link
-   * #NO_EXTENT}. After a store shrinks, such shares are the old pads of a larger pad pool.
+   * Returns the last extent with a page that has a share more than {@code distancePages} behind the
+   * cursor, or {@link #NO_EXTENT}.
    */
-  private long findLastPinningExtent() {
+  private long findLastPinningExtent(long distancePages) {
     long lastExtent = NO_EXTENT;
-    long surplusPages = pagesBehindCursor - getAllowedPages();
+    long surplusPages = pagesBehindCursor - distancePages;
     for (Extent extent : context.pages.getExtents()) {
       surplusPages -= extent.getPageCount();
       if (surplusPages < 0) {
@@ -197,12 +208,29 @@ public final class Sweeper {
     return lastExtent;
   }
 
-  /** Returns how many urgent pages each round must read to meet the erasure deadline. */
+  /**
+   * Returns the last extent whose pages still use the pads of the larger pool that a store had
+   * before it shrank. This waits for an idle shard, since it also shortens relocation delays.
+   */
+  private long findLastExtentOnOldPads() {
+    if (!isIdle || !hasShrunk) {
+      return NO_EXTENT;
+    }
+    long lastExtent = findLastPinningExtent(padPool.getMaxDelaySlots());
+    hasShrunk = lastExtent != NO_EXTENT;
+    return lastExtent;
+  }
+
+  /**
+   * Returns how many urgent pages each round must read to meet the erasure deadline, or to finish
+   * shrinking an idle store as fast as it began.
+   */
   public long computeUrgentPagesPerRound() {
     double durationNanos =
         URGENT_DEADLINE_FRACTION
             * TimeUnit.SECONDS.toNanos(context.settings.erasureDeadlineSeconds());
-    return (long) (urgentPageCount / durationNanos * context.roundDelay.getNanos());
+    long deadlinePages = (long) (urgentPageCount / durationNanos * context.roundDelay.getNanos());
+    return Math.max(deadlinePages, isIdle && hasShrunk && isUrgent() ? FULL_ROUND_PAGES : 0);
   }
 
   private boolean isUrgent() {
@@ -317,7 +345,7 @@ public final class Sweeper {
     boolean hasDrainingNode =
         nodes.getNodes().stream().anyMatch(node -> node.getMember().draining());
     long lastReferencing = NO_EXTENT;
-    long lastPinningExtent = hasWriteCredit() ? findLastPinningExtent() : NO_EXTENT;
+    long lastPinningExtent = hasWriteCredit() ? findLastExtentOnOldPads() : NO_EXTENT;
     lastUrgentExtent = NO_EXTENT;
     for (Extent extent : context.pages.getExtents()) {
       // Tracks the references of all earlier extents too, because extents are released in order.
