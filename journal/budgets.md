@@ -4,8 +4,9 @@
 | --- | --- | --- |
 | [Warm-ups against the AOT cache](warm-ups.md) | one, 32 vCPUs | 20 |
 | [Measurements before the new write path](write-path-measurements.md) | one, 32 vCPUs | 36 |
+| [The cost of the fixes to release 0.1.0](fault-fix-checks.md#the-cost-of-the-fixes) | one, 32 vCPUs | 10 |
 
-Together these took about 56 of the 70 minutes allowed for them, or 30 core-hours, builds included.
+Together these took about 66 of the 360 minutes allowed after release 0.1.0, builds included.
 
 ## Separate machines
 

@@ -28,3 +28,10 @@ One run each, in series, on a 32-core machine with a load average of 35 to 300. 
 | Cache | busy, in virtual time | 0.35 | 0.224, 0.896 | 110, 170 |
 
 With four at once, these durations give about 6 minutes.
+
+## Result
+
+The whole CI took 23 min 45 s on ca9d25e, on 32 cores and partly beside other builds: 9.5 minutes for verification and 8
+for the acceptance tests. An earlier run at a load average of 300 to 350 took 40 minutes, and failed four tests with
+timeouts or refusals (`ImportRoundTripTest`, `DrainTest` and two of `DescriptorLimitTest`). Lack of CPU time is the likely
+cause, but no trace shows it.
