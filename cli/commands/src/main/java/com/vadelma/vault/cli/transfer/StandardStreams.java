@@ -18,6 +18,9 @@ public final class StandardStreams {
   public static final Path STANDARD_INPUT = Path.of("-");
   public static final String WRITE_FAILURE = "cannot write to standard output";
 
+  /** Opened once, because {@link FileDescriptor#out} retains every stream that is opened on it. */
+  private static final OutputStream LINE_OUTPUT = openStandardOutput();
+
   private StandardStreams() {}
 
   /** Opens {@code file}, or standard input for {@code -}. */
@@ -47,7 +50,7 @@ public final class StandardStreams {
 
   /** Prints one line on standard output, and throws if that fails. */
   public static void printLine(String line) throws IOException {
-    openStandardOutput().write((line + "\n").getBytes(StandardCharsets.UTF_8));
+    LINE_OUTPUT.write((line + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
   /** Syncs standard output if it is a file. Some file systems report a full disk only then. */
