@@ -25,6 +25,11 @@ public record Membership(long version, List<GatewayMember> gateways, List<Storag
     return findGateway(name).isPresent();
   }
 
+  /** Returns whether a certificate with {@code identity} belongs to one of the gateways. */
+  public boolean hasGateway(NodeIdentity identity) {
+    return identity.isGateway() && hasGateway(identity.name());
+  }
+
   public List<String> listGatewayNames() {
     return gateways.stream().map(GatewayMember::name).toList();
   }

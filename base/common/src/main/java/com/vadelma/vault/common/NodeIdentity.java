@@ -4,8 +4,6 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
 
 /**
@@ -38,11 +36,6 @@ public record NodeIdentity(int provider, String name) {
     }
     int provider = subject.group(2) == null ? NO_PROVIDER : Integer.parseInt(subject.group(2));
     return new NodeIdentity(provider, subject.group(1));
-  }
-
-  /** Returns the peer of a completed handshake. */
-  public static NodeIdentity fromSession(SSLSession session) throws SSLPeerUnverifiedException {
-    return NodeCertificate.fromSession(session).identity();
   }
 
   public boolean isGateway() {

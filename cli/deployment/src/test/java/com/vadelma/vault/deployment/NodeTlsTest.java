@@ -53,8 +53,8 @@ class NodeTlsTest {
         runHandshake(
             loadTls("g0").createClientContext(PROVIDER_NODE),
             loadTls("p0-n0").createServerContext(NodeIdentity::isGateway));
-    assertThat(NodeIdentity.fromSession(sessions.get(0))).isEqualTo(PROVIDER_NODE);
-    assertThat(NodeIdentity.fromSession(sessions.get(1))).isEqualTo(GATEWAY);
+    assertThat(NodeCertificate.fromSession(sessions.get(0)).identity()).isEqualTo(PROVIDER_NODE);
+    assertThat(NodeCertificate.fromSession(sessions.get(1)).identity()).isEqualTo(GATEWAY);
   }
 
   @Test
@@ -108,7 +108,8 @@ class NodeTlsTest {
               .trustManager(deployment.getCaFile().toFile())
               .build();
       SslContext gateway = loadTls("g0").createHttpsServerBuilder().build();
-      assertThat(NodeIdentity.fromSession(runHandshake(client, gateway).get(0))).isEqualTo(GATEWAY);
+      assertThat(NodeCertificate.fromSession(runHandshake(client, gateway).get(0)).identity())
+          .isEqualTo(GATEWAY);
       assertRefused(client, loadTls("p0-n0").createHttpsServerBuilder().build());
     }
   }

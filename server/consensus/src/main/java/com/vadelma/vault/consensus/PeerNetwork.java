@@ -144,7 +144,7 @@ final class PeerNetwork implements AutoCloseable {
   }
 
   private boolean isMember(NodeIdentity peer) {
-    return peer.isGateway() && config.membership().get().hasGateway(peer.name());
+    return config.membership().get().hasGateway(peer);
   }
 
   private SSLSocketFactory getClientFactory(String peer) {

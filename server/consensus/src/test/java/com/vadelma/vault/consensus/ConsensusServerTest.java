@@ -87,6 +87,7 @@ class ConsensusServerTest {
       waitUntilMembersAre(cluster, List.of("g0", "g2", "g3"));
 
       cluster.addNode().start();
+      // The Raft port admits only members, so a running gateway must drain before its removal.
       cluster.setOnlyDrainingNode(leader);
       waitUntilMembersAre(cluster, List.of("g2", "g3", "g4"));
       waitUntil("g0 leaves both groups", leader.replicas::isEmpty);

@@ -129,7 +129,7 @@ class AnonymousRequestTest extends FakeClusterTestBase {
     cluster.send(cluster.createPut(1, "audited", BODY));
     cluster.stopGateway(1);
 
-    List<AuditEvent> events = readAuditLog(cluster.getConfig(1));
+    List<AuditEvent> events = readAuditLog(1);
     assertThat(events.size()).isLessThan(100);
     assertThat(events).anyMatch(event -> event.caller().equals("admin") && event.status() == 201);
     assertThat(events).anyMatch(event -> event.status() == 401 && event.tag() != null);
@@ -144,8 +144,9 @@ class AnonymousRequestTest extends FakeClusterTestBase {
     return event.status() == 401 ? 1 : 0;
   }
 
-  private static List<AuditEvent> readAuditLog(GatewayConfig config) throws IOException {
-    Keyring keyring = Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
+  private List<AuditEvent> readAuditLog(int gateway) throws IOException {
+    GatewayConfig config = cluster.getConfig(gateway);
+    Keyring keyring = cluster.readKeyring(gateway);
     var events = new ArrayList<AuditEvent>();
     AuditReader.readLog(config.auditDirectory(), keyring, config.name(), null, events::add);
     return events;

@@ -18,9 +18,7 @@ public final class PeerTls {
 
   public PeerTls(NodeTls tls, Supplier<Membership> membership) {
     this.tls = tls;
-    serverContext =
-        tls.createServerContext(
-            peer -> peer.isGateway() && membership.get().hasGateway(peer.name()));
+    serverContext = tls.createServerContext(peer -> membership.get().hasGateway(peer));
   }
 
   ChannelHandler createServerHandler(Channel channel) {
