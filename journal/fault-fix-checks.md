@@ -15,6 +15,7 @@ client and a checker of their own. The checker rejected each of its doctored his
 | --- | --- | --- |
 | 20a506c | about 650,000 | No lost write or wrong answer. **Failed** the space bound: 31,574 to 32,443 slots against a limit of 30,720; see [sweep-convergence.md](sweep-convergence.md#a-tighter-bound). At a load average above 300 on 32 cores, the upgrade had gaps of 5.9 and 6.9 s. |
 | e0203a9 | 288,733 | Passed at its first run, with the same limits. 13,408 slots remained, and all 5,619 records from before the upgrade kept their bytes and ETags. |
+| cc78524 | 298,786 | Passed at its first run, unchanged, after two small cleanups. |
 
 It did not cover unlinkability, erasure, PostgreSQL, changes of members, revoked certificates, lying nodes or power loss.
 
