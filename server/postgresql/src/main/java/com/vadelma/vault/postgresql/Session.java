@@ -108,7 +108,7 @@ final class Session {
               executeQuery(Session::readLabel, Statements.LIST_LABELS, toUuid(list.extent()));
           yield new Response.Labels(state, labels);
         }
-        case Request.Repair _ ->
+        case Request.Repair _, Request.RepairStripes _ ->
             new Response.Rejected(state, "a PostgreSQL server replicates by itself");
       };
     } catch (SQLException e) {

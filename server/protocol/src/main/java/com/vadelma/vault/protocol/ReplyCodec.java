@@ -84,7 +84,12 @@ public final class ReplyCodec {
       case Request.Get _ -> SHARES;
       case Request.ListExtents _ -> EXTENTS;
       case Request.ListLabels _ -> LABELS;
-      case Request.Put _, Request.Probe _, Request.Delete _, Request.Repair _ -> DONE;
+      case Request.Put _,
+          Request.Probe _,
+          Request.Delete _,
+          Request.Repair _,
+          Request.RepairStripes _ ->
+          DONE;
     };
   }
 

@@ -3,7 +3,9 @@ package com.vadelma.vault.protocol;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.ShardSettings;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A request from a shard leader to one storage node.
@@ -72,6 +74,38 @@ public sealed interface Request {
       this(owner, extent, sources, 1, 0);
     }
   }
+
+  /**
+   * Makes the node rebuild the pieces that it lacks of one column of a striped extent, from other
+   * nodes of its provider. Answered like {@link Repair}.
+   *
+   * @param sources the reachable nodes of the extent, in the order in which to ask them; the node
+   *     itself may be one
+   */
+  record RepairStripes(
+      long owner, Label extent, int column, List<ColumnSource> sources, List<DigestedBatch> batches)
+      implements Request {
+    public RepairStripes {
+      int[] columns =
+          IntStream.concat(IntStream.of(column), sources.stream().mapToInt(ColumnSource::column))
+              .toArray();
+      for (DigestedBatch batch : batches) {
+        int columnCount = batch.labels().getColumnCount();
+        if (sources.size() > columnCount
+            || Arrays.stream(columns).anyMatch(index -> index < 0 || index >= columnCount)) {
+          throw new IllegalArgumentException(
+              "column and the columns of %d sources must fit a batch of %d columns"
+                  .formatted(sources.size(), columnCount));
+        }
+      }
+    }
+  }
+
+  /** The node that holds one column of a striped extent. */
+  record ColumnSource(int column, Source source) {}
+
+  /** A batch, and its {@link StripedBatch#computeDigest digest} from the directory. */
+  record DigestedBatch(StripedBatch labels, byte[] digest) {}
 
   /** The address of a node of the same provider. */
   record Source(String name, String host, int port) {

@@ -21,7 +21,11 @@ import java.util.List;
  * 5 ListExtents: owner (8)
  * 6 ListLabels:  extent (16)
  * 7 Repair:      owner (8) | extent (16) | list of peers | data pieces (1) | row (1)
+ * 8 RepairStripes: owner (8) | extent (16) | column (1) | list of [column (1) | peer]
+ *                  | list of batches
  * peer:          name | host | port (2)
+ * batch:         width (1) | list of share labels (16) | list of parity labels (16)
+ *                | length (4) | digest
  * </pre>
  */
 public final class RequestCodec {
@@ -32,10 +36,12 @@ public final class RequestCodec {
   private static final int LIST_EXTENTS = 5;
   private static final int LIST_LABELS = 6;
   private static final int REPAIR = 7;
+  private static final int REPAIR_STRIPES = 8;
 
   private static final int MAX_FIXED_BYTES = WireFormat.HEADER_BYTES + 36;
   private static final int MIN_SOURCE_BYTES = 4;
   private static final int MAX_SOURCE_BYTES = 514;
+  private static final int FIXED_BATCH_BYTES = 13;
 
   private RequestCodec() {}
 
@@ -47,6 +53,9 @@ public final class RequestCodec {
           case Request.Get get -> get.labels().size() * Label.BYTES;
           case Request.Delete delete -> delete.extents().size() * Label.BYTES;
           case Request.Repair repair -> repair.sources().size() * MAX_SOURCE_BYTES;
+          case Request.RepairStripes repair ->
+              repair.sources().size() * (1 + MAX_SOURCE_BYTES)
+                  + repair.batches().stream().mapToInt(RequestCodec::countBatchBytes).sum();
           case Request.Probe _, Request.ListExtents _, Request.ListLabels _ -> 0;
         };
   }
@@ -75,6 +84,7 @@ public final class RequestCodec {
         WireFormat.writeList(frame, repair.sources(), RequestCodec::writeSource);
         frame.writeByte(repair.dataPieceCount()).writeByte(repair.row());
       }
+      case Request.RepairStripes repair -> writeRepairStripes(frame, repair);
     }
     return WireFormat.finishFrame(frame);
   }
@@ -95,6 +105,7 @@ public final class RequestCodec {
           case LIST_EXTENTS -> new Request.ListExtents(frame.readLong());
           case LIST_LABELS -> new Request.ListLabels(readLabel(frame));
           case REPAIR -> readRepair(frame);
+          case REPAIR_STRIPES -> readRepairStripes(frame);
           default -> throw new CorruptedFrameException("unknown request type " + type);
         };
     WireFormat.checkFullyRead(frame);
@@ -138,6 +149,48 @@ public final class RequestCodec {
     } catch (IllegalArgumentException e) {
       throw new CorruptedFrameException(e);
     }
+  }
+
+  private static int countBatchBytes(Request.DigestedBatch batch) {
+    int labelCount = batch.labels().shareLabels().size() + batch.labels().parityLabels().size();
+    return FIXED_BATCH_BYTES + labelCount * Label.BYTES + batch.digest().length;
+  }
+
+  private static void writeRepairStripes(ByteBuf frame, Request.RepairStripes repair) {
+    writeLabel(frame.writeByte(REPAIR_STRIPES).writeLong(repair.owner()), repair.extent());
+    WireFormat.writeList(
+        frame.writeByte(repair.column()),
+        repair.sources(),
+        (output, source) -> writeSource(output.writeByte(source.column()), source.source()));
+    WireFormat.writeList(frame, repair.batches(), RequestCodec::writeBatch);
+  }
+
+  private static void writeBatch(ByteBuf frame, Request.DigestedBatch batch) {
+    writeLabels(frame.writeByte(batch.labels().width()), batch.labels().shareLabels());
+    writeLabels(frame, batch.labels().parityLabels());
+    frame.writeInt(batch.digest().length).writeBytes(batch.digest());
+  }
+
+  private static Request.RepairStripes readRepairStripes(ByteBuf frame) {
+    try {
+      return new Request.RepairStripes(
+          frame.readLong(),
+          readLabel(frame),
+          frame.readUnsignedByte(),
+          WireFormat.readList(
+              frame,
+              1 + MIN_SOURCE_BYTES,
+              input -> new Request.ColumnSource(input.readUnsignedByte(), readSource(input))),
+          WireFormat.readList(frame, FIXED_BATCH_BYTES, RequestCodec::readBatch));
+    } catch (IllegalArgumentException e) {
+      throw new CorruptedFrameException(e);
+    }
+  }
+
+  private static Request.DigestedBatch readBatch(ByteBuf frame) {
+    return new Request.DigestedBatch(
+        new StripedBatch(frame.readUnsignedByte(), readLabels(frame), readLabels(frame)),
+        WireFormat.readBytes(frame));
   }
 
   private static List<Request.Source> readSources(ByteBuf frame) {

@@ -98,6 +98,23 @@ class CodecTest {
   }
 
   @Test
+  void mutatedStripeRepairsAreRefusedOrNameExistingColumns() {
+    for (int count = 0; count < 5000; count++) {
+      Request request = createStripeRepair(new Request.Source("n", "h", 1));
+      ByteBuf body = skipHeader(RequestCodec.encode(ALLOCATOR, 1, request), 1);
+      body.setByte(random.nextInt(body.readerIndex() + 1, body.writerIndex()), random.nextInt());
+      try {
+        var repair = (Request.RepairStripes) RequestCodec.decode(body);
+        int columnCount = repair.batches().getFirst().labels().getColumnCount();
+        assertThat(repair.column()).isLessThan(columnCount);
+        assertThat(repair.sources()).allMatch(source -> source.column() < columnCount);
+      } catch (CorruptedFrameException | IndexOutOfBoundsException e) {
+        assertThat(e.getMessage()).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
   void unknownGetModeIsRefused() {
     ByteBuf frame = RequestCodec.encode(ALLOCATOR, 1, new Request.Get(List.of()));
     frame.setByte(frame.writerIndex() - 1, 3);
@@ -137,10 +154,26 @@ class CodecTest {
             new Request.Get(labels, Request.Get.Mode.REPAIR_DIGESTS),
             new Response.Shares(STATE, Arrays.asList(shares))),
         Map.entry(new Request.Probe(), done),
+        Map.entry(createStripeRepair(source), done),
         Map.entry(new Request.Delete(labels), new Response.Rejected(STATE, "full")),
         Map.entry(new Request.ListExtents(owner), new Response.Extents(STATE, List.of(summary))),
         Map.entry(new Request.ListLabels(extent), new Response.Labels(STATE, labels)),
         Map.entry(new Request.Repair(owner, extent, List.of(source, source), 4, 255), done));
+  }
+
+  private Request createStripeRepair(Request.Source source) {
+    int shareCount = random.nextInt(1, 20);
+    var batch =
+        new StripedBatch(
+            4,
+            Stream.generate(this::createLabel).limit(shareCount).toList(),
+            Stream.generate(this::createLabel).limit(2L * Math.ceilDiv(shareCount, 4)).toList());
+    return new Request.RepairStripes(
+        random.nextLong(),
+        createLabel(),
+        random.nextInt(6),
+        List.of(new Request.ColumnSource(random.nextInt(6), source)),
+        List.of(new Request.DigestedBatch(batch, createLabel().toBytes())));
   }
 
   private Label createLabel() {

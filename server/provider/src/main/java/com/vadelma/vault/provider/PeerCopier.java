@@ -5,9 +5,10 @@ import com.vadelma.vault.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Queues each {@link Request.Repair} and runs a few at a time. Belongs to the writer thread. */
+/** Queues each {@link RepairJob} and runs a few at a time. Belongs to the writer thread. */
 final class PeerCopier {
   private static final int MAX_QUEUED_JOBS = 256;
 
@@ -29,22 +30,31 @@ final class PeerCopier {
 
   /** Calls {@code callback} with null once the copies are durable, or with the failure. */
   void repairExtent(Request.Repair request, Consumer<@Nullable String> callback) {
+    addJob(
+        onFinished -> new CopyRepairJob(environment, catalog, log, request, onFinished), callback);
+  }
+
+  /** Calls {@code callback} with null once the column is durable, or with the failure. */
+  void repairStripes(Request.RepairStripes request, Consumer<@Nullable String> callback) {
+    addJob(
+        onFinished -> new StripeRepairJob(environment, catalog, log, request, onFinished),
+        callback);
+  }
+
+  private void addJob(
+      Function<Consumer<RepairJob>, RepairJob> createJob, Consumer<@Nullable String> callback) {
     if (jobs.size() >= MAX_QUEUED_JOBS) {
       callback.accept("the repair queue is full");
       return;
     }
     jobs.add(
-        new RepairJob(
-            environment,
-            catalog,
-            log,
-            request,
+        createJob.apply(
             job -> {
               removeJob(job);
-              callback.accept(job.getFailure());
+              callback.accept(job.failure);
             }));
     if (jobs.size() <= MAX_RUNNING_JOBS) {
-      jobs.getLast().listNextSource();
+      jobs.getLast().start();
     }
   }
 
@@ -56,7 +66,7 @@ final class PeerCopier {
   private void removeJob(RepairJob job) {
     jobs.remove(job);
     if (jobs.size() >= MAX_RUNNING_JOBS) {
-      environment.writer().execute(jobs.get(MAX_RUNNING_JOBS - 1)::listNextSource);
+      environment.writer().execute(jobs.get(MAX_RUNNING_JOBS - 1)::start);
     }
   }
 }

@@ -77,6 +77,8 @@ public final class StorageService implements Closeable {
               reply, () -> new Response.Labels(getState(), catalog.listLabels(list.extent())));
       case Request.Repair repair ->
           log.executeAfterAppends(() -> copier.repairExtent(repair, complete));
+      case Request.RepairStripes repair ->
+          log.executeAfterAppends(() -> copier.repairStripes(repair, complete));
     }
   }
 

@@ -1,0 +1,62 @@
+package com.vadelma.vault.common;
+
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * How many nodes of one provider hold an extent, and how many of them suffice to read it.
+ *
+ * @param width the data pieces of a stripe, or 1 for whole copies
+ */
+public record Redundancy(int width, int nodeCount) {
+  public static final int MAX_WIDTH = 8;
+
+  /**
+   * The stripe width by least number of machines. Each step but that to width 4 leaves a spare
+   * machine; see journal/stripes.md.
+   */
+  private static final NavigableMap<Long, Integer> WIDTHS =
+      new TreeMap<>(Map.of(0L, 1, 5L, 2, 6L, 4, 11L, MAX_WIDTH));
+
+  /** Returns the redundancy of whole copies on nodes of {@code kind}. */
+  public static Redundancy forCopies(StorageKind kind) {
+    return new Redundancy(1, kind.getReplicaCount(1));
+  }
+
+  /**
+   * Returns the redundancy of a new striped extent at a provider with the {@code activeNodes}. An
+   * extent stays with one operator, so the one with the fewest machines decides.
+   */
+  public static Redundancy forStripes(List<StorageMember> activeNodes) {
+    StorageKind kind = activeNodes.isEmpty() ? StorageKind.NATIVE : activeNodes.getFirst().kind();
+    long machineCount =
+        activeNodes.stream()
+            .collect(Collectors.groupingBy(StorageMember::operator))
+            .values()
+            .stream()
+            .mapToLong(nodes -> nodes.stream().map(StorageMember::machine).distinct().count())
+            .min()
+            .orElse(0);
+    int width = kind == StorageKind.NATIVE ? WIDTHS.floorEntry(machineCount).getValue() : 1;
+    return new Redundancy(width, kind.getReplicaCount(width));
+  }
+
+  /** Returns how many nodes must sync a write, so that it survives the loss of any one. */
+  public int getWriteQuorum() {
+    return width > 1 ? width + 1 : nodeCount / 2 + 1;
+  }
+
+  /** Returns the name for operators, such as "4+2" or "3 copies". */
+  @Override
+  public String toString() {
+    if (width > 1) {
+      return width + "+" + (nodeCount - width);
+    }
+    return nodeCount + (nodeCount == 1 ? " copy" : " copies");
+  }
+}
