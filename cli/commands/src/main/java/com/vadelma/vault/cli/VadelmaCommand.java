@@ -1,6 +1,7 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.cli.transfer.StandardStreams;
+import com.vadelma.vault.common.Release;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Command;
     description = "Stores records as unlinkable shares at four untrusted providers.",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    version = "vadelma 0.1.0",
+    version = "vadelma " + Release.VERSION,
     usageHelpWidth = 100,
     sortOptions = false)
 public final class VadelmaCommand {

@@ -1,6 +1,7 @@
 package com.vadelma.vault.protocol;
 
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.RevocationList;
 import com.vadelma.vault.common.RevocationStore;
 import com.vadelma.vault.network.EventLoops;
@@ -11,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
@@ -18,19 +20,24 @@ import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One connection to a node and its outstanding requests. Only its event loop may call it.
  *
  * <pre>
- * connecting --handshake--&gt; ready
+ * connecting --TLS handshake, {@link ReleaseHandshake}--&gt; ready
  * connecting, ready --error, close, invalid reply or silence--&gt; failed (final)
  * </pre>
  */
 final class NodeConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeConnection.class);
+
   static final int MAX_OUTSTANDING_REQUESTS = 4096;
 
   /** Above this many bytes that the socket has not taken, requests fail at once. */
@@ -41,6 +48,10 @@ final class NodeConnection {
   // The time without a reply after which the connection is closed. A machine that lost power or its
   // link sends no reset, and TCP retries for minutes.
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final String OUTDATED_NODE_REASON =
+      "the node runs release %s, which cannot store the data of release %s; upgrade the node"
+          .formatted(ReleaseHandshake.FIRST_RELEASE, Release.VERSION);
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -53,7 +64,10 @@ final class NodeConnection {
   private long nextRequestId = RANDOM.nextLong();
   private RevocationList sentList = RevocationList.EMPTY;
   private long unsentBytes;
-  private boolean isReady;
+
+  /** The state in the latest reply; null until the connection is ready. */
+  private Response.@Nullable NodeState nodeState;
+
   private boolean isAwaitingReply;
   private long awaitingSinceNanos;
   private Response.@Nullable Unreachable failure;
@@ -99,7 +113,7 @@ final class NodeConnection {
           eventLoop.schedule(() -> expireCall(requestId), timeoutNanos, TimeUnit.NANOSECONDS);
       calls.put(requestId, new Call(request, callback, timeout));
       unsentBytes += frameBytes;
-      if (isReady) {
+      if (nodeState != null) {
         writeRequest(requestId, request);
       }
     }
@@ -131,12 +145,16 @@ final class NodeConnection {
   }
 
   private void writeRequest(long requestId, Request request) {
-    writeNewRevocations();
-    if (!isAwaitingReply) {
-      isAwaitingReply = true;
-      awaitingSinceNanos = System.nanoTime();
-    }
     int frameBytes = RequestCodec.estimateFrameBytes(request);
+    if (isNodeOutdated() && (request instanceof Request.Put || request instanceof Request.Repair)) {
+      unsentBytes -= frameBytes;
+      completeCall(
+          Objects.requireNonNull(calls.remove(requestId)),
+          new Response.Rejected(Objects.requireNonNull(nodeState), OUTDATED_NODE_REASON));
+      return;
+    }
+    writeNewRevocations();
+    startAwaitingReply();
     channel
         .writeAndFlush(RequestCodec.encode(channel.alloc(), requestId, request))
         .addListener(
@@ -146,10 +164,38 @@ final class NodeConnection {
             });
   }
 
+  private boolean isNodeOutdated() {
+    return nodeState != null && nodeState.release().equals(ReleaseHandshake.FIRST_RELEASE);
+  }
+
+  private void startAwaitingReply() {
+    if (!isAwaitingReply) {
+      isAwaitingReply = true;
+      awaitingSinceNanos = System.nanoTime();
+    }
+  }
+
+  private void finishHandshake(long requestId, ByteBuf frame) {
+    if (requestId != ReleaseHandshake.REQUEST_ID) {
+      throw new CorruptedFrameException("the first reply does not answer the release handshake");
+    }
+    nodeState = ReleaseHandshake.decodeReply(frame);
+    isAwaitingReply = false;
+    if (isNodeOutdated()) {
+      LOG.warn("Writes to {} are refused: {}", channel.remoteAddress(), OUTDATED_NODE_REASON);
+    }
+    for (long id : List.copyOf(calls.keySet())) {
+      Call call = calls.get(id);
+      if (call != null) {
+        writeRequest(id, call.request());
+      }
+    }
+  }
+
   private void expireCall(long requestId) {
     Call call = calls.remove(requestId);
     if (call != null) {
-      if (!isReady) {
+      if (nodeState == null) {
         unsentBytes -= RequestCodec.estimateFrameBytes(call.request());
       }
       call.callback().accept(new Response.Unreachable("timeout"));
@@ -178,12 +224,18 @@ final class NodeConnection {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
       long requestId = WireFormat.readRequestId(frame);
+      if (nodeState == null) {
+        finishHandshake(requestId, frame);
+        return;
+      }
       Call call = calls.get(requestId);
-      Response reply = call == null ? null : ReplyCodec.decode(frame, call.request());
+      Response.Reply reply =
+          call == null ? null : ReplyCodec.decode(frame, call.request(), nodeState.release());
       calls.remove(requestId);
       isAwaitingReply = !calls.isEmpty();
       awaitingSinceNanos = System.nanoTime();
       if (call != null && reply != null) {
+        nodeState = reply.state();
         completeCall(call, reply);
       }
     }
@@ -192,8 +244,10 @@ final class NodeConnection {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
         if (handshake.isSuccess()) {
-          isReady = true;
-          new LinkedHashMap<>(calls).forEach((id, call) -> writeRequest(id, call.request()));
+          startAwaitingReply();
+          context
+              .writeAndFlush(ReleaseHandshake.encodeRequest(context.alloc()))
+              .addListener(NodeConnection.this::failOnError);
         } else {
           failConnection("TLS handshake failed: " + handshake.cause());
         }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ReplyCodec {
+  /** The size of the type and body of {@link Response.Done}. */
+  static final int DONE_BYTES = 2 + 3 * Long.BYTES;
+
   private static final int DONE = 1;
   private static final int SHARES = 2;
   private static final int EXTENTS = 3;
@@ -55,16 +58,18 @@ public final class ReplyCodec {
   /**
    * Reads what follows the request id, and checks that it is a valid answer to {@code request}.
    *
+   * @param release the node's release version, for the reply's state
    * @throws CorruptedFrameException or IndexOutOfBoundsException if it is not
    */
-  static Reply decode(ByteBuf frame, Request request) {
+  static Reply decode(ByteBuf frame, Request request, String release) {
     int type = frame.readUnsignedByte();
     if (type != REJECTED && type != getExpectedType(request)) {
       throw new CorruptedFrameException(
           "reply type " + type + " does not answer " + request.getClass().getSimpleName());
     }
     var state =
-        new NodeState(frame.readLong(), frame.readBoolean(), frame.readLong(), frame.readLong());
+        new NodeState(
+            frame.readLong(), frame.readBoolean(), frame.readLong(), frame.readLong(), release);
     Reply reply =
         switch (type) {
           case DONE -> new Response.Done(state);

@@ -20,7 +20,30 @@ public sealed interface Request {
    *
    * @param shares the shares of {@code labels}, concatenated, all of one size; never modified
    */
-  record Put(long owner, Label extent, List<Label> labels, byte[] shares) implements Request {}
+  record Put(long owner, Label extent, List<Label> labels, byte[] shares, Stream stream)
+      implements Request {
+    /** The urgency and expected lifetime of the shares. Sent by ordinal. */
+    public enum Stream {
+      /** Bulk writes of long-lived shares. */
+      DATA,
+      /** Small batches of the write-ahead log. Clients wait for them; deleted after seconds. */
+      LOG,
+      /** Bulk writes of the write-ahead log's pads; deleted after seconds. */
+      LOG_PADS,
+      /** The directory backup. Deletes of records wait for its small batches. */
+      BACKUP
+    }
+
+    /** Creates a put of {@link Stream#DATA}. */
+    public Put(long owner, Label extent, List<Label> labels, byte[] shares) {
+      this(owner, extent, labels, shares, Stream.DATA);
+    }
+
+    /** Returns a put of other shares with the same owner, extent and stream. */
+    public Put withShares(List<Label> newLabels, byte[] newShares) {
+      return new Put(owner, extent, newLabels, newShares, stream);
+    }
+  }
 
   /** Reads shares. Answered with {@link Response.Shares}. */
   record Get(List<Label> labels, Mode mode) implements Request {

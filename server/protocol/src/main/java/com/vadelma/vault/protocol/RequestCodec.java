@@ -14,7 +14,8 @@ import java.util.List;
  * Encodes requests in the frames of {@link WireFormat}.
  *
  * <pre>
- * 1 Put:         owner (8) | extent (16) | list of labels (16) | length (4) | shares | zero (4)
+ * 1 Put:         owner (8) | extent (16) | list of labels (16) | length (4) | shares
+ *                | stream (1) | zero (3)
  * 2 Get:         list of labels (16) | mode (1)
  * 3 Probe:       empty
  * 4 Delete:      list of extents (16)
@@ -69,7 +70,7 @@ public final class RequestCodec {
         writeLabel(frame.writeByte(PUT).writeLong(put.owner()), put.extent());
         writeLabels(frame, put.labels());
         frame.writeInt(put.shares().length).writeBytes(put.shares());
-        frame.writeInt(0);
+        frame.writeByte(put.stream().ordinal()).writeMedium(0);
       }
       case Request.Get get -> {
         writeLabels(frame.writeByte(GET), get.labels());
@@ -99,7 +100,9 @@ public final class RequestCodec {
     Request request =
         switch (type) {
           case PUT -> readPut(frame);
-          case GET -> new Request.Get(readLabels(frame), readGetMode(frame));
+          case GET ->
+              new Request.Get(
+                  readLabels(frame), readEnum(frame, Request.Get.Mode.values(), "get mode"));
           case PROBE -> new Request.Probe();
           case DELETE -> new Request.Delete(readLabels(frame));
           case LIST_EXTENTS -> new Request.ListExtents(frame.readLong());
@@ -115,8 +118,12 @@ public final class RequestCodec {
   private static Request.Put readPut(ByteBuf frame) {
     var put =
         new Request.Put(
-            frame.readLong(), readLabel(frame), readLabels(frame), WireFormat.readBytes(frame));
-    if (frame.readInt() != 0) {
+            frame.readLong(),
+            readLabel(frame),
+            readLabels(frame),
+            WireFormat.readBytes(frame),
+            readEnum(frame, Request.Put.Stream.values(), "put stream"));
+    if (frame.readMedium() != 0) {
       throw new CorruptedFrameException(
           "a put names peers to forward to; upgrade the gateway, or remove its forward_writes");
     }
@@ -129,13 +136,12 @@ public final class RequestCodec {
     frame.writeShort(source.port());
   }
 
-  private static Request.Get.Mode readGetMode(ByteBuf frame) {
+  private static <E extends Enum<E>> E readEnum(ByteBuf frame, E[] values, String fieldName) {
     int ordinal = frame.readUnsignedByte();
-    Request.Get.Mode[] modes = Request.Get.Mode.values();
-    if (ordinal >= modes.length) {
-      throw new CorruptedFrameException("unknown get mode " + ordinal);
+    if (ordinal >= values.length) {
+      throw new CorruptedFrameException("unknown " + fieldName + " " + ordinal);
     }
-    return modes[ordinal];
+    return values[ordinal];
   }
 
   private static Request.Repair readRepair(ByteBuf frame) {

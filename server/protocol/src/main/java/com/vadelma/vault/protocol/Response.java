@@ -17,8 +17,16 @@ public sealed interface Response {
    * @param lowSpace whether only the space reserved for relocation is left
    * @param usedBytes the space that the shares of all shards take; 0 if the member cannot tell
    * @param spareBytes how much more they may take before space is low
+   * @param release the node's release version, which the transport adds from the {@link
+   *     ReleaseHandshake}; empty if the member has none, such as a PostgreSQL server
    */
-  record NodeState(long incarnation, boolean lowSpace, long usedBytes, long spareBytes) {
+  record NodeState(
+      long incarnation, boolean lowSpace, long usedBytes, long spareBytes, String release) {
+    /** Creates a state without a release version. */
+    public NodeState(long incarnation, boolean lowSpace, long usedBytes, long spareBytes) {
+      this(incarnation, lowSpace, usedBytes, spareBytes, "");
+    }
+
     /** Creates the state of a member that reports no sizes. */
     public NodeState(long incarnation, boolean lowSpace) {
       this(incarnation, lowSpace, 0, 0);

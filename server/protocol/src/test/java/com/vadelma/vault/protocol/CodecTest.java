@@ -3,6 +3,7 @@ package com.vadelma.vault.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.protocol.Response.Reply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -33,7 +34,7 @@ class CodecTest {
         assertThat(RequestCodec.decode(skipHeader(frame, id)))
             .usingRecursiveComparison()
             .isEqualTo(request);
-        assertThat(ReplyCodec.decode(encodeBody(exchange.getValue()), request))
+        assertThat(decodeReply(encodeBody(exchange.getValue()), request))
             .usingRecursiveComparison()
             .isEqualTo(exchange.getValue());
       }
@@ -46,10 +47,10 @@ class CodecTest {
       ByteBuf body = encodeBody(exchange.getValue());
       for (int length = 0; length < body.readableBytes(); length++) {
         ByteBuf truncated = body.slice(body.readerIndex(), length);
-        assertThatThrownBy(() -> ReplyCodec.decode(truncated, exchange.getKey()))
+        assertThatThrownBy(() -> decodeReply(truncated, exchange.getKey()))
             .isInstanceOfAny(CorruptedFrameException.class, IndexOutOfBoundsException.class);
       }
-      assertThatThrownBy(() -> ReplyCodec.decode(body.writeByte(0), exchange.getKey()))
+      assertThatThrownBy(() -> decodeReply(body.writeByte(0), exchange.getKey()))
           .hasMessageContaining("follow the message");
     }
   }
@@ -58,17 +59,16 @@ class CodecTest {
   void hugeCountIsRefusedBeforeAllocation() {
     ByteBuf body = encodeBody(new Response.Labels(STATE, List.of()));
     body.setInt(body.writerIndex() - Integer.BYTES, Integer.MAX_VALUE);
-    assertThatThrownBy(() -> ReplyCodec.decode(body, new Request.ListLabels(createLabel())))
+    assertThatThrownBy(() -> decodeReply(body, new Request.ListLabels(createLabel())))
         .hasMessageContaining("exceeds");
   }
 
   @Test
   void replyOfAnotherTypeOrShareCountIsRefused() {
     var get = new Request.Get(List.of(createLabel()));
-    assertThatThrownBy(() -> ReplyCodec.decode(encodeBody(new Response.Done(STATE)), get))
+    assertThatThrownBy(() -> decodeReply(encodeBody(new Response.Done(STATE)), get))
         .hasMessageContaining("does not answer Get");
-    assertThatThrownBy(
-            () -> ReplyCodec.decode(encodeBody(new Response.Shares(STATE, List.of())), get))
+    assertThatThrownBy(() -> decodeReply(encodeBody(new Response.Shares(STATE, List.of())), get))
         .hasMessageContaining("0 shares for 1 labels");
   }
 
@@ -76,7 +76,7 @@ class CodecTest {
   void shareAboveTheLimitIsRefused() {
     var reply = new Response.Shares(STATE, List.of(new byte[WireFormat.MAX_SHARE_BYTES + 1]));
     assertThatThrownBy(
-            () -> ReplyCodec.decode(encodeBody(reply), new Request.Get(List.of(createLabel()))))
+            () -> decodeReply(encodeBody(reply), new Request.Get(List.of(createLabel()))))
         .hasMessageContaining("the limit is");
   }
 
@@ -87,7 +87,7 @@ class CodecTest {
         ByteBuf body = encodeBody(exchange.getValue());
         body.setByte(random.nextInt(body.readerIndex(), body.writerIndex()), random.nextInt());
         try {
-          Reply reply = ReplyCodec.decode(body, exchange.getKey());
+          Reply reply = decodeReply(body, exchange.getKey());
           assertThat(reply)
               .isInstanceOfAny(exchange.getValue().getClass(), Response.Rejected.class);
         } catch (CorruptedFrameException | IndexOutOfBoundsException e) {
@@ -124,6 +124,27 @@ class CodecTest {
   }
 
   @Test
+  void putOfTheFirstReleaseIsData() {
+    var put = new Request.Put(1, createLabel(), List.of(), new byte[0], Request.Put.Stream.LOG);
+    ByteBuf frame = RequestCodec.encode(ALLOCATOR, 1, put);
+    // Release 0.1.0 ends a put with an empty list of peers.
+    frame.setInt(frame.writerIndex() - Integer.BYTES, 0);
+
+    assertThat(((Request.Put) RequestCodec.decode(skipHeader(frame, 1))).stream())
+        .isEqualTo(Request.Put.Stream.DATA);
+  }
+
+  @Test
+  void handshakeReportsTheRelease() {
+    long id = ReleaseHandshake.REQUEST_ID;
+    ByteBuf current = skipHeader(ReleaseHandshake.encodeReply(ALLOCATOR, STATE), id);
+    ByteBuf first = skipHeader(ReplyCodec.encode(ALLOCATOR, id, new Response.Done(STATE)), id);
+
+    assertThat(ReleaseHandshake.decodeReply(current).release()).isEqualTo(Release.VERSION);
+    assertThat(ReleaseHandshake.decodeReply(first).release()).isEqualTo("0.1.0");
+  }
+
+  @Test
   void otherVersionIsRefused() {
     ByteBuf frame = RequestCodec.encode(ALLOCATOR, 1, new Request.Probe()).setByte(4, 2);
     assertThatThrownBy(() -> skipHeader(frame, 1)).hasMessageContaining("protocol version 2");
@@ -132,7 +153,7 @@ class CodecTest {
   @Test
   void reasonCannotInjectLogLines() {
     ByteBuf body = encodeBody(new Response.Rejected(STATE, "a\nb\u2028c\u202ed"));
-    assertThat(ReplyCodec.decode(body, new Request.Probe()))
+    assertThat(decodeReply(body, new Request.Probe()))
         .isEqualTo(new Response.Rejected(STATE, "a?b?c?d"));
   }
 
@@ -144,11 +165,14 @@ class CodecTest {
     Arrays.setAll(shares, _ -> random.nextBoolean() ? bytes : null);
     long owner = random.nextLong();
     Label extent = createLabel();
+    Request.Put.Stream[] streams = Request.Put.Stream.values();
     var done = new Response.Done(STATE);
     var summary = new Response.ExtentSummary(extent, random.nextInt(), random.nextLong());
     var source = new Request.Source("p0-n1", "väinö.example", 65_535);
     return List.of(
-        Map.entry(new Request.Put(owner, extent, labels, bytes), done),
+        Map.entry(
+            new Request.Put(owner, extent, labels, bytes, streams[random.nextInt(streams.length)]),
+            done),
         Map.entry(new Request.Get(labels), new Response.Shares(STATE, Arrays.asList(shares))),
         Map.entry(
             new Request.Get(labels, Request.Get.Mode.REPAIR_DIGESTS),
@@ -178,6 +202,10 @@ class CodecTest {
 
   private Label createLabel() {
     return new Label(random.nextLong(), random.nextLong());
+  }
+
+  private static Reply decodeReply(ByteBuf body, Request request) {
+    return ReplyCodec.decode(body, request, "");
   }
 
   private static ByteBuf encodeBody(Reply reply) {

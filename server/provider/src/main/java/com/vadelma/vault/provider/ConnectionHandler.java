@@ -3,6 +3,7 @@ package com.vadelma.vault.provider;
 import com.vadelma.vault.common.NodeCertificate;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.RevocationStore;
+import com.vadelma.vault.protocol.ReleaseHandshake;
 import com.vadelma.vault.protocol.ReplyCodec;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.RequestCodec;
@@ -59,6 +60,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     Request request = RequestCodec.decode(frame);
+    if (requestId == ReleaseHandshake.REQUEST_ID && request instanceof Request.Probe) {
+      context.writeAndFlush(ReleaseHandshake.encodeReply(context.alloc(), service.getState()));
+      return;
+    }
     gate.recordRequest(peer.identity());
     if (gate.isOpen()) {
       serveRequest(context, peer, requestId, request);

@@ -115,7 +115,7 @@ public final class StorageService implements Closeable {
     return createReply(null);
   }
 
-  private Response.NodeState getState() {
+  Response.NodeState getState() {
     return new Response.NodeState(
         environment.incarnation(), pool.isLowOnSpace(), pool.getUsedBytes(), pool.getSpareBytes());
   }

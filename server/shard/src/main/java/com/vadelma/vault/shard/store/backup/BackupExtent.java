@@ -194,7 +194,8 @@ final class BackupExtent {
         keys.getOwner(provider),
         keys.computeExtentLabel(provider, name.toItemId()),
         List.copyOf(shares.keySet()),
-        bytes.array());
+        bytes.array(),
+        Request.Put.Stream.BACKUP);
   }
 
   void checkListing(StorageNode node, Inventory.Listing listing) {

@@ -185,7 +185,7 @@ public final class StorageNodes implements ProviderHealth {
         byte[] pieces = code.encodePieces(put.shares(), put.labels().size(), row);
         sendRequest(
             node,
-            new Request.Put(put.owner(), put.extent(), put.labels(), pieces),
+            put.withShares(put.labels(), pieces),
             response -> callback.accept(node, response));
       }
     }
