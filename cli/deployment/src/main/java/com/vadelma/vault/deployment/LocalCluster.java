@@ -234,9 +234,9 @@ public final class LocalCluster implements AutoCloseable {
     killNodes(listNodeNames());
   }
 
-  /** Sends SIGSTOP. */
+  /** Sends SIGSTOP and waits until every thread of the node has stopped. */
   public void pauseNode(String name) throws IOException {
-    getProcess(name).sendSignal("STOP");
+    getProcess(name).pauseProcess();
   }
 
   /** Sends SIGCONT. */

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -17,10 +16,6 @@ import java.util.OptionalLong;
  * the pid, so that a reused pid is never signalled.
  */
 final class NodeProcess {
-  // Indexes into the fields of /proc/PID/stat that follow the command name.
-  private static final int STATE_INDEX = 0;
-  private static final int THREAD_COUNT_INDEX = 17;
-  private static final int START_TIME_INDEX = 19;
   private static final int LOG_TAIL_BYTES = 3000;
 
   private final Path pidFile;
@@ -44,7 +39,7 @@ final class NodeProcess {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().putAll(environment);
     Process process = builder.start();
-    String startTime = readStat(process.pid()).map(stat -> stat.get(START_TIME_INDEX)).orElse("");
+    String startTime = Processes.readStat(process.pid()).map(Processes.Stat::startTime).orElse("");
     Files.writeString(startTimeFile, startTime);
     Files.writeString(pidFile, process.pid() + "\n");
     return process;
@@ -55,12 +50,9 @@ final class NodeProcess {
     try {
       long pid = Long.parseLong(Files.readString(pidFile).strip());
       String startTime = Files.readString(startTimeFile);
-      return readStat(pid)
-          .filter(stat -> stat.get(START_TIME_INDEX).equals(startTime))
-          .filter(
-              stat ->
-                  !stat.get(STATE_INDEX).equals("Z")
-                      || Integer.parseInt(stat.get(THREAD_COUNT_INDEX)) > 1)
+      return Processes.readStat(pid)
+          .filter(stat -> stat.startTime().equals(startTime))
+          .filter(stat -> !stat.state().equals("Z") || stat.threadCount() > 1)
           .map(_ -> OptionalLong.of(pid))
           .orElse(OptionalLong.empty());
     } catch (IOException | NumberFormatException e) {
@@ -72,11 +64,15 @@ final class NodeProcess {
   void sendSignal(String signalName) throws IOException {
     OptionalLong pid = findPid();
     if (pid.isPresent()) {
-      new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, "" + pid.getAsLong())
-          .redirectError(ProcessBuilder.Redirect.DISCARD)
-          .start()
-          .onExit()
-          .join();
+      Processes.sendSignal(pid.getAsLong(), signalName);
+    }
+  }
+
+  /** Sends SIGSTOP, if the process runs, and waits until all its threads have stopped. */
+  void pauseProcess() throws IOException {
+    OptionalLong pid = findPid();
+    if (pid.isPresent()) {
+      Processes.pauseProcess(pid.getAsLong());
     }
   }
 
@@ -92,16 +88,6 @@ final class NodeProcess {
     try (var input = Files.newInputStream(logFile)) {
       input.skipNBytes(Math.max(0, Files.size(logFile) - LOG_TAIL_BYTES));
       return new String(input.readAllBytes(), StandardCharsets.UTF_8).strip();
-    }
-  }
-
-  private static Optional<List<String>> readStat(long pid) {
-    try {
-      String stat =
-          Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
-      return Optional.of(List.of(stat.substring(stat.lastIndexOf(')') + 2).split(" ")));
-    } catch (IOException e) {
-      return Optional.empty();
     }
   }
 }

@@ -13,8 +13,7 @@ final class ScenarioSteps {
   /** Longer than the election timeout and than an operation's timeout. */
   private static final Duration FAULT_DURATION = Duration.ofSeconds(4);
 
-  /** A signal is delivered, and so an outage has begun, within this time. */
-  private static final Duration SIGNAL_DELAY = Duration.ofMillis(500);
+  private static final Duration OUTAGE_DURATION = FAULT_DURATION.plusMillis(500);
 
   private static final int MIXED_FAULT_COUNT = 24;
 
@@ -96,9 +95,8 @@ final class ScenarioSteps {
   }
 
   private void observeOutage() throws InterruptedException {
-    Thread.sleep(SIGNAL_DELAY);
     long startNanos = recorder.getElapsedNanos();
-    Thread.sleep(FAULT_DURATION);
+    Thread.sleep(OUTAGE_DURATION);
     recorder.recordOutage(startNanos);
   }
 

@@ -6,6 +6,7 @@ import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.deployment.Processes;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -158,24 +159,30 @@ public final class PostgresqlServer implements AutoCloseable {
     // The stopped postmaster dies last, so that it starts no replacements.
     processes.reversed().forEach(ProcessHandle::destroyForcibly);
     // A zombie counts as alive until it is reaped, but has no command.
-    Polling.waitUntil(
-        LocalCluster.START_TIMEOUT,
-        () ->
-            !isRunning()
-                && processes.stream().allMatch(process -> process.info().commandLine().isEmpty()));
+    boolean haveExited =
+        Polling.waitUntil(
+            LocalCluster.START_TIMEOUT,
+            () ->
+                !isRunning()
+                    && processes.stream()
+                        .allMatch(process -> process.info().commandLine().isEmpty()));
+    if (!haveExited) {
+      throw new IOException("PostgreSQL still runs after SIGKILL; check its disk");
+    }
   }
 
+  /** Sends SIGSTOP to all processes of the server and waits until they have stopped. */
   public void pauseProcesses() throws IOException {
-    sendSignal("STOP");
+    applyToProcesses(process -> Processes.pauseProcess(process.pid()));
   }
 
   public void resumeProcesses() throws IOException {
-    sendSignal("CONT");
+    applyToProcesses(process -> Processes.sendSignal(process.pid(), "CONT"));
   }
 
   /** Makes every write to a file fail until the next start. */
   public void failFileWrites() throws IOException {
-    runForEachProcess("prlimit", "--fsize=0:", "--pid");
+    applyToProcesses(PostgresqlServer::setZeroFileSizeLimit);
   }
 
   public void promoteStandby() throws IOException {
@@ -205,27 +212,27 @@ public final class PostgresqlServer implements AutoCloseable {
         : Stream.concat(Stream.of(process.toHandle()), process.children()).toList();
   }
 
-  private void sendSignal(String signalName) throws IOException {
-    runForEachProcess("sh", "-c", "kill -s \"$0\" \"$1\"", signalName);
+  private interface ProcessAction {
+    void applyTo(ProcessHandle process) throws IOException;
   }
 
   /** The postmaster goes first and the children are listed afterwards, so no fork is missed. */
-  private void runForEachProcess(String... command) throws IOException {
-    runWithPids(listProcesses().stream().limit(1).toList(), command);
-    runWithPids(listProcesses(), command);
+  private void applyToProcesses(ProcessAction action) throws IOException {
+    Process process = postmaster;
+    if (process != null && process.isAlive()) {
+      action.applyTo(process.toHandle());
+      for (ProcessHandle child : process.children().toList()) {
+        action.applyTo(child);
+      }
+    }
   }
 
-  private static void runWithPids(List<ProcessHandle> processes, String... command)
-      throws IOException {
-    for (ProcessHandle process : processes) {
-      var arguments = new ArrayList<>(List.of(command));
-      arguments.add(Long.toString(process.pid()));
-      try {
-        Commands.runCommand(buildCommand(arguments));
-      } catch (IOException e) {
-        if (process.info().commandLine().isPresent()) {
-          throw e;
-        }
+  private static void setZeroFileSizeLimit(ProcessHandle process) throws IOException {
+    try {
+      Commands.runCommand(buildCommand(List.of("prlimit", "--fsize=0:", "--pid=" + process.pid())));
+    } catch (IOException e) {
+      if (process.info().commandLine().isPresent()) {
+        throw e;
       }
     }
   }

@@ -1,0 +1,51 @@
+package com.vadelma.vault.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeProcessTest {
+  /**
+   * Delays the main thread's signal handling, as a busy scheduler does. posix_spawn suspends that
+   * thread until its child has created "blocked" and opened a FIFO, which takes one second.
+   */
+  private static final String DELAYED_STOP_SCRIPT =
+      """
+      import os, subprocess, threading, time
+      os.mkfifo("fifo")
+      subprocess.Popen(["timeout", "60", "sh", "-c",
+          "until [ -e blocked ]; do sleep 0.1; done; sleep 1; : > fifo"])
+      threading.Thread(target=time.sleep, args=[600]).start()
+      os.posix_spawnp("true", ["true"], os.environ, file_actions=[
+          (os.POSIX_SPAWN_OPEN, 10, "blocked", os.O_CREAT, 0o600),
+          (os.POSIX_SPAWN_OPEN, 11, "fifo", os.O_RDONLY, 0)])
+      """;
+
+  @Test
+  void pauseReturnsOnlyAfterEveryThreadHasStopped(@TempDir Path directory) throws IOException {
+    var node = new NodeProcess(directory.resolve("node.pid"), directory.resolve("node.log"));
+    Process process = node.startProcess(List.of("python3", "-c", DELAYED_STOP_SCRIPT), Map.of());
+    try {
+      Path blockedFile = directory.resolve("blocked");
+      Polling.waitUntil(
+          LocalCluster.START_TIMEOUT, () -> Files.exists(blockedFile) || !process.isAlive());
+      assertThat(blockedFile).as(node.readLogTail()).exists();
+
+      node.pauseProcess();
+
+      try (var threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
+        assertThat(threads)
+            .hasSize(2)
+            .allSatisfy(thread -> assertThat(thread.resolve("stat")).content().contains(") T "));
+      }
+    } finally {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+}
