@@ -13,7 +13,12 @@ public sealed interface Command {
    * @param replicas the ids of the storage nodes, per provider
    */
   record OpenExtent(
-      long number, int keyGeneration, int capacity, byte[] wrappedSeed, int[][] replicas)
+      long number,
+      int keyGeneration,
+      int capacity,
+      byte[] wrappedSeed,
+      int[][] replicas,
+      ExtentFormat format)
       implements Command {}
 
   /** Moves an extent one way through its states; see {@link Extent.State}. */
@@ -34,8 +39,14 @@ public sealed interface Command {
    */
   record AddSlot(long slot, long @Nullable [] shareSlots) implements Command {}
 
-  /** Adds a page whose shares are durable, ahead of the {@link AddSlot} for its slot's new pads. */
+  /** Adds a page ahead of the {@link AddSlot} of its slot. Only logs of release 0.1.0 hold it. */
   record AddPage(long slot, long[] shareSlots) implements Command {}
+
+  /** Records that all pads of a log extent are durable. */
+  record AddLogPads(long number) implements Command {}
+
+  /** Adds consecutive pages to a log extent. They are retired at the end of their log entry. */
+  record AddLogPages(long firstSlot, int pageCount) implements Command {}
 
   /** Marks a page as read, and lifts its quarantine. */
   record RetirePage(long slot) implements Command {}

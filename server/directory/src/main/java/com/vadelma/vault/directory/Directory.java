@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Directory {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
 
   private final int pageCapacity;
   private final PageTable pages;
@@ -54,7 +54,7 @@ public final class Directory {
   /** Reads what {@link #createSnapshot} wrote. */
   public Directory(DataInputStream input) throws IOException {
     byte formatVersion = input.readByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IOException(
           "checkpoint format version " + formatVersion + " is unsupported; upgrade this gateway");
     }
@@ -62,7 +62,7 @@ public final class Directory {
     nextSequence = input.readLong();
     clockMillis = input.readLong();
     pageCapacity = input.readInt();
-    pages = PageTable.readFrom(input);
+    pages = PageTable.readFrom(input, formatVersion);
     records = RecordTable.readFrom(input, pages, pageCapacity);
     idempotentResults = IdempotencyTable.readFrom(input);
     writes = new WriteApplier(records, idempotentResults, this::getClockMillis);
@@ -138,6 +138,7 @@ public final class Directory {
       }
       results.add(applyCommand(commands.get(index), commands.get(successorIndex)));
     }
+    pages.retireLogPages();
     return results;
   }
 
@@ -156,6 +157,9 @@ public final class Directory {
       case AddSlot add -> Result.of(pages.addSlot(add));
       case Command.AddPage(long slot, long[] shareSlots) ->
           Result.of(pages.addPage(slot, shareSlots));
+      case Command.AddLogPads(long number) -> Result.of(pages.addLogPads(number));
+      case Command.AddLogPages(long firstSlot, int pageCount) ->
+          Result.of(pages.addLogPages(firstSlot, pageCount));
       case RetirePage(long slot) -> Result.of(pages.retirePage(slot));
       case QuarantinePage(long slot) -> Result.of(pages.quarantinePage(slot));
       case StageFragment(RecordTag tag, long version, int index, long slot) ->

@@ -32,6 +32,7 @@ public final class Extent {
   private final long epoch;
   private final int keyGeneration;
   private final long openedAtMillis;
+  private final ExtentFormat format;
   final int[][] replicas;
   final byte[] flags;
 
@@ -49,6 +50,7 @@ public final class Extent {
   int unusedPadCount;
   int referenceCount;
   int quarantinedShareCount;
+  int recentlyRetiredCount;
   long lastReferencingExtent;
 
   Extent(
@@ -57,7 +59,9 @@ public final class Extent {
       int keyGeneration,
       long openedAtMillis,
       int capacity,
-      int[][] replicas) {
+      int[][] replicas,
+      ExtentFormat format) {
+    this.format = format;
     this.number = number;
     this.epoch = epoch;
     this.keyGeneration = keyGeneration;
@@ -86,6 +90,10 @@ public final class Extent {
     return openedAtMillis;
   }
 
+  public ExtentFormat getFormat() {
+    return format;
+  }
+
   public int getCapacity() {
     return flags.length;
   }
@@ -109,6 +117,11 @@ public final class Extent {
     return writtenSlotCount;
   }
 
+  /** Returns the number of committed shares at {@code provider}. */
+  public int getShareCount(int provider) {
+    return provider == format.logProvider() ? pageCount : writtenSlotCount;
+  }
+
   public int getPageCount() {
     return pageCount;
   }
@@ -120,6 +133,11 @@ public final class Extent {
   /** Returns whether an unread page, or one with a live entry, has a share here. */
   public boolean isReferenced() {
     return referenceCount > 0;
+  }
+
+  /** Returns whether a new leader would read one of this extent's pages to refill its pool. */
+  public boolean hasRecentlyRetiredPage() {
+    return recentlyRetiredCount > 0;
   }
 
   /** Returns whether a quarantined page has a share here. */
@@ -134,7 +152,7 @@ public final class Extent {
 
   /** Returns whether {@code provider} has a committed share in the slot at {@code offset}. */
   public boolean hasShare(int offset, int provider) {
-    return hasFlag(offset, WRITTEN_FLAG)
+    return (hasFlag(offset, WRITTEN_FLAG) && provider != format.logProvider())
         || (isPage(offset) && shareDistances[offset * Slots.SHARE_COUNT + provider] == 0);
   }
 
@@ -161,6 +179,13 @@ public final class Extent {
 
   public boolean hasUnusedPad(int offset, int provider) {
     return hasFlag(offset, 1 << provider);
+  }
+
+  /** Returns whether this is a log extent whose slot at {@code offset} has three unused pads. */
+  boolean hasLogPads(int offset) {
+    return format.isLog()
+        && offset < flags.length
+        && Integer.bitCount(flags[offset] & PAD_FLAGS) == Slots.SHARE_COUNT - 1;
   }
 
   boolean hasFlag(int offset, int flag) {
@@ -195,8 +220,8 @@ public final class Extent {
    *
    * <pre>
    * number (8) | epoch (8) | key generation (4) | opened at (8) | capacity (4)
-   * | 4 x [count (1) | node ids (4 each)] | state (1) | seed length (1) | seed
-   * | flags (1 per slot) | share distances (16 per page)
+   * | 4 x [count (1) | node ids (4 each)] | format (6; not in snapshot version 1) | state (1)
+   * | seed length (1) | seed | flags (1 per slot) | share distances (16 per page)
    * </pre>
    */
   Snapshot createSnapshot() {
@@ -217,6 +242,7 @@ public final class Extent {
           output.writeInt(nodeId);
         }
       }
+      output.write(format.toBytes());
       output.writeByte(frozenState.ordinal());
       output.writeByte(frozenSeed.length);
       output.write(frozenSeed);
@@ -232,7 +258,7 @@ public final class Extent {
     };
   }
 
-  static Extent readFrom(DataInputStream input) throws IOException {
+  static Extent readFrom(DataInputStream input, int snapshotVersion) throws IOException {
     var extent =
         new Extent(
             input.readLong(),
@@ -240,7 +266,10 @@ public final class Extent {
             input.readInt(),
             input.readLong(),
             input.readInt(),
-            readReplicas(input));
+            readReplicas(input),
+            snapshotVersion == 1
+                ? ExtentFormat.FIRST
+                : ExtentFormat.readFrom(ByteBuffer.wrap(input.readNBytes(ExtentFormat.BYTES))));
     extent.state = State.values()[input.readByte()];
     byte[] seed = input.readNBytes(input.readByte());
     extent.wrappedSeed = seed.length == 0 ? null : seed;

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Serializes log entries. The backup writes each byte 12 times, so numbers are varints, and slots
  * and versions are differences from the previous slot or version in the log entry; see {@link
  * DeltaCoder}. Tags, keys and the epoch are big-endian. A command's fields follow its type in
- * declaration order. An array starts with its length. Share slots are distances from the page's
- * slot.
+ * declaration order, except that an extent's format comes first. An array starts with its length.
+ * Share slots are distances from the page's slot.
  *
  * <pre>
  * log entry:  format version (1) | term | epoch (8) | sequence | elapsed ms | [type (1) | fields]...
@@ -45,7 +45,7 @@ public final class LogEntryCodec {
 
   private static final Extent.State[] STATES = Extent.State.values();
 
-  private static final byte OPEN_EXTENT = 1;
+  private static final byte OPEN_FIRST_FORMAT_EXTENT = 1;
   private static final byte ADVANCE_EXTENT = 2;
   private static final byte SET_REPLICAS = 3;
   private static final byte DROP_PADS = 4;
@@ -61,6 +61,9 @@ public final class LogEntryCodec {
   private static final byte CONFIRM_BACKUP = 14;
   private static final byte UNWRITTEN_STORE = 15;
   private static final byte ADD_PAGE = 16;
+  private static final byte OPEN_EXTENT = 17;
+  private static final byte ADD_LOG_PADS = 18;
+  private static final byte ADD_LOG_PAGES = 19;
 
   private static final int HAS_IF_MATCH = 1;
   private static final int HAS_IF_NONE_MATCH = 2;
@@ -98,6 +101,8 @@ public final class LogEntryCodec {
               DropPads _,
               AddSlot _,
               Command.AddPage _,
+              Command.AddLogPads _,
+              Command.AddLogPages _,
               RetirePage _,
               QuarantinePage _,
               StageFragment _,
@@ -150,6 +155,9 @@ public final class LogEntryCodec {
           writeByte(shareSlots == null ? ADD_PADS : ADD_PAGE_SLOT).writeSlot(slot, shareSlots);
       case Command.AddPage(long slot, long[] shareSlots) ->
           writeByte(ADD_PAGE).writeSlot(slot, shareSlots);
+      case Command.AddLogPads(long number) -> writeByte(ADD_LOG_PADS).writeNumber(number);
+      case Command.AddLogPages(long firstSlot, int pageCount) ->
+          writeByte(ADD_LOG_PAGES).writeDelta(slots, firstSlot).writeNumber(pageCount);
       case RetirePage(long slot) -> writeByte(RETIRE_PAGE).writeDelta(slots, slot);
       case QuarantinePage(long slot) -> writeByte(QUARANTINE_PAGE).writeDelta(slots, slot);
       case StageFragment(RecordTag tag, long version, int index, long slot) ->
@@ -185,7 +193,10 @@ public final class LogEntryCodec {
   private Command readCommand() {
     byte type = buffer.get();
     return switch (type) {
-      case OPEN_EXTENT -> readOpenExtent();
+      case OPEN_FIRST_FORMAT_EXTENT -> readOpenExtent(ExtentFormat.FIRST);
+      case OPEN_EXTENT -> readOpenExtent(ExtentFormat.readFrom(buffer));
+      case ADD_LOG_PADS -> new Command.AddLogPads(readNumber());
+      case ADD_LOG_PAGES -> new Command.AddLogPages(readDelta(slots), readInt());
       case ADVANCE_EXTENT -> new AdvanceExtent(readNumber(), STATES[readInt()]);
       case SET_REPLICAS -> new SetReplicas(readNumber(), readInt(), readInts());
       case DROP_PADS -> new DropPads(readNumber(), readInt());
@@ -220,13 +231,15 @@ public final class LogEntryCodec {
   }
 
   private void writeOpenExtent(OpenExtent open) {
-    writeByte(OPEN_EXTENT).writeNumber(open.number()).writeNumber(open.keyGeneration());
+    writeByte(OPEN_EXTENT);
+    buffer.put(open.format().toBytes());
+    writeNumber(open.number()).writeNumber(open.keyGeneration());
     writeNumber(open.capacity()).writeNumber(open.wrappedSeed().length);
     buffer.put(open.wrappedSeed());
     Arrays.stream(open.replicas()).forEach(this::writeInts);
   }
 
-  private OpenExtent readOpenExtent() {
+  private OpenExtent readOpenExtent(ExtentFormat format) {
     long number = readNumber();
     int keyGeneration = readInt();
     int capacity = readInt();
@@ -234,7 +247,7 @@ public final class LogEntryCodec {
     buffer.get(wrappedSeed);
     int[][] replicas = new int[Slots.SHARE_COUNT][];
     Arrays.setAll(replicas, _ -> readInts());
-    return new OpenExtent(number, keyGeneration, capacity, wrappedSeed, replicas);
+    return new OpenExtent(number, keyGeneration, capacity, wrappedSeed, replicas, format);
   }
 
   private void writeSlot(long slot, long @Nullable [] shareSlots) {

@@ -5,13 +5,19 @@ import com.vadelma.vault.directory.Command.OpenExtent;
 import com.vadelma.vault.directory.Extent.State;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +31,17 @@ public final class PageTable {
   /** In order of insertion, which is the order of their numbers. */
   private final Long2ObjectMap<Extent> extents = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** Retired pages in the order of reading, from the oldest one that still has a live entry. */
+  private final NavigableMap<Long, Extent> dataExtents = new TreeMap<>();
+  private final NavigableMap<Long, Extent> logExtents = new TreeMap<>();
+
+  /** Pages in the order of retirement, from the oldest one that still has a live entry. */
   private final LongLinkedOpenHashSet recentlyRetired = new LongLinkedOpenHashSet();
 
   private final LongLinkedOpenHashSet quarantined = new LongLinkedOpenHashSet();
+
+  /** The log pages that the log entry being applied has added. */
+  private final LongList newLogPages = new LongArrayList();
+
   private long nextExtentNumber;
   private long pageCount;
 
@@ -41,17 +54,23 @@ public final class PageTable {
     return Objects.requireNonNull(extents.get(Slots.getExtentNumber(slot)), "extent of slot");
   }
 
-  /** Returns the oldest extent whose number is at least {@code number}. */
-  public @Nullable Extent findExtentFrom(long number) {
-    for (Extent extent : extents.values()) {
-      if (extent.getNumber() >= number) {
-        return extent;
-      }
-    }
-    return null;
+  /** Returns the oldest data extent whose number is at least {@code number}. */
+  public @Nullable Extent findDataExtentFrom(long number) {
+    Map.Entry<Long, Extent> entry = dataExtents.ceilingEntry(number);
+    return entry == null ? null : entry.getValue();
   }
 
-  /** Returns the extents in write order. Do not modify the collection. */
+  /** Returns the extents of flushed pages in write order. Do not modify the collection. */
+  public Collection<Extent> getDataExtents() {
+    return dataExtents.values();
+  }
+
+  /** Returns the extents of the write-ahead log, oldest first. Do not modify the collection. */
+  public Collection<Extent> getLogExtents() {
+    return logExtents.values();
+  }
+
+  /** Returns the extents of both kinds, oldest first. Do not modify the collection. */
   public Collection<Extent> getExtents() {
     return extents.values();
   }
@@ -61,7 +80,7 @@ public final class PageTable {
     return nextExtentNumber;
   }
 
-  /** Returns the number of pages, live or dead, in all extents. */
+  /** Returns the number of pages, live or dead, in all data extents. */
   public long getPageCount() {
     return pageCount;
   }
@@ -69,6 +88,10 @@ public final class PageTable {
   /** Returns the pages whose live entries a leader holds in memory, and those read since. */
   public long[] getRecentlyRetiredPages() {
     return recentlyRetired.toLongArray();
+  }
+
+  public int getRecentlyRetiredCount() {
+    return recentlyRetired.size();
   }
 
   public long[] getQuarantinedPages() {
@@ -129,11 +152,28 @@ public final class PageTable {
             open.keyGeneration(),
             clockMillis,
             open.capacity(),
-            open.replicas());
+            open.replicas(),
+            open.format());
     extent.wrappedSeed = open.wrappedSeed();
-    extents.put(open.number(), extent);
+    addExtent(extent);
     nextExtentNumber = open.number() + 1;
     return true;
+  }
+
+  private void addExtent(Extent extent) {
+    extents.put(extent.getNumber(), extent);
+    (extent.getFormat().isLog() ? logExtents : dataExtents).put(extent.getNumber(), extent);
+    countPages(extent, extent.pageCount);
+  }
+
+  private void removeExtent(Extent extent) {
+    extents.remove(extent.getNumber());
+    (extent.getFormat().isLog() ? logExtents : dataExtents).remove(extent.getNumber());
+    countPages(extent, -extent.pageCount);
+  }
+
+  private void countPages(Extent extent, int change) {
+    pageCount += extent.getFormat().isLog() ? 0 : change;
   }
 
   boolean advanceExtent(long number, State state) {
@@ -145,8 +185,7 @@ public final class PageTable {
       if (extent.state != State.FENCED || extent.isReferenced()) {
         return false;
       }
-      extents.remove(number);
-      pageCount -= extent.pageCount;
+      removeExtent(extent);
     } else if (state == State.FENCED) {
       extent.clearAllPads(Extent.PAD_FLAGS);
     }
@@ -228,12 +267,52 @@ public final class PageTable {
       extent.shareDistances[offset * Slots.SHARE_COUNT + provider] = (int) (slot - shareSlot);
       getExtentOf(shareSlot).clearPads(Slots.getOffset(shareSlot), 1 << provider);
     }
-    extent.setFlags(offset, Extent.PAGE_FLAG);
+    markUnreadPage(extent, slot);
+    return true;
+  }
+
+  private void markUnreadPage(Extent extent, long slot) {
+    extent.setFlags(Slots.getOffset(slot), Extent.PAGE_FLAG);
     extent.pageCount++;
     extent.unreadPageCount++;
-    pageCount++;
+    countPages(extent, 1);
     addReferences(slot, 1);
+  }
+
+  boolean addLogPads(long number) {
+    Extent extent = findWritableExtent(Slots.of(number, 0));
+    if (extent == null || !extent.getFormat().isLog()) {
+      return false;
+    }
+    int padFlags = Extent.PAD_FLAGS & ~(1 << extent.getFormat().logProvider());
+    for (int offset = 0; offset < extent.getCapacity(); offset++) {
+      extent.setFlags(offset, padFlags | Extent.WRITTEN_FLAG);
+    }
+    extent.writtenSlotCount = extent.getCapacity();
     return true;
+  }
+
+  /** Adds all pages or none. Each takes the three pads of its own slot. */
+  boolean addLogPages(long firstSlot, int count) {
+    Extent extent = findExtent(Slots.getExtentNumber(firstSlot));
+    int firstOffset = Slots.getOffset(firstSlot);
+    if (extent == null
+        || extent.state != State.OPEN
+        || !IntStream.range(firstOffset, firstOffset + count).allMatch(extent::hasLogPads)) {
+      return false;
+    }
+    for (long slot = firstSlot; slot < firstSlot + count; slot++) {
+      extent.clearPads(Slots.getOffset(slot), Extent.PAD_FLAGS);
+      markUnreadPage(extent, slot);
+      newLogPages.add(slot);
+    }
+    return true;
+  }
+
+  /** Ends a log entry. A log page is never read on demand, so it is retired at once. */
+  void retireLogPages() {
+    newLogPages.forEach(this::retirePage);
+    newLogPages.clear();
   }
 
   boolean retirePage(long slot) {
@@ -247,7 +326,9 @@ public final class PageTable {
     } else if (!endQuarantine(slot)) {
       return false;
     }
-    recentlyRetired.add(slot);
+    if (recentlyRetired.add(slot)) {
+      countRecentlyRetired(slot, 1);
+    }
     trimRetiredPages();
     return true;
   }
@@ -259,7 +340,9 @@ public final class PageTable {
     if (quarantined.add(slot)) {
       addPins(slot, 1);
     }
-    recentlyRetired.remove(slot);
+    if (recentlyRetired.remove(slot)) {
+      countRecentlyRetired(slot, -1);
+    }
     trimRetiredPages();
     return true;
   }
@@ -295,7 +378,14 @@ public final class PageTable {
 
   private void trimRetiredPages() {
     while (!recentlyRetired.isEmpty() && !hasLiveEntry(recentlyRetired.firstLong())) {
-      recentlyRetired.removeFirstLong();
+      countRecentlyRetired(recentlyRetired.removeFirstLong(), -1);
+    }
+  }
+
+  private void countRecentlyRetired(long slot, int change) {
+    Extent extent = findExtent(Slots.getExtentNumber(slot));
+    if (extent != null) {
+      extent.recentlyRetiredCount += change;
     }
   }
 
@@ -335,16 +425,15 @@ public final class PageTable {
     };
   }
 
-  static PageTable readFrom(DataInputStream input) throws IOException {
+  static PageTable readFrom(DataInputStream input, int snapshotVersion) throws IOException {
     var table = new PageTable();
     table.nextExtentNumber = input.readLong();
     for (int count = input.readInt(); count > 0; count--) {
-      Extent extent = Extent.readFrom(input);
-      table.extents.put(extent.getNumber(), extent);
-      table.pageCount += extent.pageCount;
+      table.addExtent(Extent.readFrom(input, snapshotVersion));
     }
     readSlots(input, table.recentlyRetired);
     readSlots(input, table.quarantined);
+    table.recentlyRetired.forEach(slot -> table.countRecentlyRetired(slot, 1));
     table.quarantined.forEach(slot -> table.addPins(slot, 1));
     return table;
   }

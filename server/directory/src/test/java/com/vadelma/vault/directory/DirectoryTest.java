@@ -33,7 +33,8 @@ class DirectoryTest {
   void createPages() {
     for (int number = 0; number < 2; number++) {
       applyCommand(
-          new Command.OpenExtent(number, 1, 8, new byte[40], new int[][] {{1}, {2}, {3}, {4}}));
+          new Command.OpenExtent(
+              number, 1, 8, new byte[40], new int[][] {{1}, {2}, {3}, {4}}, ExtentFormat.FIRST));
     }
     for (int offset = 0; offset < 8; offset++) {
       applyCommand(new AddSlot(offset, null));

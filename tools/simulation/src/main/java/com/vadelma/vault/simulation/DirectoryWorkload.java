@@ -2,6 +2,7 @@ package com.vadelma.vault.simulation;
 
 import com.vadelma.vault.bench.Bodies;
 import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordLocation;
@@ -70,7 +71,12 @@ final class DirectoryWorkload {
       int[][] replicas = {REPLICAS, REPLICAS, REPLICAS, REPLICAS};
       commands.add(
           new Command.OpenExtent(
-              Slots.getExtentNumber(slot), 0, Slots.MAX_EXTENT_SLOTS, new byte[0], replicas));
+              Slots.getExtentNumber(slot),
+              0,
+              Slots.MAX_EXTENT_SLOTS,
+              new byte[0],
+              replicas,
+              ExtentFormat.FIRST));
     }
     commands.add(new Command.AddSlot(slot, isPage ? new long[] {slot, slot, slot, slot} : null));
     return slot;

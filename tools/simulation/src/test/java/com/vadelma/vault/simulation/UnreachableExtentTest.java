@@ -72,7 +72,8 @@ class UnreachableExtentTest {
           .as("extents without a gap")
           .hasSize((int) (pages.getNextExtentNumber() - numbers[0]));
     }
-    assertThat(pages.findExtentFrom(firstLaterExtent).getNumber()).isGreaterThan(firstLaterExtent);
+    assertThat(pages.findDataExtentFrom(firstLaterExtent).getNumber())
+        .isGreaterThan(firstLaterExtent);
     assertThat(unreachableExtent.getState()).isEqualTo(Extent.State.FENCED);
 
     load.takeAnswers();

@@ -5,12 +5,14 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.PadGenerator;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.NodeRateLimit;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
@@ -19,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -143,22 +146,27 @@ public final class ExtentAllocator {
   public void openExtents(long allowedPages) {
     while (ready.size() + uncommittedCount < READY_EXTENTS && nodes.isWritable()) {
       int[][] replicas = new int[Membership.PROVIDER_COUNT][];
+      var stripeWidths = new ArrayList<Integer>();
       for (int provider = 0; provider < replicas.length; provider++) {
-        List<StorageNode> chosen = nodes.chooseReplicas(provider);
-        replicas[provider] = chosen.stream().mapToInt(StorageNode::getId).toArray();
-        if (!hasWriteQuorum(replicas[provider])) {
+        Layout layout = nodes.chooseLayout(provider, true);
+        if (!nodes.hasWriteQuorum(layout)) {
           return;
         }
+        replicas[provider] = layout.nodeIds();
+        stripeWidths.add(layout.stripeWidth());
       }
       int minCapacity =
           Math.clamp(context.settings.minPadPoolSize() / 4, MIN_CAPACITY, Slots.MAX_EXTENT_SLOTS);
       int capacity =
           Math.clamp(allowedPages / EXTENTS_PER_SHARD, minCapacity, Slots.MAX_EXTENT_SLOTS);
-      openExtent(capacity - capacity % RoundSizes.GROUP_PAGES, replicas);
+      openExtent(
+          capacity - capacity % RoundSizes.GROUP_PAGES,
+          replicas,
+          new ExtentFormat(ExtentFormat.CURRENT_VERSION, ExtentFormat.NO_PROVIDER, stripeWidths));
     }
   }
 
-  private void openExtent(int capacity, int[][] replicas) {
+  private void openExtent(int capacity, int[][] replicas, ExtentFormat format) {
     long number = Math.max(nextNumber, context.pages.getNextExtentNumber());
     nextNumber = number + 1;
     Keyring keyring = keys.getKeyring();
@@ -166,7 +174,7 @@ public final class ExtentAllocator {
     byte[] wrappedSeed = PadGenerator.generate(secureRandom).wrapSeed(keyring, generation);
     uncommittedCount++;
     proposer.enqueueCommand(
-        new Command.OpenExtent(number, generation, capacity, wrappedSeed, replicas),
+        new Command.OpenExtent(number, generation, capacity, wrappedSeed, replicas, format),
         _ -> {
           uncommittedCount--;
           ready.add(
@@ -219,20 +227,11 @@ public final class ExtentAllocator {
   private boolean isUsable(Extent extent) {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       if (inventory.isDegraded(extent.getNumber(), provider)
-          || !hasWriteQuorum(extent.getReplicas(provider))) {
+          || !nodes.hasWriteQuorum(Layout.of(extent, provider))) {
         return false;
       }
     }
     return true;
-  }
-
-  private boolean hasWriteQuorum(int[] replicaIds) {
-    int writableCount = 0;
-    for (int id : replicaIds) {
-      StorageNode node = nodes.findNode(id);
-      writableCount += node != null && node.acceptsWrites() ? 1 : 0;
-    }
-    return writableCount >= nodes.computeQuorum(replicaIds.length);
   }
 
   private boolean isBadlyPlaced(Extent extent) {

@@ -296,7 +296,7 @@ public final class Inventory {
     var closedExtents = new LongOpenHashSet();
     Set<Label> extentsBeingWritten = Set.copyOf(node.getExtentsBeingWritten());
     for (Extent extent : findExtentsOf(node)) {
-      expectedCounts.put(extent.getNumber(), extent.getWrittenSlotCount());
+      expectedCounts.put(extent.getNumber(), extent.getShareCount(node.getProvider()));
       if (extent.getState() != Extent.State.OPEN) {
         closedExtents.add(extent.getNumber());
       }

@@ -121,6 +121,23 @@ public final class StorageNodes implements ProviderHealth {
     return nodesByProvider.get(provider);
   }
 
+  /**
+   * Returns where {@code provider} stores a new extent: in whole copies unless {@code isStriped}.
+   */
+  public Layout chooseLayout(int provider, boolean isStriped) {
+    return new Layout(1, chooseReplicas(provider).stream().mapToInt(StorageNode::getId).toArray());
+  }
+
+  /** Returns whether enough nodes of {@code layout} accept writes to make a batch durable. */
+  public boolean hasWriteQuorum(Layout layout) {
+    int writableCount = 0;
+    for (int id : layout.nodeIds()) {
+      StorageNode node = findNode(id);
+      writableCount += node != null && node.acceptsWrites() ? 1 : 0;
+    }
+    return writableCount >= computeQuorum(layout.nodeIds().length);
+  }
+
   /** Returns the nodes of {@code provider} for a new extent of this shard. */
   public List<StorageNode> chooseReplicas(int provider) {
     double ringPosition = (context.shard + context.random.nextDouble()) / shardCount;

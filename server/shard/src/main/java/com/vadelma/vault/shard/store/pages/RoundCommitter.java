@@ -155,6 +155,7 @@ final class RoundCommitter {
     private final long startNanos = context.nanoTime();
     private boolean finished;
     private boolean repeated;
+    List<Command> batchCommands = List.of();
 
     private PendingRound(OpenExtent target, List<SentSlot> slots, int[] putCounts) {
       this.target = target;
@@ -257,7 +258,9 @@ final class RoundCommitter {
           durable
               && IntStream.range(0, PROVIDERS)
                   .noneMatch(provider -> inventory.isDegraded(target.extent.getNumber(), provider));
-      if (!usable) {
+      if (usable) {
+        batchCommands.forEach(proposer::enqueueCommand);
+      } else {
         context.addCount(Counter.FAILED_ROUNDS, 1);
         requestRepeat();
         // Drops the extent's pads: its uncommitted shares raise the nodes' share counts, which

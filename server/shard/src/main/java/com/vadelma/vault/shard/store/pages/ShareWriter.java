@@ -3,9 +3,9 @@ package com.vadelma.vault.shard.store.pages;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
-import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.PagePlacement;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.api.ShardObserver;
@@ -14,16 +14,13 @@ import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
 import com.vadelma.vault.shard.store.extents.Inventory;
 import com.vadelma.vault.shard.store.extents.PadPool;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
-import com.vadelma.vault.shard.store.nodes.QuorumWrite;
+import com.vadelma.vault.shard.store.extents.ShareBatch;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import com.vadelma.vault.shard.store.pages.RoundCommitter.PendingRound;
 import com.vadelma.vault.shard.store.pages.RoundCommitter.SentSlot;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -48,7 +45,7 @@ final class ShareWriter {
   /** The length of a share without its MAC. */
   private final int shareBytes;
 
-  /** Zeros of the length of a stored pad or seed, without its MAC. */
+  /** Zeros of the length of a share. */
   private final byte[] padZeros;
 
   private final byte[][] scratch;
@@ -69,7 +66,7 @@ final class ShareWriter {
     this.padPool = padPool;
     this.committer = committer;
     shareBytes = context.settings.pageBytes() - ShareAuthenticator.MAC_BYTES;
-    padZeros = new byte[nodes.getPadItemBytes() - ShareAuthenticator.MAC_BYTES];
+    padZeros = new byte[shareBytes];
     scratch = new byte[2][shareBytes];
   }
 
@@ -89,7 +86,6 @@ final class ShareWriter {
     private final int firstOffset;
     private final long[][] shareSlots;
     private final int[] closingProviders;
-    private final List<Batch> batches = new ArrayList<>();
 
     WriteRound(OpenExtent target, List<? extends OutgoingPage> pages, int slotCount) {
       this.target = target;
@@ -109,98 +105,48 @@ final class ShareWriter {
     }
 
     void sendShares() {
-      for (int provider = 0; provider < PROVIDERS; provider++) {
-        createBatches(provider);
-      }
-      for (int index = 0; index < slotCount; index++) {
-        byte[] closingShare = index < pages.size() ? closePage(index) : padZeros;
-        for (Batch batch : batches) {
-          int offset = batch.offsets()[index];
-          if (offset < 0) {
-            continue;
-          }
-          if (batch.provider() == closingProviders[index]) {
-            System.arraycopy(closingShare, 0, batch.shares(), offset, shareBytes);
-          } else {
-            keys.getPadGenerator(extent)
-                .applyPad(batch.provider(), getSlot(index), padZeros, batch.shares(), offset);
-          }
-          keys.getAuthenticator(batch.provider(), extent)
-              .writeMac(getSlot(index), batch.shares(), offset, batch.itemBytes());
-        }
-      }
-      int[] putCounts = new int[PROVIDERS];
-      batches.forEach(batch -> putCounts[batch.provider()]++);
+      byte[][] closingShares = new byte[pages.size()][];
+      Arrays.setAll(closingShares, index -> closePage(index).clone());
+      var range = new ShareBatch.SlotRange(extent, firstOffset, slotCount);
+      List<ShareBatch> batches =
+          IntStream.range(0, PROVIDERS)
+              .mapToObj(
+                  provider ->
+                      ShareBatch.encode(
+                          keys,
+                          range,
+                          provider,
+                          context.settings.pageBytes(),
+                          labelOrder,
+                          (slot, output, offset) -> {
+                            int index = Slots.getOffset(slot) - firstOffset;
+                            if (closingProviders[index] == provider) {
+                              System.arraycopy(closingShares[index], 0, output, offset, shareBytes);
+                            } else {
+                              keys.getPadGenerator(extent)
+                                  .applyPad(provider, slot, padZeros, output, offset);
+                            }
+                          }))
+              .toList();
       PendingRound round =
           committer.beginRound(
               target,
               IntStream.range(0, slotCount).mapToObj(this::describeSlot).toList(),
-              putCounts);
-      batches.forEach(batch -> sendBatch(batch, round));
+              new int[] {1, 1, 1, 1});
+      round.batchCommands = ShareBatch.listCommands(batches);
+      batches.forEach(
+          batch ->
+              round.addWrite(
+                  batch.send(
+                      nodes,
+                      inventory,
+                      durable -> round.onPutAnswered(batch.getProvider(), durable))));
     }
 
     private SentSlot describeSlot(int index) {
       return index < pages.size()
           ? new SentSlot(getSlot(index), shareSlots[index], pages.get(index))
           : new SentSlot(getSlot(index), null, null);
-    }
-
-    /**
-     * Sorts the slots of {@code provider} into puts. A put holds items of one size, so pads that
-     * are stored as seeds get a put of their own.
-     */
-    private void createBatches(int provider) {
-      Label[] labels = new Label[slotCount];
-      Arrays.setAll(labels, index -> keys.computeShareLabel(provider, extent, getSlot(index)));
-      var order = new ArrayList<>(IntStream.range(0, slotCount).boxed().toList());
-      order.sort(Comparator.comparing(index -> labels[index], labelOrder));
-      if (padZeros.length == shareBytes) {
-        addBatch(provider, labels, order, shareBytes);
-      } else {
-        var byKind =
-            order.stream()
-                .collect(
-                    Collectors.groupingBy(
-                        index -> closingProviders[index] == provider,
-                        TreeMap::new,
-                        Collectors.toList()));
-        byKind.forEach(
-            (closing, indexes) ->
-                addBatch(provider, labels, indexes, closing ? shareBytes : padZeros.length));
-      }
-    }
-
-    private void addBatch(int provider, Label[] labels, List<Integer> indexes, int contentBytes) {
-      int itemBytes = contentBytes + ShareAuthenticator.MAC_BYTES;
-      var batch =
-          new Batch(
-              provider,
-              new ArrayList<>(indexes.size()),
-              new int[slotCount],
-              itemBytes,
-              new byte[indexes.size() * itemBytes]);
-      Arrays.fill(batch.offsets(), -1);
-      for (int index : indexes) {
-        batch.offsets()[index] = batch.labels().size() * itemBytes;
-        batch.labels().add(labels[index]);
-      }
-      batches.add(batch);
-    }
-
-    private void sendBatch(Batch batch, PendingRound round) {
-      int provider = batch.provider();
-
-      round.addWrite(
-          QuorumWrite.sendPut(
-              nodes,
-              extent.getReplicas(provider),
-              new Request.Put(
-                  keys.getOwner(provider),
-                  keys.computeExtentLabel(provider, extent),
-                  batch.labels(),
-                  batch.shares()),
-              durable -> round.onPutAnswered(provider, durable),
-              node -> inventory.markIncomplete(extent, node)));
     }
 
     /** Seals page {@code index} and returns its closing share, valid until the next call. */
@@ -219,7 +165,9 @@ final class ShareWriter {
             context.pages.getExtentOf(padSlot),
             provider,
             padSlot,
-            context.settings.padSeedBytes(),
+            context.pages.getExtentOf(padSlot).getFormat().version() == ExtentFormat.FIRST_VERSION
+                ? context.settings.padSeedBytes()
+                : 0,
             share,
             output);
         share = output;
@@ -230,14 +178,6 @@ final class ShareWriter {
       return share;
     }
   }
-
-  /**
-   * One provider's part of a round.
-   *
-   * @param offsets by slot, where its share lies in {@code shares}, or -1
-   */
-  private record Batch(
-      int provider, List<Label> labels, int[] offsets, int itemBytes, byte[] shares) {}
 
   private void reportPage(OutgoingPage page, long slot, long[] shareSlots) {
     List<Label> labels =

@@ -244,7 +244,7 @@ public final class Sweeper {
   public long findNextPage(long minBacklog, boolean includeUrgent) {
     while ((includeUrgent && isUrgent()) || getBacklog() > minBacklog) {
       Extent extent = context.pages.findExtent(cursorExtent);
-      extent = extent != null ? extent : context.pages.findExtentFrom(cursorExtent);
+      extent = extent != null ? extent : context.pages.findDataExtentFrom(cursorExtent);
       if (extent == null) {
         break;
       }

@@ -62,7 +62,7 @@ public class UnreadPages {
 
   /** Draws random slots until one is a candidate, or returns {@link Slots#NONE}. */
   private long drawFromAllSlots(LongPredicate isCandidate) {
-    Extent oldest = context.pages.findExtentFrom(0);
+    Extent oldest = context.pages.findDataExtentFrom(0);
     if (oldest == null) {
       return Slots.NONE;
     }
