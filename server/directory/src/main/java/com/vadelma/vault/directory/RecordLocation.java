@@ -11,6 +11,9 @@ public record RecordLocation(long version, int size, int overheadWords, long add
   /** The fragment index that stands for an unfragmented record. */
   public static final int WHOLE_RECORD = -1;
 
+  /** The largest {@code overheadWords} that a row of {@link RecordTable} holds. */
+  public static final int MAX_OVERHEAD_WORDS = 127;
+
   public static int countWords(int byteCount) {
     return Math.ceilDiv(byteCount, Integer.BYTES);
   }

@@ -53,7 +53,9 @@ final class FakeShard implements Shard {
             firstResults.get(store.idempotencyKey());
         case Operation _ when !passes -> new Outcome.PreconditionFailed();
         case Operation.Fetch fetch ->
-            fetch.metadataOnly() ? new Outcome.Metadata(version, record.body().length) : record;
+            fetch.metadataOnly()
+                ? new Outcome.Metadata(version, record.body().length, record.mediaType())
+                : record;
         case Operation.Store store -> storeRecord(store, record == null);
         case Operation.Delete _ -> {
           records.remove(operation.tag());
@@ -63,7 +65,9 @@ final class FakeShard implements Shard {
     }
 
     private Outcome storeRecord(Operation.Store store, boolean created) {
-      records.put(store.tag(), new Outcome.Found(++lastVersion, store.id(), store.body()));
+      records.put(
+          store.tag(),
+          new Outcome.Found(++lastVersion, store.id(), store.body(), store.mediaType()));
       var outcome = new Outcome.Stored(lastVersion, created);
       if (store.idempotencyKey() != null) {
         firstResults.put(store.idempotencyKey(), outcome);

@@ -142,11 +142,12 @@ final class RecordCall extends ApiCall {
 
   private Reply toReply(Outcome outcome, Exchange exchange) {
     return switch (outcome) {
-      case Outcome.Found(long version, _, byte[] body) ->
+      case Outcome.Found(long version, _, byte[] body, _) ->
           exchange.tryReserve(body.length)
               ? Reply.ofRecord(version, body.length, body)
               : Reply.ofProblem(Problem.OVERLOADED);
-      case Outcome.Metadata(long version, int size) -> Reply.ofRecord(version, size, Reply.NO_BODY);
+      case Outcome.Metadata(long version, int size, _) ->
+          Reply.ofRecord(version, size, Reply.NO_BODY);
       case Outcome.NotModified(long version) -> Reply.ofVersion(304, version);
       case Outcome.NotFound() -> Reply.ofProblem(Problem.RECORD_NOT_FOUND);
       case Outcome.Stored(long version, boolean created) ->

@@ -90,9 +90,9 @@ final class OperationCodec {
 
   static void writeOutcome(ByteBuf output, Outcome outcome) {
     switch (outcome) {
-      case Outcome.Found(long version, byte[] id, _) ->
+      case Outcome.Found(long version, byte[] id, _, _) ->
           writeBytes(writeEnum(output, OutcomeKind.FOUND).writeLong(version), id);
-      case Outcome.Metadata(long version, int size) ->
+      case Outcome.Metadata(long version, int size, _) ->
           writeEnum(output, OutcomeKind.METADATA).writeLong(version).writeInt(size);
       case Outcome.NotModified(long version) ->
           writeEnum(output, OutcomeKind.NOT_MODIFIED).writeLong(version);
@@ -110,7 +110,7 @@ final class OperationCodec {
   static Outcome readOutcome(ByteBuf input, byte[] body) {
     return switch (readEnum(input, OUTCOME_KINDS)) {
       case FOUND -> new Outcome.Found(input.readLong(), readBytes(input), body);
-      case METADATA -> new Outcome.Metadata(input.readLong(), input.readInt());
+      case METADATA -> new Outcome.Metadata(input.readLong(), input.readInt(), null);
       case NOT_MODIFIED -> new Outcome.NotModified(input.readLong());
       case NOT_FOUND -> new Outcome.NotFound();
       case STORED -> new Outcome.Stored(input.readLong(), input.readBoolean());

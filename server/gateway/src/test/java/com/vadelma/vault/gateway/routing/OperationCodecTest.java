@@ -56,7 +56,7 @@ class OperationCodecTest {
       for (Outcome outcome :
           List.of(
               new Outcome.Found(random.nextLong(), createBytes(), createBytes()),
-              new Outcome.Metadata(random.nextLong(), random.nextInt()),
+              new Outcome.Metadata(random.nextLong(), random.nextInt(), null),
               new Outcome.NotModified(random.nextLong()),
               new Outcome.NotFound(),
               new Outcome.Stored(random.nextLong(), random.nextBoolean()),

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.api;
 
+import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
@@ -29,8 +30,19 @@ public sealed interface Operation {
       Precondition precondition,
       @Nullable IdempotencyKey idempotencyKey,
       byte[] id,
-      byte[] body)
-      implements Write {}
+      byte[] body,
+      MediaType mediaType)
+      implements Write {
+    /** Creates a store without a media type. */
+    public Store(
+        RecordTag tag,
+        Precondition precondition,
+        @Nullable IdempotencyKey idempotencyKey,
+        byte[] id,
+        byte[] body) {
+      this(tag, precondition, idempotencyKey, id, body, MediaType.NONE);
+    }
+  }
 
   /** Deletes a record, present or not. */
   record Delete(RecordTag tag, Precondition precondition, @Nullable IdempotencyKey idempotencyKey)

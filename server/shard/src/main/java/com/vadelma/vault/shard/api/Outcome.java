@@ -1,12 +1,24 @@
 package com.vadelma.vault.shard.api;
 
+import com.vadelma.vault.crypto.MediaType;
+import org.jspecify.annotations.Nullable;
+
 /** A shard's answer to an {@link Operation}. A version is the record's ETag. */
 public sealed interface Outcome {
   /** The record. The arrays are shared with the cache and must not be modified. */
-  record Found(long version, byte[] id, byte[] body) implements Outcome {}
+  record Found(long version, byte[] id, byte[] body, MediaType mediaType) implements Outcome {
+    /** Creates a record without a media type. */
+    public Found(long version, byte[] id, byte[] body) {
+      this(version, id, body, MediaType.NONE);
+    }
+  }
 
-  /** The answer to a fetch with {@code metadataOnly}. */
-  record Metadata(long version, int size) implements Outcome {}
+  /**
+   * The answer to a fetch with {@code metadataOnly}, which reads no page.
+   *
+   * @param mediaType null if it is unknown, because the record is not cached
+   */
+  record Metadata(long version, int size, @Nullable MediaType mediaType) implements Outcome {}
 
   /** A fetch's {@code If-None-Match} names the current version. */
   record NotModified(long version) implements Outcome {}

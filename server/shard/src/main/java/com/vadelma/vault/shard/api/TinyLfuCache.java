@@ -15,7 +15,7 @@ public final class TinyLfuCache implements RecordCache {
   private final Cache<RecordTag, Outcome.Found> cache;
   private final long maxRecordBytes;
 
-  /** Holds at most {@code capacityBytes} of ids and bodies. */
+  /** Holds at most {@code capacityBytes} of ids, bodies and media types. */
   public TinyLfuCache(long capacityBytes) {
     maxRecordBytes = capacityBytes / MAX_RECORD_DIVISOR;
     cache =
@@ -30,7 +30,8 @@ public final class TinyLfuCache implements RecordCache {
    * Returns the record's size, but at least its bookkeeping's, which bounds the number of records.
    */
   private static int computeWeight(Outcome.Found record) {
-    return Math.max(128, record.id().length + record.body().length);
+    return Math.max(
+        128, record.id().length + record.body().length + record.mediaType().getEncodedSize());
   }
 
   @Override

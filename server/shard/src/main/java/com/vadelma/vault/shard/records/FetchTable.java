@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard.records;
 
-import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTable;
@@ -15,7 +14,6 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.records.WriteCauses.Cause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,8 +92,8 @@ public final class FetchTable {
     if (pending.outcome != null) {
       return;
     }
-    Found cached = cache.get(fetch.tag());
-    if (cached != null && cached.version() == location.version()) {
+    Found cached = findCachedRecord(fetch.tag(), location.version());
+    if (cached != null) {
       context.addCount(Counter.CACHE_HITS, 1);
       pending.outcome = cached;
     } else {
@@ -103,15 +101,23 @@ public final class FetchTable {
     }
   }
 
-  private static @Nullable Outcome answerFromMetadata(
-      Operation.Fetch fetch, long version, int size) {
+  private @Nullable Found findCachedRecord(RecordTag tag, long version) {
+    Found cached = cache.get(tag);
+    return cached != null && cached.version() == version ? cached : null;
+  }
+
+  private @Nullable Outcome answerFromMetadata(Operation.Fetch fetch, long version, int size) {
     if (!fetch.precondition().passesIfMatch(version)) {
       return new Outcome.PreconditionFailed();
     }
     if (!fetch.precondition().passesIfNoneMatch(version)) {
       return new Outcome.NotModified(version);
     }
-    return fetch.metadataOnly() ? new Outcome.Metadata(version, size) : null;
+    if (!fetch.metadataOnly()) {
+      return null;
+    }
+    Found cached = findCachedRecord(fetch.tag(), version);
+    return new Outcome.Metadata(version, size, cached == null ? null : cached.mediaType());
   }
 
   private void joinRead(PendingOperation pending, RecordTag tag, RecordLocation location) {
@@ -222,8 +228,7 @@ public final class FetchTable {
     private final RecordTag tag;
     private final RecordLocation location;
     private final List<PendingOperation> waiters = new ArrayList<>(1);
-    private final BitSet received = new BitSet();
-    private byte @Nullable [] body;
+    private final RecordAssembler assembler;
     private int abandonedCount;
     private int nextIndex;
     private boolean finished;
@@ -231,6 +236,7 @@ public final class FetchTable {
     RecordRead(RecordTag tag, RecordLocation location) {
       this.tag = tag;
       this.location = location;
+      assembler = new RecordAssembler(location, context.settings.pageBytes());
     }
 
     @Override
@@ -267,7 +273,7 @@ public final class FetchTable {
     }
 
     long findAwaitedSlot() {
-      return findSlot(received.nextClearBit(0));
+      return findSlot(assembler.findFirstMissingIndex());
     }
 
     long findSlot(int index) {
@@ -284,7 +290,7 @@ public final class FetchTable {
         PageEntry pooled = pool.findEntry(tag, location.version(), toFragmentIndex(nextIndex));
         if (pooled != null) {
           addEntry(pooled);
-        } else if (!received.get(nextIndex)) {
+        } else if (!assembler.hasEntry(nextIndex)) {
           return;
         }
       }
@@ -292,18 +298,10 @@ public final class FetchTable {
 
     void addEntry(PageEntry entry) {
       if (location.isFragmented()) {
-        body = body == null ? new byte[location.size()] : body;
-        int capacity =
-            PageCodec.getFragmentCapacity(context.settings.pageBytes(), entry.id().length);
-        System.arraycopy(
-            entry.data(), 0, body, entry.fragmentIndex() * capacity, entry.data().length);
         recordProgress();
-      } else {
-        body = entry.data();
       }
-      received.set(Math.max(0, entry.fragmentIndex()));
-      if (received.nextClearBit(0) == location.getEntryCount()) {
-        var record = new Found(location.version(), entry.id(), body);
+      Found record = assembler.addEntry(entry);
+      if (record != null) {
         answerWaiters(record);
         updateCache(tag, record);
       }

@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard.records;
 
-import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.IdempotencyKey;
@@ -17,7 +16,6 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -62,7 +60,7 @@ final class PendingStore implements LargeTransfers.Transfer {
   private final Dependencies leader;
   private final Queue queue;
   private final PendingOperation pending;
-  private final int fragmentCapacity;
+  private final RecordSplitter splitter;
   private final ArrayDeque<StoreEntry> failedEntries = new ArrayDeque<>(0);
 
   /** The unwritten stores that are proposed just before this one, in order of arrival. */
@@ -86,11 +84,9 @@ final class PendingStore implements LargeTransfers.Transfer {
     this.pending = pending;
     this.request = request;
     this.version = version;
-    int size = request.body().length;
-    fragmentCapacity =
-        PageCodec.getFragmentCapacity(leader.context().settings.pageBytes(), request.id().length);
-    fragmentCount = Math.max(1, Math.ceilDiv(size, fragmentCapacity));
-    headBytes = leader.context().pageCapacity - Math.max(0, fragmentCapacity - size);
+    splitter = new RecordSplitter(request, version, leader.context().settings.pageBytes());
+    fragmentCount = splitter.getEntryCount();
+    headBytes = splitter.getEncodedSize(0);
   }
 
   private void enterState(StoreState next) {
@@ -195,14 +191,7 @@ final class PendingStore implements LargeTransfers.Transfer {
   }
 
   private StoreEntry createEntry(int index) {
-    byte[] body = request.body();
-    if (fragmentCount == 1) {
-      return new StoreEntry(
-          new PageEntry(request.id(), version, RecordLocation.WHOLE_RECORD, body));
-    }
-    int start = index * fragmentCapacity;
-    byte[] data = Arrays.copyOfRange(body, start, Math.min(body.length, start + fragmentCapacity));
-    return new StoreEntry(new PageEntry(request.id(), version, index, data));
+    return new StoreEntry(splitter.createEntry(index));
   }
 
   private void stageFragment(StoreEntry entry, long slot) {
@@ -224,12 +213,7 @@ final class PendingStore implements LargeTransfers.Transfer {
   }
 
   private void proposeWrittenStore(long address, Runnable onRejected) {
-    var location =
-        new RecordLocation(
-            version,
-            request.body().length,
-            RecordLocation.countWords(PageEntry.HEADER_BYTES + request.id().length),
-            address);
+    RecordLocation location = splitter.createLocation(address);
     detachStores(storesBefore, store -> store.proposeOrQueue(canFollowUnwritten(store.request)));
     proposeCommand(
         new Command.Store(
@@ -299,7 +283,9 @@ final class PendingStore implements LargeTransfers.Transfer {
     if (isWritten && result.changesRecord()) {
       leader
           .fetches()
-          .onRecordChanged(request.tag(), new Outcome.Found(version, request.id(), request.body()));
+          .onRecordChanged(
+              request.tag(),
+              new Outcome.Found(version, request.id(), request.body(), request.mediaType()));
     }
     leader.backup().awaitRecentBackup(() -> leader.tracker().finishOperation(pending, result));
   }
