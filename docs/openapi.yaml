@@ -187,6 +187,7 @@ paths:
                 properties:
                   name: {type: string}
                   problems: {type: array, items: {type: string}}
+                  version: {type: string}
                   network_faults: {type: array, items: {type: string}}
                   certificate_expiry: {type: string, format: date-time}
                   shards:

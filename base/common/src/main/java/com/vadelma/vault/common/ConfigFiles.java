@@ -77,14 +77,14 @@ public final class ConfigFiles {
     }
   }
 
-  /** Refuses a file whose {@code format_version} is not {@code expected}. */
-  public static void checkFormatVersion(Path file, int actual, int expected) {
-    if (actual != expected) {
+  /** Refuses a file whose {@code format_version} is not from 1 to {@code newest}. */
+  public static void checkFormatVersion(Path file, int actual, int newest) {
+    if (actual < 1 || actual > newest) {
       throw new ConfigException(
           file,
           "format_version",
-          "is %d, but this release reads %d; use the release that wrote the file"
-              .formatted(actual, expected));
+          "is %d, but release %s reads at most %d; use the release that wrote the file"
+              .formatted(actual, Release.VERSION, newest));
     }
   }
 

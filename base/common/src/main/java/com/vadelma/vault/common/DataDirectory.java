@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * would pass for that node's own, and one copy of the data would silently count as two.
  */
 public final class DataDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String IDENTITY_FILE = "identity.json";
   private static final String LOCK_FILE = "lock";
 
@@ -37,7 +37,8 @@ public final class DataDirectory implements AutoCloseable {
   /**
    * Creates or opens {@code directory} and locks it.
    *
-   * @throws ConfigException if it is in use, or belongs to another node, cluster or program
+   * @throws ConfigException if it is in use, or belongs to another node, cluster or program, or to
+   *     a later release
    */
   public static DataDirectory open(Path directory, String clusterId, String nodeName)
       throws IOException {
@@ -60,7 +61,9 @@ public final class DataDirectory implements AutoCloseable {
       if (channel.tryLock() == null) {
         throw createInUseException(path);
       }
+      Release.checkNoDowngrade(path);
       opened.claimDirectory(new Identity(FORMAT_VERSION, clusterId, nodeName));
+      Release.recordVersionDurably(path);
       return opened;
     } catch (IOException | RuntimeException e) {
       opened.close();
@@ -95,7 +98,8 @@ public final class DataDirectory implements AutoCloseable {
     }
     Identity actual = Json.readFile(file, Identity.class);
     ConfigFiles.checkFormatVersion(file, actual.formatVersion(), FORMAT_VERSION);
-    if (!actual.equals(expected)) {
+    if (!actual.clusterId().equals(expected.clusterId())
+        || !actual.nodeName().equals(expected.nodeName())) {
       throw new ConfigException(
           ("data directory %s belongs to node %s of cluster %s, not to node %s of cluster %s;"
                   + " mount the right disk, or set data_directory to an empty directory")
@@ -105,6 +109,9 @@ public final class DataDirectory implements AutoCloseable {
                   actual.clusterId(),
                   expected.nodeName(),
                   expected.clusterId()));
+    }
+    if (actual.formatVersion() < FORMAT_VERSION) {
+      Json.writeFileDurably(file, expected);
     }
   }
 

@@ -32,7 +32,7 @@ public record GatewayConfig(
     KeyWrapping keyWrapping,
     Path credentialsFile,
     Path postgresqlDirectory) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
   public static final String FILE_NAME = "gateway.json";
 
   /** Reads the configuration of a bundle. All paths in the result are absolute. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +42,35 @@ class DataDirectoryTest {
   void directoryWithForeignFilesIsRefused() throws IOException {
     Files.writeString(directory.resolve("notes.txt"), "text");
     assertRefused("cluster", "g0", "holds files but no identity.json");
+  }
+
+  @Test
+  void directoryOfTheFirstReleaseGetsAFormatVersionWhichThatReleaseRefuses() throws IOException {
+    Path identityFile = directory.resolve("identity.json");
+    Json.writeFileDurably(
+        identityFile, Map.of("format_version", 1, "cluster_id", "cluster", "node_name", "g0"));
+    DataDirectory.open(directory, "cluster", "g0").close();
+    // With any further key, 0.1.0 would report an unknown key instead of the format version.
+    assertThat(Json.readFile(identityFile, Object.class))
+        .isEqualTo(Map.of("format_version", 2, "cluster_id", "cluster", "node_name", "g0"));
+    assertThat(directory.resolve(Release.FILE_NAME)).hasContent(Release.VERSION);
+  }
+
+  @Test
+  void directoryOfALaterReleaseIsRefusedAndUnchanged() throws IOException {
+    Path versionFile = Files.writeString(directory.resolve(Release.FILE_NAME), "0.100.0\n");
+    Path identityFile = Files.writeString(directory.resolve("identity.json"), "a later format");
+    assertRefused(
+        "cluster", "g0", "written by release 0.100.0, but this is release " + Release.VERSION);
+    assertThat(versionFile).hasContent("0.100.0");
+    assertThat(identityFile).hasContent("a later format");
+  }
+
+  @Test
+  void damagedVersionFileIsRefused() throws IOException {
+    DataDirectory.open(directory, "cluster", "g0").close();
+    Files.writeString(directory.resolve(Release.FILE_NAME), "0.");
+    assertRefused("cluster", "g0", "VERSION is damaged");
   }
 
   private void assertRefused(String clusterId, String nodeName, String expectedMessage) {

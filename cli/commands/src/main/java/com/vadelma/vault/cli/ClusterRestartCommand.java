@@ -34,6 +34,7 @@ final class ClusterRestartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalCluster cluster = directory.attachCluster();
+    cluster.checkNoOutdatedNodes();
     List<ClusterFile.Node> nodes =
         names.isEmpty() ? cluster.getNodes() : names.stream().map(cluster::getNode).toList();
     try (var observer =

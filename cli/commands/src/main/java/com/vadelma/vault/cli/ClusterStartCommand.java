@@ -2,6 +2,7 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.PostgresqlConnection;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.SettingsOverrides;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "start",
     description = {
-      "Create or reopen a local cluster, and return when it is ready.",
+      "Create, reopen or upgrade a local cluster, and return when it is ready.",
       "A reopened cluster keeps the value of each option that is not given."
     })
 final class ClusterStartCommand implements Callable<Integer> {
@@ -106,6 +107,11 @@ final class ClusterStartCommand implements Callable<Integer> {
             options.setPostgresqlProvider(
                 provider, Json.readFile(file, PostgresqlConnection.class)));
     LocalCluster cluster = LocalCluster.open(directory.directory, options);
+    if (!cluster.listOutdatedNodes().isEmpty()) {
+      System.err.println(
+          "Stopping all nodes to upgrade them to release " + Release.VERSION + "...");
+      cluster.stopAll();
+    }
     long runningCount =
         cluster.getNodes().stream().filter(node -> cluster.isRunning(node.name())).count();
     if (runningCount > 0) {

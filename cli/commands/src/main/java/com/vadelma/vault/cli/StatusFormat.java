@@ -19,7 +19,7 @@ final class StatusFormat {
     var lines = new ArrayList<String>();
     lines.add(
         formatTable(
-            List.of("GATEWAY", "STATE", "REPLICAS", "LEADS", "CERTIFICATE EXPIRES"),
+            List.of("GATEWAY", "STATE", "REPLICAS", "LEADS", "CERTIFICATE EXPIRES", "VERSION"),
             report.gateways(),
             StatusFormat::listGatewayCells));
     lines.add(
@@ -34,7 +34,7 @@ final class StatusFormat {
             provider -> listProviderCells(provider, report.nodes())));
     lines.add(
         formatTable(
-            List.of("NODE", "STATE", "PROVIDER", "EXTENTS", "CERTIFICATE EXPIRES"),
+            List.of("NODE", "STATE", "PROVIDER", "EXTENTS", "CERTIFICATE EXPIRES", "VERSION"),
             report.nodes(),
             StatusFormat::listNodeCells));
     report.warnings().forEach(warning -> lines.add("Warning: " + warning));
@@ -53,7 +53,8 @@ final class StatusFormat {
         (gateway.reachable() ? "up" : "down") + formatDrain(gateway.draining(), gateway.drained()),
         gateway.replicaCount(),
         gateway.leaderCount(),
-        Objects.toString(gateway.certificateExpiry(), "-"));
+        Objects.toString(gateway.certificateExpiry(), "-"),
+        Objects.toString(gateway.version(), "-"));
   }
 
   private static List<Object> listShardCells(ShardReport shard) {
@@ -85,7 +86,8 @@ final class StatusFormat {
             + (node.lowSpace() ? ", low space" : ""),
         node.provider(),
         node.extentCount(),
-        Objects.toString(node.certificateExpiry(), "-"));
+        Objects.toString(node.certificateExpiry(), "-"),
+        Objects.toString(node.version(), "-"));
   }
 
   private static String formatDrain(boolean draining, boolean drained) {

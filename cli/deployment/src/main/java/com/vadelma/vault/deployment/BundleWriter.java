@@ -13,6 +13,7 @@ import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.PemFiles;
 import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.RevocationList;
+import com.vadelma.vault.common.ShardSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,12 +41,14 @@ final class BundleWriter {
   private final Deployment deployment;
   private final Topology topology;
   private final DeploymentState state;
+  private final ShardSettings settings;
   private final RevocationList revocations;
 
   BundleWriter(Deployment deployment, Topology topology, DeploymentState state) {
     this.deployment = deployment;
     this.topology = topology;
     this.state = state;
+    settings = state.getFixedSettings().merge(topology.resolveSettings()).toSettings();
     revocations = deployment.getRevocations().readList();
   }
 
@@ -132,7 +135,7 @@ final class BundleWriter {
     long capacityMib = requireNonNullElse(node.capacityMib(), 0L);
     // The node gets at most a quarter of the erasure deadline, since the sweep starts at half of
     // it.
-    long erasureDeadlineSeconds = topology.resolveSettings().toSettings().erasureDeadlineSeconds();
+    long erasureDeadlineSeconds = settings.erasureDeadlineSeconds();
     long defaultReserveMib =
         capacityMib == 0 ? DEFAULT_RESERVE_MIB : Math.min(DEFAULT_RESERVE_MIB, capacityMib / 32);
     Json.writeFileDurably(
@@ -215,7 +218,7 @@ final class BundleWriter {
         state.shardCount(),
         state.replicaCount(),
         topology.resolveCacheMib(),
-        topology.resolveSettings().toSettings(),
+        settings,
         MEMBERSHIP_FILE,
         Path.of(Deployment.KEYRING_FILE),
         wrapping,

@@ -8,8 +8,11 @@ import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.KeyWrapping;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.Release;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -25,6 +28,7 @@ import java.util.UUID;
  * The directory that {@code init} writes. It holds every secret of a cluster.
  *
  * <pre>
+ * VERSION         the last release that wrote the directory
  * topology.toml   the topology in use
  * cluster.json    for clients, with ca.pem and admin.token
  * authority/      the authorities' keys, the first keyring and credentials, deployment.json
@@ -54,6 +58,7 @@ public final class Deployment {
       throw new ConfigException(
           directory + " has no cluster.json; give the directory of 'init' or 'cluster start'");
     }
+    Release.checkNoDowngrade(directory);
     return new Deployment(directory);
   }
 
@@ -127,8 +132,8 @@ public final class Deployment {
     topology.nodes().forEach(node -> nodeNames.add(node.name()));
     Membership target = topology.toMembership(List.copyOf(nodeNames));
     state = state.withMembers(List.copyOf(nodeNames), state.membership());
+    writeStateDurably(state);
     migratePassphrase();
-    Json.writeFileDurably(getStateFile(), state);
     Json.writeFileDurably(getClusterFile(), new BundleWriter(this, topology, state).writeBundles());
     return target;
   }
@@ -144,7 +149,7 @@ public final class Deployment {
       return;
     }
     getRevocations().revokeRemovedMembers(state.membership(), committed);
-    Json.writeFileDurably(getStateFile(), state.withMembers(state.storageNodeNames(), committed));
+    writeStateDurably(state.withMembers(state.storageNodeNames(), committed));
   }
 
   /** Issues every node a new certificate for its existing key, and returns the files written. */
@@ -194,6 +199,11 @@ public final class Deployment {
     return state;
   }
 
+  private void writeStateDurably(DeploymentState state) throws IOException {
+    Json.writeFileDurably(getStateFile(), state);
+    Release.recordVersionDurably(directory);
+  }
+
   private void createAuthority(Topology topology) throws IOException {
     var random = new SecureRandom();
     String clusterId = UUID.randomUUID().toString();
@@ -220,15 +230,15 @@ public final class Deployment {
         new Credentials.Credential("admin", Credentials.hashToken(token), rights, List.of(), 0);
     new Credentials(1, List.of(admin)).writeDurably(getAuthorityFile(CREDENTIALS_FILE));
 
+    ShardSettings settings = topology.resolveSettings().toSettings();
     List<String> nodeNames = topology.nodes().stream().map(Topology.Node::name).toList();
-    Json.writeFileDurably(
-        getStateFile(),
+    writeStateDurably(
         new DeploymentState(
             DeploymentState.FORMAT_VERSION,
             clusterId,
-            topology.resolveSettings().toSettings().pageBytes(),
-            topology.resolveSettings().toSettings().padSeedBytes(),
-            topology.resolveSettings().toSettings().dataPieces(),
+            settings.pageBytes(),
+            settings.padSeedBytes(),
+            settings.dataPieces(),
             topology.resolveShardCount(),
             topology.resolveReplicaCount(),
             nodeNames,
@@ -240,16 +250,16 @@ public final class Deployment {
     checkFixedKey("shards", shardCount, state.shardCount());
     checkAddresses(topology, state.membership());
     checkFixedKey("replicas", topology.resolveReplicaCount(), state.replicaCount());
-    int pageBytes = topology.resolveSettings().toSettings().pageBytes();
-    checkFixedKey("settings.page_bytes", pageBytes, state.pageBytes());
-    checkFixedKey(
-        "settings.pad_seed_bytes",
-        topology.resolveSettings().toSettings().padSeedBytes(),
-        state.padSeedBytes());
-    checkFixedKey(
-        "settings.data_pieces",
-        topology.resolveSettings().toSettings().dataPieces(),
-        state.dataPieces());
+    Map<String, BigDecimal> requested = topology.resolveSettings().values();
+    state
+        .getFixedSettings()
+        .values()
+        .forEach(
+            (key, fixed) ->
+                checkFixedKey(
+                    "settings." + key,
+                    requested.getOrDefault(key, fixed).intValue(),
+                    fixed.intValue()));
   }
 
   private void checkAddresses(Topology topology, Membership committed) {

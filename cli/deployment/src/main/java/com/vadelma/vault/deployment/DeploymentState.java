@@ -1,7 +1,9 @@
 package com.vadelma.vault.deployment;
 
 import com.vadelma.vault.common.Membership;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The file {@code authority/deployment.json}: what {@code init} fixed, and what has changed since.
@@ -20,11 +22,23 @@ record DeploymentState(
     int replicaCount,
     List<String> storageNodeNames,
     Membership membership) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+
+  /** Returns the settings that were fixed at creation. They replace this release's defaults. */
+  SettingsOverrides getFixedSettings() {
+    return new SettingsOverrides(
+        Map.of(
+            "page_bytes",
+            BigDecimal.valueOf(pageBytes),
+            "pad_seed_bytes",
+            BigDecimal.valueOf(padSeedBytes),
+            "data_pieces",
+            BigDecimal.valueOf(dataPieces)));
+  }
 
   DeploymentState withMembers(List<String> newNodeNames, Membership newMembership) {
     return new DeploymentState(
-        formatVersion,
+        FORMAT_VERSION,
         clusterId,
         pageBytes,
         padSeedBytes,

@@ -6,6 +6,7 @@ import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Release;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -141,6 +142,23 @@ public final class LocalCluster implements AutoCloseable {
 
   public boolean isRunning(String name) {
     return findPid(name).isPresent();
+  }
+
+  /** Returns the names of the running nodes that another release started. */
+  public List<String> listOutdatedNodes() {
+    return listNodeNames().stream()
+        .filter(name -> getProcess(name).isRunningAnotherRelease())
+        .toList();
+  }
+
+  /** Throws ConfigException unless single nodes can start beside those that run. */
+  public void checkNoOutdatedNodes() {
+    List<String> names = listOutdatedNodes();
+    if (!names.isEmpty()) {
+      throw new ConfigException(
+          "nodes %s run a release before %s; upgrade all of them with 'vadelma cluster start --dir %s'"
+              .formatted(names, Release.VERSION, deployment.getDirectory()));
+    }
   }
 
   /** Starts the nodes that do not run and waits until ready; on failure, kills those again. */

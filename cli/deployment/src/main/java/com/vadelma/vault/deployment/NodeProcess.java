@@ -1,6 +1,8 @@
 package com.vadelma.vault.deployment;
 
+import com.vadelma.vault.common.ConfigFiles;
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Release;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,18 +15,20 @@ import java.util.OptionalLong;
 
 /**
  * One local node's process, found through its pid file. The process's start time is stored beside
- * the pid, so that a reused pid is never signalled.
+ * the pid, so that a reused pid is never signalled. So is the release that started it.
  */
 final class NodeProcess {
   private static final int LOG_TAIL_BYTES = 3000;
 
   private final Path pidFile;
   private final Path startTimeFile;
+  private final Path releaseFile;
   private final Path logFile;
 
   NodeProcess(Path pidFile, Path logFile) {
     this.pidFile = pidFile;
     this.startTimeFile = pidFile.resolveSibling(pidFile.getFileName() + ".start");
+    this.releaseFile = pidFile.resolveSibling(pidFile.getFileName() + ".release");
     this.logFile = logFile;
   }
 
@@ -41,6 +45,7 @@ final class NodeProcess {
     Process process = builder.start();
     String startTime = Processes.readStat(process.pid()).map(Processes.Stat::startTime).orElse("");
     Files.writeString(startTimeFile, startTime);
+    Files.writeString(releaseFile, Release.VERSION);
     Files.writeString(pidFile, process.pid() + "\n");
     return process;
   }
@@ -58,6 +63,12 @@ final class NodeProcess {
     } catch (IOException | NumberFormatException e) {
       return OptionalLong.empty();
     }
+  }
+
+  boolean isRunningAnotherRelease() {
+    return findPid().isPresent()
+        && !(Files.exists(releaseFile)
+            && ConfigFiles.readText(releaseFile).equals(Release.VERSION));
   }
 
   /** Sends the signal {@code signalName}, such as "TERM", if the process runs. */

@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
+import com.vadelma.vault.common.Release;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -132,6 +136,35 @@ class DeploymentTest {
         LocalTopology.updateTopology(topology.withMembers(topology.gateways(), nodes), options);
     assertThatThrownBy(() -> deployment.replaceTopology(coded))
         .hasMessageContainingAll("'settings.data_pieces'", "set it to 1");
+  }
+
+  @Test
+  void upgradedDeploymentKeepsTheFixedSettingsThatItsTopologyOmits() throws IOException {
+    Path stateFile = deployment.getAuthorityFile("deployment.json");
+    Json.writeFileDurably(
+        stateFile,
+        Json.readFile(stateFile, ObjectNode.class)
+            .put("format_version", 1)
+            .put("page_bytes", 4608)
+            .put("pad_seed_bytes", 32)
+            .put("data_pieces", 4));
+    Files.delete(deployment.getDirectory().resolve(Release.FILE_NAME));
+
+    addNode("added");
+
+    ShardSettings settings =
+        GatewayConfig.load(deployment.getBundleDirectory("g0")).shardSettings();
+    assertThat(List.of(settings.pageBytes(), settings.padSeedBytes(), settings.dataPieces()))
+        .containsExactly(4608, 32, 4);
+    assertThat(Json.readFile(stateFile, DeploymentState.class).formatVersion()).isEqualTo(2);
+    assertThat(deployment.getDirectory().resolve(Release.FILE_NAME)).hasContent(Release.VERSION);
+  }
+
+  @Test
+  void deploymentOfALaterReleaseIsRefused() throws IOException {
+    Files.writeString(deployment.getDirectory().resolve(Release.FILE_NAME), "99.0.0");
+    assertThatThrownBy(() -> Deployment.open(deployment.getDirectory()))
+        .hasMessageContainingAll("release 99.0.0", "release " + Release.VERSION);
   }
 
   private Membership addNode(String name) throws IOException {

@@ -1,7 +1,6 @@
 package com.vadelma.vault.consensus;
 
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -17,12 +16,6 @@ record PeerReport(
     ProviderAccess providerAccess,
     Set<String> stoppedPeers,
     Map<Integer, MemberState> groups) {
-
-  PeerReport {
-    // Defaults to CONNECTED, so that a gateway of release 0.1.0, which reports no access, can still
-    // take a leadership.
-    providerAccess = Objects.requireNonNullElse(providerAccess, ProviderAccess.CONNECTED);
-  }
 
   MemberState getState(int shard) {
     return groups.getOrDefault(shard, MemberState.EMPTY);

@@ -29,6 +29,7 @@ import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.RoutingEnvironment;
 import com.vadelma.vault.gateway.routing.ShardTable;
 import com.vadelma.vault.network.EventLoops;
+import com.vadelma.vault.protocol.StorageTransport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
@@ -100,11 +101,13 @@ final class FrontEnd {
             auditLog,
             budget,
             new RequestMetrics(metrics.getRegistry()));
+    StorageTransport probeTransport = resources.addStorageTransport(config, eventLoops, tls);
     httpServer =
-        resources.add(new HttpServer(tls, routers, environment, createRoutes(environment)));
+        resources.add(
+            new HttpServer(tls, routers, environment, createRoutes(environment, probeTransport)));
   }
 
-  private List<Route> createRoutes(ApiEnvironment environment) {
+  private List<Route> createRoutes(ApiEnvironment environment, StorageTransport probeTransport) {
     List<Router> routerList = List.copyOf(routers.values());
     var readiness =
         new Readiness(
@@ -139,7 +142,8 @@ final class FrontEnd {
     routes.addAll(new CredentialRoutes(documents.getCredentials()).getRoutes());
     routes.addAll(new KeyRoutes(documents, routerList.getFirst(), config.shardCount()).getRoutes());
     routes.addAll(
-        new MembershipRoutes(config, documents.getMembership(), routerList.getFirst(), tls)
+        new MembershipRoutes(
+                config, documents.getMembership(), routerList.getFirst(), tls, probeTransport)
             .getRoutes());
     routes.addAll(
         new RevocationRoutes(tls, documents.getMembership(), routerList.getFirst(), callHandlers)

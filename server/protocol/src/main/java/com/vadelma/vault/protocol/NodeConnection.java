@@ -51,7 +51,7 @@ final class NodeConnection {
 
   private static final String OUTDATED_NODE_REASON =
       "the node runs release %s, which cannot store the data of release %s; upgrade the node"
-          .formatted(ReleaseHandshake.FIRST_RELEASE, Release.VERSION);
+          .formatted(Release.FIRST_VERSION, Release.VERSION);
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -165,7 +165,7 @@ final class NodeConnection {
   }
 
   private boolean isNodeOutdated() {
-    return nodeState != null && nodeState.release().equals(ReleaseHandshake.FIRST_RELEASE);
+    return nodeState != null && nodeState.release().equals(Release.FIRST_VERSION);
   }
 
   private void startAwaitingReply() {

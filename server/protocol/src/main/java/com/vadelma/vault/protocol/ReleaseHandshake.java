@@ -16,9 +16,6 @@ public final class ReleaseHandshake {
   /** "VDLHELLO". Other request ids count up from a random 64-bit value. */
   public static final long REQUEST_ID = 0x56444C48454C4C4FL;
 
-  /** The release that reports no version. It has neither write streams nor stripes. */
-  static final String FIRST_RELEASE = "0.1.0";
-
   private ReleaseHandshake() {}
 
   static ByteBuf encodeRequest(ByteBufAllocator allocator) {
@@ -35,7 +32,7 @@ public final class ReleaseHandshake {
   /** Returns the state and release in a {@code frame} whose request id has been read. */
   static NodeState decodeReply(ByteBuf frame) {
     ByteBuf done = frame.readSlice(ReplyCodec.DONE_BYTES);
-    String release = frame.isReadable() ? WireFormat.readString(frame) : FIRST_RELEASE;
+    String release = frame.isReadable() ? WireFormat.readString(frame) : Release.FIRST_VERSION;
     WireFormat.checkFullyRead(frame);
     return ReplyCodec.decode(done, new Request.Probe(), release).state();
   }

@@ -3,6 +3,7 @@ package com.vadelma.vault.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.gateway.membership.ClusterReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
@@ -52,6 +53,21 @@ class OperationsTest {
   }
 
   @Test
+  void statusShowsTheVersionOfEachNode() throws IOException {
+    int nodeCount = cluster.nodes.getNodes().size();
+    ClusterReport report = fetchReport();
+    assertThat(
+            Stream.concat(
+                report.gateways().stream().map(GatewayReport::version),
+                report.nodes().stream().map(NodeReport::version)))
+        .hasSize(nodeCount)
+        .containsOnly(Release.VERSION);
+    assertThat(cluster.runCli("status").getText().lines())
+        .filteredOn(line -> line.endsWith(" " + Release.VERSION))
+        .hasSize(nodeCount);
+  }
+
+  @Test
   void rollingRestartGivesClientsNoError() throws IOException {
     List<String> names = List.of("p0-n0", "p0-n1", "p0-n2", "g0", "g1", "g2");
     List<OptionalLong> oldPids = names.stream().map(cluster.nodes::findPid).toList();
@@ -67,7 +83,8 @@ class OperationsTest {
   @Test
   void runningNodesPresentRenewedCertificates() throws IOException {
     Instant threshold = Instant.now().plus(Duration.ofDays(700));
-    assertThat(fetchExpiries()).hasSize(15).allMatch(threshold::isAfter);
+    int nodeCount = cluster.nodes.getNodes().size();
+    assertThat(fetchExpiries()).hasSize(nodeCount).allMatch(threshold::isAfter);
     Path topologyFile = cluster.nodes.getDeployment().getTopologyFile();
     Files.writeString(topologyFile, "certificate_days = 800\n" + Files.readString(topologyFile));
 
@@ -76,14 +93,17 @@ class OperationsTest {
       assertThat(
               Polling.waitUntil(
                   Duration.ofMinutes(1),
-                  () -> fetchExpiries().stream().filter(threshold::isBefore).count() == 15))
+                  () -> fetchExpiries().stream().filter(threshold::isBefore).count() == nodeCount))
           .isTrue();
     }
   }
 
+  private ClusterReport fetchReport() throws IOException {
+    return Json.fromBytes(cluster.runCli("status", "--json").output(), ClusterReport.class);
+  }
+
   private List<Instant> fetchExpiries() throws IOException {
-    ClusterReport report =
-        Json.fromBytes(cluster.runCli("status", "--json").output(), ClusterReport.class);
+    ClusterReport report = fetchReport();
     return Stream.concat(
             report.gateways().stream().map(GatewayReport::certificateExpiry),
             report.nodes().stream().map(NodeReport::certificateExpiry))

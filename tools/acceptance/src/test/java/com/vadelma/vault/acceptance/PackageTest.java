@@ -70,6 +70,12 @@ class PackageTest {
   }
 
   @Test
+  void reportedVersionIsThatOfTheBuild() throws IOException {
+    String version = runScript("\"$1\" --version", directory).assertSuccess().getText().strip();
+    assertThat(directory.resolve(version.replace(' ', '-') + ".tar.gz")).isRegularFile();
+  }
+
+  @Test
   void demoPassesAndLeavesNothingBehind() throws IOException {
     Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
     CommandResult demo =

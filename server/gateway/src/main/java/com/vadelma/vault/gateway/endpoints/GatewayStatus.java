@@ -1,7 +1,5 @@
 package com.vadelma.vault.gateway.endpoints;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import com.vadelma.vault.shard.api.ShardStatus;
@@ -10,6 +8,7 @@ import java.util.List;
 /**
  * The body of {@code GET /v1/status}: one gateway's view.
  *
+ * @param version the release that the gateway runs
  * @param problems what {@code /readyz} reports as missing; empty when every shard is served
  * @param networkFaults the broken links that clients do not notice
  * @param certificateExpiry in ISO 8601
@@ -18,8 +17,9 @@ import java.util.List;
  */
 public record GatewayStatus(
     String name,
+    String version,
     List<String> problems,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> networkFaults,
+    List<String> networkFaults,
     String certificateExpiry,
     int shardCount,
     long membershipVersion,

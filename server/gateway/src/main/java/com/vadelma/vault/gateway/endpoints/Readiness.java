@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.endpoints;
 
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.audit.AuditLog;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.routing.Router;
@@ -42,9 +43,20 @@ public record Readiness(
         .count();
   }
 
-  /** Returns why some request to this gateway would be refused or held now. */
+  /**
+   * Returns why some request to this gateway would be refused or held now, and which gateways an
+   * unfinished upgrade excludes.
+   */
   List<String> listProblems() {
     List<String> problems = listGatewayProblems();
+    streamStatuses()
+        .flatMap(status -> status.incompatibleGateways().stream())
+        .distinct()
+        .forEach(
+            gateway ->
+                problems.add(
+                    "gateway %s runs a release that is incompatible with %s, so upgrade all gateways to the same one"
+                        .formatted(gateway, Release.VERSION)));
     for (int index = 0; index < shardCount; index++) {
       int shard = index;
       streamStatuses()

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.endpoints;
 
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditLog;
@@ -62,6 +63,7 @@ public record StatusRoutes(
         shards.getShards().stream().map(hosted -> hosted.getShard().getStatus()).toList();
     return new GatewayStatus(
         shards.getGatewayName(),
+        Release.VERSION,
         readiness.listProblems(),
         readiness.listNetworkFaults(),
         tls.getCertificateExpiry().toString(),

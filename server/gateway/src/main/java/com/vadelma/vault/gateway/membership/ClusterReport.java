@@ -36,10 +36,12 @@ public record ClusterReport(
   /**
    * A gateway.
    *
+   * @param version its release; null if it is unreachable
    * @param drained whether it is draining and no shard needs it any more
    */
   public record GatewayReport(
       String name,
+      @Nullable String version,
       boolean reachable,
       boolean draining,
       boolean drained,
@@ -73,12 +75,14 @@ public record ClusterReport(
   /**
    * A storage node.
    *
+   * @param version the release that it claims; null if it is unreachable or a PostgreSQL server
    * @param reachable whether it accepted a connection from the reporting gateway
    * @param inService whether each shard leader reaches it and has checked its extents
    * @param drained whether it is draining and every shard has moved its extents to other nodes
    */
   public record NodeReport(
       String name,
+      @Nullable String version,
       int provider,
       boolean reachable,
       boolean inService,

@@ -158,6 +158,7 @@ final class ClusterSnapshot {
         shards.stream().allMatch(shard -> shard.currentMembers().size() >= replicaCount);
     return new GatewayReport(
         name,
+        status == null ? null : status.version(),
         status != null,
         member.draining(),
         member.draining() && hostedCount == 0 && areAllLeadersCurrent() && areSuccessorsCurrent,
@@ -187,6 +188,7 @@ final class ClusterSnapshot {
     NodeProbe.Result probe = probes.get(member.name());
     return new NodeReport(
         member.name(),
+        probe == null ? null : probe.version(),
         member.provider(),
         probe != null,
         probe != null

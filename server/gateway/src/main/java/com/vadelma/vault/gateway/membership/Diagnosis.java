@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.membership;
 
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
@@ -47,6 +48,7 @@ final class Diagnosis {
           .filter(detail -> !detail.isEmpty())
           .distinct()
           .forEach(detail -> warnings.add(subject + ": " + detail));
+      checkVersion(subject, gateway.version());
       checkCertificate(subject, gateway.certificateExpiry());
     }
   }
@@ -72,6 +74,7 @@ final class Diagnosis {
     if (node.lowSpace()) {
       problems.add(subject + " is low on space");
     }
+    checkVersion(subject, node.version());
     checkCertificate(subject, node.certificateExpiry());
   }
 
@@ -135,6 +138,14 @@ final class Diagnosis {
 
   private void warnDrained(String subject) {
     warnings.add(subject + " is drained; stop it and remove it from the topology");
+  }
+
+  private void checkVersion(String subject, @Nullable String version) {
+    if (version != null && !version.equals(Release.VERSION)) {
+      warnings.add(
+          "%s runs release %s, not %s; finish the upgrade"
+              .formatted(subject, version, Release.VERSION));
+    }
   }
 
   private void checkCertificate(String subject, @Nullable String expiry) {

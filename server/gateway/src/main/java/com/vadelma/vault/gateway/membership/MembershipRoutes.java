@@ -10,7 +10,7 @@ import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.http.Reply;
 import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.PeerCaller;
-import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
+import com.vadelma.vault.protocol.StorageTransport;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,11 +26,12 @@ public final class MembershipRoutes {
       GatewayConfig config,
       ReplicatedDocument<Membership> membership,
       PeerCaller caller,
-      NodeTls tls) {
+      NodeTls tls,
+      StorageTransport transport) {
     this.membership = membership;
     replicaCount = config.replicaCount();
     dataPieces = config.shardSettings().dataPieces();
-    probe = new NodeProbe(tls, new PostgresqlStorageTransport(config));
+    probe = new NodeProbe(tls, transport);
     inspector = new ClusterInspector(config, membership, caller, probe);
   }
 

@@ -21,37 +21,48 @@ import org.jspecify.annotations.Nullable;
  * Opens a new connection to a node, which shows that it runs and which certificate it presents now.
  * An established connection would still show the certificate from before a renewal. Blocks.
  */
-record NodeProbe(NodeTls tls, StorageTransport postgresql) {
+record NodeProbe(NodeTls tls, StorageTransport transport) {
   private static final int TIMEOUT_MILLIS = 2000;
 
-  /** {@code certificateExpiry} is null for PostgreSQL, whose certificate is not the cluster's. */
-  record Result(@Nullable String certificateExpiry) {}
+  /**
+   * Both components are null for PostgreSQL, whose certificate and release are not the cluster's.
+   *
+   * @param version also null if the node completed the TLS handshake but answered no request
+   */
+  record Result(@Nullable String certificateExpiry, @Nullable String version) {}
 
   Optional<Result> probeNode(StorageMember node) {
-    return node.kind() == StorageKind.POSTGRESQL
-        ? probePostgresql(node)
-        : probeAddress(
-            node.host(), node.port(), NodeIdentity.ofProviderNode(node.provider(), node.name()));
+    // For PostgreSQL, a request follows a failover to another host and checks the server's
+    // settings.
+    var response =
+        transport.sendAsync(
+            node, new Request.Probe(), TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
+    if (node.kind() == StorageKind.POSTGRESQL) {
+      return response.join() instanceof Response.Done
+          ? Optional.of(new Result(null, null))
+          : Optional.empty();
+    }
+    return probeAddress(
+            node.host(), node.port(), NodeIdentity.ofProviderNode(node.provider(), node.name()))
+        .map(
+            expiry ->
+                new Result(
+                    expiry,
+                    response.join() instanceof Response.Reply reply
+                        ? reply.state().release()
+                        : null));
   }
 
-  /** Sends a request, which follows a failover to another host and checks the server's settings. */
-  private Optional<Result> probePostgresql(StorageMember node) {
-    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS);
-    return postgresql.sendAsync(node, new Request.Probe(), timeoutNanos).join()
-            instanceof Response.Done
-        ? Optional.of(new Result(null))
-        : Optional.empty();
-  }
-
-  Optional<Result> probeGateway(GatewayMember gateway) {
+  /** Returns the expiry of the gateway's certificate; empty if it does not answer. */
+  Optional<String> probeGateway(GatewayMember gateway) {
     return probeAddress(gateway.host(), gateway.httpPort(), NodeIdentity.ofGateway(gateway.name()));
   }
 
-  private Optional<Result> probeAddress(String host, int port, NodeIdentity expected) {
+  private Optional<String> probeAddress(String host, int port, NodeIdentity expected) {
     try (var socket = new Socket()) {
       socket.connect(new InetSocketAddress(host, port), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      return Optional.of(new Result(fetchExpiry(socket, expected)));
+      return Optional.of(fetchExpiry(socket, expected));
     } catch (IOException e) {
       return Optional.empty();
     }

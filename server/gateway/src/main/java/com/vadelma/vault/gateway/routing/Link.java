@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.routing;
 
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.CoalescedTask;
 import com.vadelma.vault.shard.api.Operation;
@@ -60,7 +61,7 @@ abstract class Link extends ByteToMessageDecoder {
           .build();
 
   private static final FrameType[] FRAME_TYPES = FrameType.values();
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int CHUNK_BYTES = MemoryBudget.MAX_SMALL_BYTES;
   private static final int MAX_FRAME_BYTES = 1 << 20;
   private static final int MAX_CHUNKS_PER_FLUSH = 4;
@@ -102,6 +103,7 @@ abstract class Link extends ByteToMessageDecoder {
   private long intervalCount;
   private int silentIntervals;
   private int pendingSilentIntervals;
+  private boolean isPeerIncompatible;
 
   Link(Channel channel, Scheduler loop, MemoryBudget budget, int gatewayCount) {
     idleHeartbeatIntervals =
@@ -127,6 +129,11 @@ abstract class Link extends ByteToMessageDecoder {
    * Returns whether a large body must be charged to the memory budget while it waits to be sent.
    */
   abstract boolean isQueueCharged();
+
+  /** Returns whether the peer has sent a frame of another format version. */
+  final boolean isPeerIncompatible() {
+    return isPeerIncompatible;
+  }
 
   final boolean isOpen() {
     return channel.isActive();
@@ -247,7 +254,10 @@ abstract class Link extends ByteToMessageDecoder {
   private void decodeFrame(ByteBuf frame) {
     int version = frame.readByte();
     if (version != FORMAT_VERSION) {
-      throw new CorruptedFrameException("unsupported forwarding format version " + version);
+      isPeerIncompatible = true;
+      throw new CorruptedFrameException(
+          "the peer uses forwarding format %d, but release %s uses %d; run the same release on all gateways"
+              .formatted(version, Release.VERSION, FORMAT_VERSION));
     }
     FrameType type = OperationCodec.readEnum(frame, FRAME_TYPES);
     switch (type) {

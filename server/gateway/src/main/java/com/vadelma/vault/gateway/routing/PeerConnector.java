@@ -10,8 +10,10 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ final class PeerConnector {
   private final Runnable onClaimsChanged;
   private final Map<String, Channel> channels = new HashMap<>();
   private final Map<String, OutboundLink> links = new HashMap<>();
+
+  /** The gateways that sent another format version, until they stop or a link works. */
+  private final Set<String> incompatibleGateways = new HashSet<>();
 
   /** The other gateways to which there is no direct link. */
   private List<String> relayTargets = List.of();
@@ -68,6 +73,10 @@ final class PeerConnector {
     return relayTargets.stream().filter(gateway -> findLink(gateway) != null).toList();
   }
 
+  List<String> listIncompatibleGateways() {
+    return relayTargets.stream().filter(incompatibleGateways::contains).toList();
+  }
+
   List<LeaderClaim> getClaims() {
     var claims = new ArrayList<LeaderClaim>();
     for (GatewayMember member : environment.membership().get().gateways()) {
@@ -81,6 +90,14 @@ final class PeerConnector {
   }
 
   private void handleLinkChange() {
+    links.forEach(
+        (name, link) -> {
+          if (link.isPeerIncompatible()) {
+            incompatibleGateways.add(name);
+          } else if (link.canReach(name)) {
+            incompatibleGateways.remove(name);
+          }
+        });
     updateRelayTargets();
     onClaimsChanged.run();
   }
@@ -141,6 +158,12 @@ final class PeerConnector {
         .clone()
         .handler(initializer)
         .connect(member.host(), member.forwardPort())
+        .addListener(
+            connect -> {
+              if (!connect.isSuccess() && incompatibleGateways.remove(member.name())) {
+                onClaimsChanged.run();
+              }
+            })
         .channel();
   }
 }

@@ -54,7 +54,7 @@ public final class Router implements PeerCaller {
   private final long[] servingTerms;
 
   private final BitSet transferringShards = new BitSet();
-  private volatile RouterStatus status = new RouterStatus(Map.of(), Set.of(), List.of());
+  private volatile RouterStatus status = new RouterStatus(Map.of(), Set.of(), List.of(), List.of());
   private List<RoutedOperation> waitingOperations = new ArrayList<>();
 
   public Router(EventLoop eventLoop, RoutingEnvironment environment) {
@@ -196,7 +196,8 @@ public final class Router implements PeerCaller {
         new RouterStatus(
             Map.copyOf(newest),
             transferringShards.stream().boxed().collect(Collectors.toUnmodifiableSet()),
-            peers.listRelayedGateways());
+            peers.listRelayedGateways(),
+            peers.listIncompatibleGateways());
   }
 
   private void updateLocalSink(int shard) {

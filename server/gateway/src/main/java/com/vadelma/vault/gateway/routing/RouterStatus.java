@@ -10,11 +10,13 @@ import java.util.Set;
  * @param leaders the known leaders, by shard
  * @param transferringShards the shards whose operations wait for a planned transfer
  * @param relayedGateways the gateways that it reaches only through another one
+ * @param incompatibleGateways the gateways whose release uses another format version
  */
 public record RouterStatus(
     Map<Integer, LeaderClaim> leaders,
     Set<Integer> transferringShards,
-    List<String> relayedGateways) {
+    List<String> relayedGateways,
+    List<String> incompatibleGateways) {
 
   /** Returns why no leader serves {@code shard} now; empty if one does. */
   public String describeProblem(int shard) {

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.Health;
 import java.time.Instant;
 import java.util.List;
@@ -9,6 +10,14 @@ import org.junit.jupiter.api.Test;
 
 class ClusterReportTest {
   private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void nodeOfAnotherReleaseGivesAWarningWithBothVersions() {
+    cluster.nodeVersions.put("p1-n2", "0.1.0");
+    assertThat(cluster.createReport().warnings())
+        .containsExactly(
+            "node p1-n2 runs release 0.1.0, not " + Release.VERSION + "; finish the upgrade");
+  }
 
   @Test
   void anyOneNodeOfAHealthyClusterMayStop() {

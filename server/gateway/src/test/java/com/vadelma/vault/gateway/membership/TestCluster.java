@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The state of a one-shard cluster that g0 leads, from which reports are derived. */
@@ -25,6 +27,7 @@ final class TestCluster {
   final List<StorageMember> nodes = new ArrayList<>();
   final Set<String> stoppedNames = new HashSet<>();
   final Set<String> emptyNodeNames = new HashSet<>();
+  final Map<String, String> nodeVersions = new HashMap<>();
   List<String> raftMembers = List.of("g0", "g1", "g2");
   long followerCommitIndex = 10_000;
   long leaderMembershipVersion = 1;
@@ -60,7 +63,12 @@ final class TestCluster {
     var statuses = new HashMap<String, GatewayStatus>();
     gateways.forEach(gateway -> statuses.put(gateway.name(), createStatus(gateway.name())));
     var probes = new HashMap<String, NodeProbe.Result>();
-    nodes.forEach(node -> probes.put(node.name(), new NodeProbe.Result(EXPIRY)));
+    nodes.forEach(
+        node ->
+            probes.put(
+                node.name(),
+                new NodeProbe.Result(
+                    EXPIRY, nodeVersions.getOrDefault(node.name(), Release.VERSION))));
     statuses.keySet().removeAll(stoppedNames);
     probes.keySet().removeAll(stoppedNames);
     return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes).createReport(now);
@@ -86,6 +94,7 @@ final class TestCluster {
     Role role = isLeader ? Role.LEADER : Role.FOLLOWER;
     return new GatewayStatus(
         name,
+        Release.VERSION,
         List.of(),
         List.of(),
         EXPIRY,
