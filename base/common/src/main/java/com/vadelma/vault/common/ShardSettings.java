@@ -15,15 +15,10 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param minPadPoolSize the least number of unused pads per provider
  * @param minRelocationPoolSize the least number of entries that the relocation pool retains. Its
  *     key is {@code relocation_floor}.
- * @param padSeedBytes 0 for full-length shares, or 32 to store each pad as its seed, which cuts
- *     provider bytes almost fourfold. Off by default: shares are then not of one size, so a
- *     provider knows which are closing shares. Turn it on only where bytes matter more than
- *     unlinkability; see journal/seeded-shares.md. Fixed when the cluster is created.
- * @param dataPieces 1 for three copies in each provider, or k from 2 to 4 for a Reed-Solomon code
- *     on k + 2 nodes, which writes (k + 2) / k times a share's bytes instead of 3. Off by default:
- *     it needs more nodes, requests and gateway CPU, and reads wait for k nodes. Turn it on where
- *     disk or network bytes are the limit; see journal/erasure-coding.md. Fixed when the cluster is
- *     created.
+ * @param padSeedBytes 32 if the extents of release 0.1.0 store each pad as its seed, and otherwise
+ *     0. A new cluster cannot set it.
+ * @param dataPieces k from 2 to 4 if the extents of release 0.1.0 cut each share into k pieces and
+ *     two of parity, and otherwise 1. A new cluster cannot set it.
  * @param padPoolFraction the unused pads per provider, as a fraction of the pages that the sweep
  *     allows. Each 0.01 costs about 2% of disk space; see journal/unlinkability.md.
  */

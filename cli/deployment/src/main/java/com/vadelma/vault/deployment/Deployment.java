@@ -66,6 +66,7 @@ public final class Deployment {
   public static Deployment create(Path directory, Topology topology) throws IOException {
     var deployment = new Deployment(directory);
     new TopologyValidator(deployment.getTopologyFile(), topology).validateTopology();
+    deployment.checkNoLegacySettings(topology.resolveSettings().toSettings());
     DurableFiles.createDirectories(directory);
     if (!listDirectory(directory).isEmpty()) {
       throw new ConfigException(
@@ -243,6 +244,21 @@ public final class Deployment {
             topology.resolveReplicaCount(),
             nodeNames,
             topology.toMembership(nodeNames)));
+  }
+
+  private void checkNoLegacySettings(ShardSettings settings) {
+    String fix =
+        "only describes data of release 0.1.0, so a new cluster cannot set it; remove it. ";
+    if (settings.dataPieces() != 1) {
+      throw new ConfigException(
+          getTopologyFile(),
+          "settings.data_pieces",
+          fix + "A provider with 6 or more machines gets erasure coding without a setting");
+    }
+    if (settings.padSeedBytes() != 0) {
+      throw new ConfigException(
+          getTopologyFile(), "settings.pad_seed_bytes", fix + "New pads always have full length");
+    }
   }
 
   private void checkFixedKeys(Topology topology, DeploymentState state) {

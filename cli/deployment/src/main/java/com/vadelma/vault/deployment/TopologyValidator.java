@@ -2,7 +2,6 @@ package com.vadelma.vault.deployment;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.NodeIdentity;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses a topology that cannot keep the promises. */
 final class TopologyValidator {
+  private static final int MIN_NODE_COUNT = 3;
   private static final int MAX_SHARD_COUNT = 1024;
   private static final Pattern HOST_PATTERN =
       Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*");
@@ -105,18 +105,11 @@ final class TopologyValidator {
             .filter(node -> node.provider() == provider && !Boolean.TRUE.equals(node.draining()))
             .toList();
     long nativeCount = nodes.stream().filter(node -> node.postgresql() == null).count();
-    int dataPieces = topology.resolveSettings().toSettings().dataPieces();
-    int requiredCount = StorageKind.NATIVE.getReplicaCount(dataPieces);
     checkCondition(
-        StorageKind.POSTGRESQL.supportsDataPieces(dataPieces) || nativeCount >= requiredCount,
-        "settings.data_pieces",
-        "is %d, which needs %d nodes in each provider and no PostgreSQL server, but provider %d has %d that are not draining; add nodes or lower it"
-            .formatted(dataPieces, requiredCount, provider, nativeCount));
-    checkCondition(
-        nativeCount == 0 ? !nodes.isEmpty() : nativeCount >= requiredCount,
+        nativeCount == 0 ? !nodes.isEmpty() : nativeCount >= MIN_NODE_COUNT,
         "nodes",
         "provider %d has %d nodes that are not draining; list at least %d, or a PostgreSQL server"
-            .formatted(provider, nativeCount, requiredCount));
+            .formatted(provider, nativeCount, MIN_NODE_COUNT));
     checkCondition(
         (nativeCount == 0 || nativeCount == nodes.size())
             && nodes.stream().map(Topology.Node::resolveOperator).distinct().count() == 1,

@@ -23,6 +23,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeploymentTest {
   private final Topology topology = Topology.read(TopologyTest.EXAMPLE_FILE);
@@ -158,6 +160,18 @@ class DeploymentTest {
         .containsExactly(4608, 32, 4);
     assertThat(Json.readFile(stateFile, DeploymentState.class).formatVersion()).isEqualTo(2);
     assertThat(deployment.getDirectory().resolve(Release.FILE_NAME)).hasContent(Release.VERSION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"data_pieces, 4", "pad_seed_bytes, 32"})
+  void newClusterRefusesASettingOfTheFirstRelease(String key, BigDecimal value) {
+    var options =
+        new LocalClusterOptions()
+            .setNodesPerProvider(3)
+            .overrideSettings(new SettingsOverrides(Map.of(key, value)));
+    assertThatThrownBy(() -> LocalCluster.open(directory.resolve("new"), options))
+        .hasMessageContainingAll("'settings." + key + "'", "a new cluster cannot set it");
+    assertThat(directory.resolve("new")).doesNotExist();
   }
 
   @Test

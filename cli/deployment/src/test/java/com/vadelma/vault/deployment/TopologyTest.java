@@ -83,7 +83,6 @@ class TopologyTest {
           '#replicas = 3'|replicas = 5|gateways|list at least 5
           '#cache_mib = 256'|cache_mb = 1|cache_mb|use one of [cache_mib,
           '#space_factor = 3'|space_factor = 1|settings|from 1.5 to
-          '#data_pieces = 1'|data_pieces = 2|settings.data_pieces|needs 4 nodes in each provider
           '#data_pieces = 1'|data_pieces = 0|settings|from 1 to 4
           '#space_factor = 3'|space = 2|settings|is unknown; use one of
           '#operator = "provider-0"'|operator = "provider-1"|nodes[3].operator|also runs provider 0

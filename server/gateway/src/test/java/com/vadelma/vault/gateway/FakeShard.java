@@ -107,7 +107,15 @@ final class FakeShard implements Shard {
     var leader =
         new ShardStatus.LeaderStatus(null, store.unreachableProviders, 0, 0, 0, 0, 0, List.of());
     return CompletableFuture.completedFuture(
-        new ShardStatus(0, 0, 0, 0, 0, store.oldestKeyGeneration, leading ? leader : null));
+        new ShardStatus(
+            0,
+            0,
+            0,
+            0,
+            0,
+            store.oldestKeyGeneration,
+            ShardStatus.ExtentCounts.NONE,
+            leading ? leader : null));
   }
 
   @Override

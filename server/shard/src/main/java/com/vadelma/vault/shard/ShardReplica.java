@@ -130,6 +130,7 @@ public final class ShardReplica implements Shard {
                     backupTail.getKeyGeneration(),
                     environment.keyring().get().getCurrentGeneration()),
                 Math::min),
+        ShardStatus.ExtentCounts.of(pages.getExtents().stream().map(Extent::getFormat).toList()),
         leader == null ? null : leader.getStatus());
   }
 

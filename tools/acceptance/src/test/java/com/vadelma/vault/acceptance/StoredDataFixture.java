@@ -2,9 +2,9 @@ package com.vadelma.vault.acceptance;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.deployment.SettingsOverrides;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +15,9 @@ import java.util.Set;
  * An archive of a stopped cluster: the data directories, audit logs, keyrings and cluster id. It
  * has no certificates, ports or paths, and its keys protect only the generated records below. The
  * options and records are shared by all archives, so they must not change.
+ *
+ * <p>All but the first archive also hold {@code etags.json}, the ETag of each live record, and
+ * {@code fixed-settings.json}, the keys of deployment.json that differ from the first archive's.
  */
 final class StoredDataFixture {
   static final Path DIRECTORY = Path.of("tools/acceptance/src/test/fixtures");
@@ -31,16 +34,34 @@ final class StoredDataFixture {
   /** Gives segment files of 256 KiB, so that some are full and end with a summary. */
   private static final long PROVIDER_CAPACITY_MIB = 31;
 
+  private static final Map<String, Integer> SETTINGS =
+      Map.of(
+          "page_bytes",
+          512,
+          "space_factor",
+          3,
+          "round_delay_micros",
+          4000,
+          "erasure_deadline_seconds",
+          Integer.MAX_VALUE,
+          "min_pad_pool_size",
+          64,
+          "relocation_floor",
+          16);
+
   private static final String CLUSTER_ID_FILE = "cluster-id";
+  private static final String ETAGS_FILE = "etags.json";
+  private static final String FIXED_SETTINGS_FILE = "fixed-settings.json";
+  private static final int FIRST_SHARD_COUNT = 2;
   private static final String CLUSTER_ID_KEY = "cluster_id";
 
   private StoredDataFixture() {}
 
   static LocalClusterOptions createOptions() {
     return TestCluster.createOptions()
-        .setShardCount(2)
+        .setNodesPerProvider(null)
         .setProviderCapacityMib(PROVIDER_CAPACITY_MIB)
-        .setShardSettings(new ShardSettings(512, 3, 4000, Integer.MAX_VALUE, 60, 64, 16));
+        .overrideSettings(Json.MAPPER.convertValue(SETTINGS, SettingsOverrides.class));
   }
 
   /** Returns the live records: small, empty and multi-page ones. */
@@ -59,20 +80,40 @@ final class StoredDataFixture {
     Files.createDirectories(archive.getParent());
     runTar(
         directory,
-        "--create --xz --sort=name --numeric-owner --owner=0 --group=0 cluster-id data audit"
-            + " vadelma-secrets authority/keyring bundles/g*/keyring*",
+        "--create --xz --sort=name --numeric-owner --owner=0 --group=0 cluster-id etags.json"
+            + " fixed-settings.json data audit vadelma-secrets authority/keyring"
+            + " bundles/g*/keyring*",
         archive);
   }
 
   /** Returns the directory of a cluster with new certificates and ports, and the archive's data. */
   static Path extractCluster(Path archive) throws IOException {
     Path directory = TestCluster.createDirectory();
-    LocalCluster.open(directory, createOptions());
+    long nodeCount =
+        runTar(directory, "--list --wildcards 'data/p0-*/lock'", archive).lines().count();
+    LocalCluster.open(directory, createOptions().setNodesPerProvider((int) nodeCount));
     runTar(directory, "--extract --no-same-owner", archive);
     ObjectNode state = readState(directory);
     state.put(CLUSTER_ID_KEY, Files.readString(directory.resolve(CLUSTER_ID_FILE)));
+    state.put("shard_count", FIRST_SHARD_COUNT);
+    state.setAll(readOptionalFile(directory.resolve(FIXED_SETTINGS_FILE)));
     Json.writeFileDurably(getStateFile(directory), state);
     return directory;
+  }
+
+  /** Returns the archived ETags by record id. */
+  static ObjectNode readEtags(Path directory) {
+    return readOptionalFile(directory.resolve(ETAGS_FILE));
+  }
+
+  static void writeEtags(Path directory, Map<String, String> etags) throws IOException {
+    Json.writeFileDurably(directory.resolve(ETAGS_FILE), etags);
+  }
+
+  private static ObjectNode readOptionalFile(Path file) {
+    return Files.exists(file)
+        ? Json.readFile(file, ObjectNode.class)
+        : Json.MAPPER.createObjectNode();
   }
 
   private static ObjectNode readState(Path directory) {
@@ -83,10 +124,12 @@ final class StoredDataFixture {
     return directory.resolve("authority/deployment.json");
   }
 
-  private static void runTar(Path directory, String arguments, Path archive) throws IOException {
+  private static String runTar(Path directory, String arguments, Path archive) throws IOException {
     var command =
         new ProcessBuilder(
             "bash", "-c", "tar --file \"$0\" " + arguments, archive.toAbsolutePath().toString());
-    CommandResult.run(command.directory(directory.toFile()), new byte[0]).assertSuccess();
+    return CommandResult.run(command.directory(directory.toFile()), new byte[0])
+        .assertSuccess()
+        .getText();
   }
 }

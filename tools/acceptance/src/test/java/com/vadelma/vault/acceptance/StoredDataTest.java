@@ -2,6 +2,7 @@ package com.vadelma.vault.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.deployment.LocalCluster;
 import java.io.IOException;
@@ -52,6 +53,11 @@ class StoredDataTest {
   private static void checkCluster(Path directory) throws IOException {
     try (var cluster = TestCluster.start(directory, StoredDataFixture.createOptions())) {
       cluster.assertRecords(StoredDataFixture.generateRecords());
+      for (var entry : StoredDataFixture.readEtags(directory).properties()) {
+        assertThat(cluster.client.get(entry.getKey()).map(StoredRecord::etag))
+            .as(entry.getKey())
+            .contains(entry.getValue().asText());
+      }
       for (String id : StoredDataFixture.DELETED_IDS) {
         assertThat(cluster.client.get(id)).as(id).isEmpty();
       }

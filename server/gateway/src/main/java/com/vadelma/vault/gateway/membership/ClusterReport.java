@@ -54,6 +54,7 @@ public record ClusterReport(
    *
    * @param currentMembers the members that follow the leader closely, and the leader
    * @param balanced whether the members and the leader are those that the membership prescribes
+   * @param oldExtents those of an earlier release, which the sweep has yet to convert
    */
   public record ShardReport(
       int shard,
@@ -67,7 +68,9 @@ public record ClusterReport(
       int repairBacklogExtents,
       int backupBacklogExtents,
       long sweepBacklogPages,
-      int quarantinedPages) {}
+      int quarantinedPages,
+      long oldExtents,
+      long stripedExtents) {}
 
   /** A provider; it is available if each shard leader reaches one of its nodes. */
   public record ProviderReport(int provider, boolean available) {}

@@ -122,7 +122,7 @@ final class ClusterSnapshot {
     Leader leader = leadersByShard.get(shard).orElse(null);
     if (leader == null) {
       return new ShardReport(
-          shard, null, RefusalCause.NOT_LEADER, desired, List.of(), false, 0, 0, 0, 0, 0, 0);
+          shard, null, RefusalCause.NOT_LEADER, desired, List.of(), false, 0, 0, 0, 0, 0, 0, 0, 0);
     }
     List<String> members = leader.group().members().stream().sorted().toList();
     return new ShardReport(
@@ -138,7 +138,9 @@ final class ClusterSnapshot {
         leader.status().repairBacklogExtents(),
         leader.status().backupBacklogExtents(),
         leader.status().sweepBacklogPages(),
-        leader.shard().quarantinedPages());
+        leader.shard().quarantinedPages(),
+        leader.shard().extents().old(),
+        leader.shard().extents().striped());
   }
 
   private boolean isCurrent(String member, GroupStatus leader) {

@@ -107,6 +107,11 @@ final class Diagnosis {
           "%s has %d backup extents that lack a copy"
               .formatted(subject, shard.backupBacklogExtents()));
     }
+    if (shard.oldExtents() > 0) {
+      warnings.add(
+          "%s has %d extents of an earlier release, which the sweep is converting"
+              .formatted(subject, shard.oldExtents()));
+    }
     if (shard.quarantinedPages() > 0) {
       addRedundancyProblem(subject + " has " + shard.quarantinedPages() + " unreadable pages");
     }

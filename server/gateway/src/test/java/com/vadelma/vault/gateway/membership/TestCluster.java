@@ -103,7 +103,9 @@ final class TestCluster {
         1,
         List.of(1),
         "",
-        List.of(new ShardStatus(0, 0, 0, 0, 0, 1, isLeader ? leader : null)),
+        List.of(
+            new ShardStatus(
+                0, 0, 0, 0, 0, 1, ShardStatus.ExtentCounts.NONE, isLeader ? leader : null)),
         List.of(new GroupStatus(0, role, 1, index, index, "g0", raftMembers, "")));
   }
 }

@@ -1,5 +1,7 @@
 package com.vadelma.vault.shard.api;
 
+import com.vadelma.vault.directory.ExtentFormat;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,26 @@ public record ShardStatus(
     long storedSlots,
     int quarantinedPages,
     int oldestKeyGeneration,
+    ExtentCounts extents,
     @Nullable LeaderStatus leader) {
+
+  /**
+   * Counts of the shard's extents by format.
+   *
+   * @param old those in the format of an earlier release, which the sweep has yet to convert
+   * @param striped those with stripes at one or more providers
+   */
+  public record ExtentCounts(long old, long striped) {
+    public static final ExtentCounts NONE = new ExtentCounts(0, 0);
+
+    public static ExtentCounts of(List<ExtentFormat> formats) {
+      return new ExtentCounts(
+          formats.stream()
+              .filter(format -> format.version() < ExtentFormat.CURRENT_VERSION)
+              .count(),
+          formats.stream().filter(format -> Collections.max(format.stripeWidths()) > 1).count());
+    }
+  }
 
   /**
    * What only the leader knows.
