@@ -42,7 +42,8 @@ public record Redundancy(int width, int nodeCount) {
             .mapToLong(nodes -> nodes.stream().map(StorageMember::machine).distinct().count())
             .min()
             .orElse(0);
-    int width = kind == StorageKind.NATIVE ? WIDTHS.floorEntry(machineCount).getValue() : 1;
+    boolean isNative = activeNodes.stream().allMatch(node -> node.kind() == StorageKind.NATIVE);
+    int width = isNative ? WIDTHS.floorEntry(machineCount).getValue() : 1;
     return new Redundancy(width, kind.getReplicaCount(width));
   }
 

@@ -21,6 +21,9 @@ public record ItemId(int kind, int shard, long epoch, long sequence) {
   /** The value that groups a shard's extents at a provider. */
   public static final int KIND_OWNER = 3;
 
+  /** A parity piece in an extent of {@link #KIND_DATA}. */
+  public static final int KIND_PARITY = 8;
+
   public static final int EPOCH_BITS = 56;
   private static final int SEQUENCE_BITS = 48;
   private static final int SHARD_BITS = 16;
@@ -40,6 +43,11 @@ public record ItemId(int kind, int shard, long epoch, long sequence) {
    */
   public boolean isExtentOf(int expectedShard) {
     return shard == expectedShard && (kind == KIND_DATA || kind == KIND_BACKUP);
+  }
+
+  /** Returns the kind of the extent that holds this share or parity piece. */
+  public int getExtentKind() {
+    return kind == KIND_PARITY ? KIND_DATA : kind;
   }
 
   static ItemId fromBytes(byte[] block) {

@@ -31,6 +31,14 @@ public sealed interface Command {
   record DropPads(long number, int provider) implements Command {}
 
   /**
+   * Records that consecutive slots of an open extent were striped together, and are durable. It
+   * precedes the commands that add those slots.
+   *
+   * @param digests the concatenated digests of the shares at each provider that has stripes
+   */
+  record AddBatch(long firstSlot, int slotCount, byte[] digests) implements Command {}
+
+  /**
    * Records that the four shares of {@code slot} are durable.
    *
    * @param shareSlots null for four pads. Otherwise the slot holds a page, and these are the slots

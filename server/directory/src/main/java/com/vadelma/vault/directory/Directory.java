@@ -154,6 +154,7 @@ public final class Directory {
       case SetReplicas(long number, int provider, int[] replicas) ->
           Result.of(pages.setReplicas(number, provider, replicas));
       case DropPads(long number, int provider) -> Result.of(pages.dropPads(number, provider));
+      case Command.AddBatch add -> Result.of(pages.addBatch(add));
       case AddSlot add -> Result.of(pages.addSlot(add));
       case Command.AddPage(long slot, long[] shareSlots) ->
           Result.of(pages.addPage(slot, shareSlots));

@@ -33,6 +33,7 @@ public final class Extent {
   private final int keyGeneration;
   private final long openedAtMillis;
   private final ExtentFormat format;
+  private final BatchTable batches = new BatchTable();
   final int[][] replicas;
   final byte[] flags;
 
@@ -92,6 +93,11 @@ public final class Extent {
 
   public ExtentFormat getFormat() {
     return format;
+  }
+
+  /** Returns the batches, of which an extent without stripes records none. */
+  public BatchTable getBatches() {
+    return batches;
   }
 
   public int getCapacity() {
@@ -222,6 +228,7 @@ public final class Extent {
    * number (8) | epoch (8) | key generation (4) | opened at (8) | capacity (4)
    * | 4 x [count (1) | node ids (4 each)] | format (6; not in snapshot version 1) | state (1)
    * | seed length (1) | seed | flags (1 per slot) | share distances (16 per page)
+   * | batch table (only with stripes)
    * </pre>
    */
   Snapshot createSnapshot() {
@@ -230,6 +237,7 @@ public final class Extent {
     State frozenState = state;
     byte[] frozenSeed = wrappedSeed == null ? new byte[0] : wrappedSeed;
     int frozenPageCount = pageCount;
+    Snapshot frozenBatches = format.isStriped() ? batches.createSnapshot() : _ -> {};
     return output -> {
       output.writeLong(number);
       output.writeLong(epoch);
@@ -255,6 +263,7 @@ public final class Extent {
         }
       }
       output.write(bytes.array());
+      frozenBatches.writeTo(output);
     };
   }
 
@@ -287,6 +296,9 @@ public final class Extent {
       if (extent.isPage(offset)) {
         distances.get(extent.shareDistances, offset * Slots.SHARE_COUNT, Slots.SHARE_COUNT);
       }
+    }
+    if (extent.format.isStriped()) {
+      extent.batches.readBatches(input);
     }
     return extent;
   }

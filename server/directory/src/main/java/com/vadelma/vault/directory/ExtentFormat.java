@@ -25,6 +25,11 @@ public record ExtentFormat(int version, int logProvider, List<Integer> stripeWid
 
   static final int BYTES = 2 + Slots.SHARE_COUNT;
 
+  /** Returns whether any provider has stripes. */
+  public boolean isStriped() {
+    return stripeWidths.stream().anyMatch(width -> width > 1);
+  }
+
   public boolean isLog() {
     return logProvider != NO_PROVIDER;
   }

@@ -64,6 +64,7 @@ public final class LogEntryCodec {
   private static final byte OPEN_EXTENT = 17;
   private static final byte ADD_LOG_PADS = 18;
   private static final byte ADD_LOG_PAGES = 19;
+  private static final byte ADD_BATCH = 32;
 
   private static final int HAS_IF_MATCH = 1;
   private static final int HAS_IF_NONE_MATCH = 2;
@@ -94,6 +95,7 @@ public final class LogEntryCodec {
               open.wrappedSeed().length
                   + Arrays.stream(open.replicas()).mapToInt(ids -> ids.length).sum();
           case SetReplicas set -> set.replicas().length;
+          case Command.AddBatch batch -> Math.ceilDiv(batch.digests().length, MAX_VARINT_BYTES);
           case Store store -> store.precondition().countVersions();
           case UnwrittenStore store -> store.precondition().countVersions();
           case Delete delete -> delete.precondition().countVersions();
@@ -158,6 +160,11 @@ public final class LogEntryCodec {
       case Command.AddLogPads(long number) -> writeByte(ADD_LOG_PADS).writeNumber(number);
       case Command.AddLogPages(long firstSlot, int pageCount) ->
           writeByte(ADD_LOG_PAGES).writeDelta(slots, firstSlot).writeNumber(pageCount);
+      case Command.AddBatch(long firstSlot, int slotCount, byte[] digests) ->
+          writeByte(ADD_BATCH)
+              .writeDelta(slots, firstSlot)
+              .writeNumber(slotCount)
+              .writeBytes(digests);
       case RetirePage(long slot) -> writeByte(RETIRE_PAGE).writeDelta(slots, slot);
       case QuarantinePage(long slot) -> writeByte(QUARANTINE_PAGE).writeDelta(slots, slot);
       case StageFragment(RecordTag tag, long version, int index, long slot) ->
@@ -203,6 +210,7 @@ public final class LogEntryCodec {
       case ADD_PADS -> new AddSlot(readDelta(slots), null);
       case ADD_PAGE_SLOT -> readPage(AddSlot::new);
       case ADD_PAGE -> readPage(Command.AddPage::new);
+      case ADD_BATCH -> new Command.AddBatch(readDelta(slots), readInt(), readBytes());
       case RETIRE_PAGE -> new RetirePage(readDelta(slots));
       case QUARANTINE_PAGE -> new QuarantinePage(readDelta(slots));
       case STAGE_FRAGMENT ->
@@ -234,8 +242,7 @@ public final class LogEntryCodec {
     writeByte(OPEN_EXTENT);
     buffer.put(open.format().toBytes());
     writeNumber(open.number()).writeNumber(open.keyGeneration());
-    writeNumber(open.capacity()).writeNumber(open.wrappedSeed().length);
-    buffer.put(open.wrappedSeed());
+    writeNumber(open.capacity()).writeBytes(open.wrappedSeed());
     Arrays.stream(open.replicas()).forEach(this::writeInts);
   }
 
@@ -243,8 +250,7 @@ public final class LogEntryCodec {
     long number = readNumber();
     int keyGeneration = readInt();
     int capacity = readInt();
-    byte[] wrappedSeed = new byte[readInt()];
-    buffer.get(wrappedSeed);
+    byte[] wrappedSeed = readBytes();
     int[][] replicas = new int[Slots.SHARE_COUNT][];
     Arrays.setAll(replicas, _ -> readInts());
     return new OpenExtent(number, keyGeneration, capacity, wrappedSeed, replicas, format);
@@ -301,6 +307,17 @@ public final class LogEntryCodec {
     long[] versions = new long[readInt()];
     Arrays.setAll(versions, _ -> readDelta(oldVersions));
     return versions;
+  }
+
+  private void writeBytes(byte[] bytes) {
+    writeNumber(bytes.length);
+    buffer.put(bytes);
+  }
+
+  private byte[] readBytes() {
+    byte[] bytes = new byte[readInt()];
+    buffer.get(bytes);
+    return bytes;
   }
 
   private void writeInts(int[] values) {

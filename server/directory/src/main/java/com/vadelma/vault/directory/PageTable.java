@@ -223,6 +223,14 @@ public final class PageTable {
     return extent != null;
   }
 
+  boolean addBatch(Command.AddBatch batch) {
+    Extent extent = findWritableExtent(batch.firstSlot());
+    return extent != null
+        && extent.getFormat().isStriped()
+        && Slots.getOffset(batch.firstSlot()) + batch.slotCount() <= extent.getCapacity()
+        && extent.getBatches().addBatch(batch);
+  }
+
   boolean addSlot(AddSlot add) {
     long slot = add.slot();
     Extent extent = findWritableExtent(slot);

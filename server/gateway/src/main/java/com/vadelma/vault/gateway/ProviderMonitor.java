@@ -2,11 +2,11 @@ package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,7 +54,7 @@ final class ProviderMonitor implements AutoCloseable {
   private final Scheduler scheduler;
   private final StorageTransport transport;
   private final Supplier<Membership> membership;
-  private final ShareCode code;
+
   private final Map<Integer, NodeState> statesByNodeId = new HashMap<>();
   private long tick;
   private long lastUnstableTick;
@@ -63,14 +63,10 @@ final class ProviderMonitor implements AutoCloseable {
   private volatile boolean isClosed;
 
   ProviderMonitor(
-      Scheduler scheduler,
-      StorageTransport transport,
-      Supplier<Membership> membership,
-      int dataPieces) {
+      Scheduler scheduler, StorageTransport transport, Supplier<Membership> membership) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.membership = membership;
-    code = ShareCode.of(dataPieces);
   }
 
   void start() {
@@ -117,7 +113,8 @@ final class ProviderMonitor implements AutoCloseable {
   }
 
   /**
-   * Probes the replica set that replied last, and other nodes only while that is silent.
+   * Probes as many of the nodes that replied last as an extent takes, and other nodes only while
+   * that is silent.
    *
    * @return the ticks since a write quorum replied
    */
@@ -129,10 +126,10 @@ final class ProviderMonitor implements AutoCloseable {
     if (nodes.isEmpty()) {
       return 0;
     }
-    int replicaCount = nodes.getFirst().kind().getReplicaCount(code.getDataPieceCount());
-    int quorum = Math.min(code.computeWriteQuorum(replicaCount), nodes.size());
+    Redundancy redundancy = Redundancy.forStripes(nodes);
+    int quorum = Math.min(redundancy.getWriteQuorum(), nodes.size());
     long silentTicks = tick - getState(nodes.get(quorum - 1)).lastReplyTick;
-    nodes.stream().limit(replicaCount).filter(this::isProbeDue).forEach(this::probeNode);
+    nodes.stream().limit(redundancy.nodeCount()).filter(this::isProbeDue).forEach(this::probeNode);
     if (silentTicks >= SEARCH_AFTER_TICKS) {
       nodes.stream()
           .filter(this::isProbeDue)

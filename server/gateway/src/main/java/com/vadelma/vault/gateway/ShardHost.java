@@ -69,8 +69,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
         new ProviderMonitor(
             new EventLoopScheduler(storageLoops.next()),
             postgresql.combineWith(probeTransport),
-            frontEnd.getDocuments().getMembership(),
-            config.shardSettings().dataPieces());
+            frontEnd.getDocuments().getMembership());
     providerMonitor.start();
     frontEnd.setUnreachableProviders(providerMonitor::getUnreachableProviders);
   }

@@ -34,7 +34,7 @@ class ProviderMonitorTest implements Scheduler {
                         id, "n" + id, id / 10, "o", StorageKind.NATIVE, "m", "host", 1, false))
             .toList();
     var membership = new Membership(1, List.of(), nodes);
-    monitor = new ProviderMonitor(this, this::answerProbe, () -> membership, 1);
+    monitor = new ProviderMonitor(this, this::answerProbe, () -> membership);
     monitor.start();
     runTicks(30);
   }

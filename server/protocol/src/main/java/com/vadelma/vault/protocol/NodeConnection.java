@@ -146,7 +146,10 @@ final class NodeConnection {
 
   private void writeRequest(long requestId, Request request) {
     int frameBytes = RequestCodec.estimateFrameBytes(request);
-    if (isNodeOutdated() && (request instanceof Request.Put || request instanceof Request.Repair)) {
+    if (isNodeOutdated()
+        && (request instanceof Request.Put
+            || request instanceof Request.Repair
+            || request instanceof Request.RepairStripes)) {
       unsentBytes -= frameBytes;
       completeCall(
           Objects.requireNonNull(calls.remove(requestId)),

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * row of the code, and any {@link #getDataPieceCount} pieces of different rows give the share.
  * Under replication, every piece is the share itself. Thread-safe.
  *
- * <p>The gateway writes row {@code i} to the node at index {@code i} of the replica set.
+ * <p>Only release 0.1.0 cut shares into pieces. New extents have whole copies or {@link
+ * StripeCode}.
  */
 public sealed interface ShareCode permits ShareCode.Replication, ReedSolomonCode {
   /** Returns the code for the setting {@code data_pieces}. */
@@ -22,11 +23,6 @@ public sealed interface ShareCode permits ShareCode.Replication, ReedSolomonCode
   }
 
   int getDataPieceCount();
-
-  /** Returns how many of {@code replicaCount} nodes make a share durable. */
-  default int computeWriteQuorum(int replicaCount) {
-    return getDataPieceCount() > 1 ? getDataPieceCount() + 1 : replicaCount / 2 + 1;
-  }
 
   int getPieceBytes(int shareBytes);
 

@@ -35,14 +35,16 @@ public final class MemoryProviders implements StorageTransport {
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
     scheduler.schedule(
         request instanceof Request.Put ? WRITE_LATENCY_NANOS : READ_LATENCY_NANOS,
-        () -> callback.accept(providers.get(node.provider()).handleRequest(request)));
+        () -> callback.accept(providers.get(node.provider()).handleRequest(node.id(), request)));
   }
 
   private static final class Provider {
     private final Map<Label, byte[]> shares = new HashMap<>();
-    private final Map<Label, List<Label>> extents = new HashMap<>();
+    private final Map<Integer, Map<Label, StoredExtent>> extentsByNodeId = new HashMap<>();
 
-    Response handleRequest(Request request) {
+    Response handleRequest(int nodeId, Request request) {
+      Map<Label, StoredExtent> extents =
+          extentsByNodeId.computeIfAbsent(nodeId, _ -> new HashMap<>());
       switch (request) {
         case Request.Get get -> {
           var found = new ArrayList<byte @Nullable []>();
@@ -51,13 +53,13 @@ public final class MemoryProviders implements StorageTransport {
         }
         case Request.ListExtents _ -> {
           var summaries = new ArrayList<Response.ExtentSummary>();
-          extents.forEach(
-              (extent, labels) ->
-                  summaries.add(new Response.ExtentSummary(extent, labels.size(), 0)));
+          extents.forEach((label, extent) -> summaries.add(extent.createSummary(label)));
           return new Response.Extents(NODE_STATE, summaries);
         }
-        case Request.Put put -> putShares(put);
-        case Request.Delete delete -> delete.extents().forEach(this::deleteExtent);
+        case Request.Put put ->
+            putShares(extents.computeIfAbsent(put.extent(), _ -> new StoredExtent()), put);
+        case Request.Delete delete ->
+            delete.extents().forEach(extent -> deleteShares(extents.remove(extent)));
         case Request.Probe _ -> {}
         default ->
             throw new IllegalStateException(
@@ -66,24 +68,33 @@ public final class MemoryProviders implements StorageTransport {
       return new Response.Done(NODE_STATE);
     }
 
-    private void putShares(Request.Put put) {
+    private void putShares(StoredExtent extent, Request.Put put) {
       int shareBytes = put.shares().length / put.labels().size();
-      List<Label> extentLabels = extents.computeIfAbsent(put.extent(), _ -> new ArrayList<>());
       int offset = 0;
       for (Label label : put.labels()) {
         if (!shares.containsKey(label)) {
           shares.put(label, Arrays.copyOfRange(put.shares(), offset, offset + shareBytes));
-          extentLabels.add(label);
         }
+        extent.labels.add(label);
+        extent.labelDigest = label.toggleInDigest(extent.labelDigest);
         offset += shareBytes;
       }
     }
 
-    private void deleteExtent(Label extent) {
-      List<Label> labels = extents.remove(extent);
-      if (labels != null) {
-        labels.forEach(shares::remove);
+    private void deleteShares(@Nullable StoredExtent extent) {
+      if (extent != null) {
+        extent.labels.forEach(shares::remove);
       }
+    }
+  }
+
+  /** What one node holds of one extent. */
+  private static final class StoredExtent {
+    final List<Label> labels = new ArrayList<>();
+    long labelDigest;
+
+    Response.ExtentSummary createSummary(Label extent) {
+      return new Response.ExtentSummary(extent, labels.size(), labelDigest);
     }
   }
 }

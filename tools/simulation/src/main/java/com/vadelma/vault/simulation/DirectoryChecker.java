@@ -12,6 +12,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -55,7 +56,9 @@ final class DirectoryChecker {
   void onLogEntryProposed(byte[] bytes) {
     for (Command command : LogEntryCodec.decodeLogEntry(bytes).commands()) {
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-        if (command instanceof Command.AddSlot add) {
+        if (command instanceof Command.AddBatch batch) {
+          addStripes(batch, provider);
+        } else if (command instanceof Command.AddSlot add) {
           checkDurability(add.slot(), provider);
         } else if (command instanceof Command.AddPage add) {
           checkDurability(add.shareSlots()[provider], provider);
@@ -64,14 +67,21 @@ final class DirectoryChecker {
     }
   }
 
+  private void addStripes(Command.AddBatch batch, int provider) {
+    Extent extent = committed.get().getPages().findExtent(Slots.getExtentNumber(batch.firstSlot()));
+    if (extent != null && extent.getFormat().stripeWidths().get(provider) > 1) {
+      names.listStripes(provider, extent, batch).forEach(traffic::addStripe);
+    }
+  }
+
   private void checkDurability(long slot, int provider) {
     Extent extent = committed.get().getPages().findExtent(Slots.getExtentNumber(slot));
     if (extent != null) {
       int count =
-          traffic.countCopies(
+          traffic.countPieces(
               names.computeShareLabel(provider, extent, slot), extent.getReplicas(provider));
       Invariant.SHARES_DURABLE_BEFORE_PROPOSAL.check(
-          count >= traffic.getQuorum(),
+          count >= TrafficChecker.getQuorum(extent, provider),
           () -> "a share of slot " + slot + " is durable at " + count + " nodes");
     }
   }
@@ -109,9 +119,9 @@ final class DirectoryChecker {
       if (extent.hasShare(offset, set.provider())) {
         long slot = Slots.of(set.number(), offset);
         Label label = names.computeShareLabel(set.provider(), extent, slot);
-        int copyCount = traffic.countCopies(label, set.replicas());
+        int copyCount = traffic.countPieces(label, set.replicas());
         Invariant.REPLACEMENT_KEEPS_COPIES.check(
-            copyCount >= traffic.getQuorum(),
+            copyCount >= TrafficChecker.getQuorum(extent, set.provider()),
             () -> "slot " + slot + " reached " + copyCount + " of its new replicas");
       }
     }
@@ -172,6 +182,14 @@ final class DirectoryChecker {
               extent.isReferenced(),
               extent.getWrittenSlotCount(),
               extent.getUnreadPageCount(),
+              extent.getBatches().listBatches().stream()
+                  .map(
+                      batch ->
+                          List.of(
+                              batch.firstSlot(),
+                              batch.slotCount(),
+                              ByteBuffer.wrap(batch.digests())))
+                  .toList(),
               extent.getWrappedSeed() != null));
     }
     return description;

@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 final class FaultInjector {
   private static final long MAX_FAULT_NANOS = MILLISECONDS.toNanos(2500);
 
+  private static final int MIN_NODES_PER_PROVIDER = 3;
+
   private enum Fault {
     CRASH_NODE,
     CRASH_DURING_SYNC,
@@ -38,7 +40,8 @@ final class FaultInjector {
     FORGE_REPLIES,
     FILL_DISKS,
     ROTATE_KEY,
-    DRAIN_NODE
+    DRAIN_NODE,
+    ADD_NODE
   }
 
   private final SimulatedCluster cluster;
@@ -113,10 +116,12 @@ final class FaultInjector {
       case FILL_DISKS -> fillDisks();
       case ROTATE_KEY -> cluster.rotateKey();
       case DRAIN_NODE -> {
-        if (cluster.scenario.nodesPerProvider() > cluster.scenario.settings().dataPieces() + 2) {
-          cluster.drainNode(cluster.drawElement(cluster.storageNodes));
+        List<SimulatedStorageNode> nodes = drawProviderNodes();
+        if (nodes.size() > MIN_NODES_PER_PROVIDER) {
+          cluster.drainNode(cluster.drawElement(nodes));
         }
       }
+      case ADD_NODE -> cluster.addStorageNode(cluster.random.nextInt(Membership.PROVIDER_COUNT));
     }
   }
 

@@ -4,7 +4,10 @@ import java.util.function.Supplier;
 
 /** What the simulation checks beside the history rules. The numbers are the design's invariants. */
 enum Invariant {
-  /** 1: no slot is proposed before two nodes of each provider have acknowledged its share. */
+  /**
+   * 1: no slot is proposed before each provider has acknowledged two copies of its share, or k + 1
+   * pieces of its stripe.
+   */
   SHARES_DURABLE_BEFORE_PROPOSAL,
   /** 2: each entry that the directory names lies in a page whose four shares are stored. */
   LIVE_ENTRIES_ARE_STORED,
@@ -22,11 +25,13 @@ enum Invariant {
   NO_IDENTIFIER_AT_TWO_PROVIDERS,
   /** 1 and 7: a label is written in one round, so shares are immutable. */
   LABEL_WRITTEN_ONCE,
-  /** 7: in a run without faults, a label is read in at most one round. */
+  /**
+   * 7: in a run without faults, a label is read in at most one round, except to rebuild another.
+   */
   LABEL_READ_ONCE,
   /** 8: no two shares are equal, so no pad is sent twice. */
   SHARES_ARE_DISTINCT,
-  /** A node replaces another only if two of the new replicas have reported each share. */
+  /** A node replaces another only if a quorum of the new replicas have reported each share. */
   REPLACEMENT_KEEPS_COPIES,
   /** A directory rebuilt from the backup holds every acknowledged delete, and reports no damage. */
   RECOVERY_KEEPS_DELETES,
@@ -40,7 +45,7 @@ enum Invariant {
   REPLICAS_AGREE,
   /** Without faults, nothing is refused. After faults end, service resumes. */
   MAKES_PROGRESS,
-  /** After faults end, every share of a live page returns to three copies. */
+  /** After faults end, every share of a live page returns to three copies or a whole stripe. */
   REDUNDANCY_RETURNS,
   /** Without requests, no page is written, except for the erasure deadline. */
   WRITES_STOP,

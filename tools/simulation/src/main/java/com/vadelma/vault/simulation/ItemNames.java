@@ -4,11 +4,16 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
+import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Label;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Computes labels from the keyring, independently of the shard under test. */
 final class ItemNames {
@@ -21,13 +26,46 @@ final class ItemNames {
   }
 
   Label computeShareLabel(int provider, Extent extent, long slot) {
-    int generation = extent.getKeyGeneration();
-    LabelCipher cipher =
-        shareCiphers.computeIfAbsent(
-            generation * Membership.PROVIDER_COUNT + provider,
-            _ -> LabelCipher.forShares(keyring.get(), generation, provider));
-    var id = new ItemId(ItemId.KIND_DATA, SimulatedGateway.SHARD, extent.getEpoch(), slot);
-    return Label.fromBytes(cipher.computeLabel(id));
+    return computePieceLabel(provider, extent, ItemId.KIND_DATA, slot);
+  }
+
+  /** Returns the labels of each stripe of {@code batch} by column; an absent share's is null. */
+  List<List<@Nullable Label>> listStripes(int provider, Extent extent, Command.AddBatch batch) {
+    int width = extent.getFormat().stripeWidths().get(provider);
+    var labels = new TreeSet<Label>();
+    for (int index = 0; index < batch.slotCount(); index++) {
+      labels.add(computeShareLabel(provider, extent, batch.firstSlot() + index));
+    }
+    var stripes = new ArrayList<List<@Nullable Label>>();
+    while (!labels.isEmpty()) {
+      List<@Nullable Label> stripe = new ArrayList<>();
+      while (stripe.size() < width) {
+        stripe.add(labels.pollFirst());
+      }
+      long sequence = 2 * (batch.firstSlot() + stripes.size());
+      stripe.add(computePieceLabel(provider, extent, ItemId.KIND_PARITY, sequence));
+      stripe.add(computePieceLabel(provider, extent, ItemId.KIND_PARITY, sequence + 1));
+      stripes.add(stripe);
+    }
+    return stripes;
+  }
+
+  /** Returns whether {@code label} names a parity piece of {@code extent}. */
+  boolean isParityLabel(int provider, ItemId extent, Label label) {
+    return keyring.get().getGenerations().stream()
+        .map(generation -> getShareCipher(provider, generation).decodeLabel(label.toBytes()))
+        .anyMatch(id -> id.kind() == ItemId.KIND_PARITY && id.epoch() == extent.epoch());
+  }
+
+  private Label computePieceLabel(int provider, Extent extent, int kind, long sequence) {
+    var id = new ItemId(kind, SimulatedGateway.SHARD, extent.getEpoch(), sequence);
+    return Label.fromBytes(getShareCipher(provider, extent.getKeyGeneration()).computeLabel(id));
+  }
+
+  private LabelCipher getShareCipher(int provider, int generation) {
+    return shareCiphers.computeIfAbsent(
+        generation * Membership.PROVIDER_COUNT + provider,
+        _ -> LabelCipher.forShares(keyring.get(), generation, provider));
   }
 
   Label computeExtentLabel(int provider, ItemId id) {

@@ -7,7 +7,6 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.Response.ExtentSummary;
 import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.protocol.Response.Reply;
-import com.vadelma.vault.protocol.ShareCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -60,7 +59,8 @@ final class ReplyForger {
       return reply instanceof Response.Labels
           ? new Response.Done(state)
           : new Response.Labels(state, List.of());
-    } else if (lies.contains(Lie.FALSE_FORGERY_REPORTS) && request instanceof Request.Repair) {
+    } else if (lies.contains(Lie.FALSE_FORGERY_REPORTS)
+        && (request instanceof Request.Repair || request instanceof Request.RepairStripes)) {
       return new Response.Rejected(state, Request.Repair.SOURCES_DISAGREE);
     } else if (lies.contains(Lie.REJECTED_GETS) && request instanceof Request.Get) {
       return new Response.Rejected(state, "overloaded");
@@ -88,8 +88,7 @@ final class ReplyForger {
   private List<byte @Nullable []> forgeShares(List<byte @Nullable []> shares) {
     List<byte @Nullable []> forged = new ArrayList<>(shares);
     if (lies.contains(Lie.INVENTED_SHARES)) {
-      var settings = cluster.scenario.settings();
-      int pieceBytes = ShareCode.of(settings.dataPieces()).getPieceBytes(settings.pageBytes());
+      int pieceBytes = cluster.scenario.settings().pageBytes();
       forged.replaceAll(
           _ -> {
             byte[] share =

@@ -1,6 +1,7 @@
 package com.vadelma.vault.simulation;
 
 import com.vadelma.vault.common.ShardSettings;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,9 @@ record Scenario(
     int cacheRecordCount,
     long meanLatencyNanos,
     long thinkNanos) {
+
+  /** Copies and 4+2 with and without a spare, 2+2 and 8+2. */
+  private static final List<Integer> NODE_COUNTS = List.of(3, 3, 4, 5, 6, 6, 7, 11);
 
   /** Which faults occur. */
   enum Kind {
@@ -42,6 +46,7 @@ record Scenario(
           default -> Kind.SURVIVABLE_FAULTS;
         };
     int latencyMicros = random.nextInt(4000, 20_000);
+    // The setting data_pieces must have no effect on new extents.
     int dataPieces = random.nextInt(3) > 0 ? 1 : 2 * random.nextInt(1, 3);
     var settings =
         new ShardSettings(
@@ -59,7 +64,7 @@ record Scenario(
         kind,
         settings,
         random.nextInt(5) == 0 ? 5 : 3,
-        dataPieces + random.nextInt(2, 5),
+        NODE_COUNTS.get(random.nextInt(NODE_COUNTS.size())),
         random.nextInt(8, 120),
         random.nextInt(1, 13),
         random.nextInt(0, 8),

@@ -68,7 +68,8 @@ final class SimulatedCluster {
     scenario = drawScenario.apply(random);
     keyring = Keyring.generate(secureRandom);
     committed = new Directory(PageCodec.getCapacity(scenario.settings().pageBytes()));
-    traffic = new TrafficChecker(this::getCommittedDirectory, names, scenario);
+    traffic =
+        new TrafficChecker(this::getCommittedDirectory, names, scenario, events::getEventNumber);
     directoryChecker =
         new DirectoryChecker(this::getCommittedDirectory, traffic, names, recoveryChecker);
     network = new SimulatedNetwork(events, random, traffic, scenario.meanLatencyNanos());
@@ -93,14 +94,29 @@ final class SimulatedCluster {
   }
 
   void startNodes() {
-    for (StorageMember member : membership.nodes()) {
-      var node = new SimulatedStorageNode(member, this);
-      storageNodes.add(node);
-      network.addNode(node);
-      node.start();
-    }
+    membership.nodes().forEach(this::startStorageNode);
     for (int index = 0; index < scenario.gatewayCount(); index++) {
       gateways.add(new SimulatedGateway("g" + index, this));
+    }
+  }
+
+  private void startStorageNode(StorageMember member) {
+    var node = new SimulatedStorageNode(member, this);
+    storageNodes.add(node);
+    network.addNode(node);
+    node.start();
+  }
+
+  /** Adds an empty node on a new machine, unless the checkers' bit masks of node ids are full. */
+  void addStorageNode(int provider) {
+    int id = storageNodes.size() + 1;
+    if (id < Long.SIZE) {
+      var members = new ArrayList<>(membership.nodes());
+      members.add(
+          createMember(
+              id, provider, "p" + provider + "-n" + getProviderNodes(provider).size(), false));
+      startStorageNode(members.getLast());
+      membership = new Membership(membership.version() + 1, List.of(), members);
     }
   }
 
@@ -166,8 +182,10 @@ final class SimulatedCluster {
   }
 
   List<SimulatedStorageNode> getProviderNodes(int provider) {
-    int count = scenario.nodesPerProvider();
-    return storageNodes.subList(provider * count, (provider + 1) * count);
+    return membership.nodes().stream()
+        .filter(member -> member.provider() == provider)
+        .map(member -> storageNodes.get(member.id() - 1))
+        .toList();
   }
 
   List<SimulatedNode> listAllNodes() {

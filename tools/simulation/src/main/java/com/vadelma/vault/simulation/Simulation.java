@@ -222,9 +222,11 @@ final class Simulation {
       for (long slot : slots) {
         Extent extent = pages.getExtentOf(slot);
         Label label = cluster.names.computeShareLabel(provider, extent, slot);
-        for (int nodeId : extent.getReplicas(provider)) {
-          SimulatedStorageNode node = cluster.storageNodes.get(nodeId - 1);
-          if (!node.holdsShare(label)) {
+        int[] nodeIds = extent.getReplicas(provider);
+        for (int column = 0; column < nodeIds.length; column++) {
+          SimulatedStorageNode node = cluster.storageNodes.get(nodeIds[column] - 1);
+          Label pieceLabel = cluster.traffic.findPieceLabel(label, column);
+          if (pieceLabel != null && !node.holdsShare(pieceLabel)) {
             return Optional.of(
                 "%s lacks slot %d of %s extent %d with replicas %s"
                     .formatted(

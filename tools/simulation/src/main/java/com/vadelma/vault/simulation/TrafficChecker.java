@@ -8,18 +8,20 @@ import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.protocol.ShareCode;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the traffic between gateways and storage nodes and checks the invariants that concern it.
@@ -30,6 +32,13 @@ final class TrafficChecker {
   private final Scenario scenario;
   private final int itemBytes;
   private long sentShareBytes;
+  private long sentShareCount;
+  private final LongSupplier eventNumber;
+
+  /** The labels of stripes that the event {@link #readEventNumber} has requested. */
+  private final List<Label> stripedReads = new ArrayList<>();
+
+  private long readEventNumber;
   private final Map<Label, Share> shares = new HashMap<>();
   private final Long2IntMap providersByIdentifier = new Long2IntOpenHashMap();
   private final LongSet sharePrefixes = new LongOpenHashSet();
@@ -43,36 +52,52 @@ final class TrafficChecker {
     long acknowledgingNodes;
     long readNodes;
 
+    /** The labels of its stripe by column, once that is proposed; null for whole copies. */
+    @Nullable List<@Nullable Label> stripe;
+
+    int readCount;
+
     Share(Request.Put put) {
       this.put = put;
     }
   }
 
-  TrafficChecker(Supplier<Directory> committed, ItemNames names, Scenario scenario) {
+  TrafficChecker(
+      Supplier<Directory> committed, ItemNames names, Scenario scenario, LongSupplier eventNumber) {
+    this.eventNumber = eventNumber;
     this.committed = committed;
     this.names = names;
     this.scenario = scenario;
-    itemBytes =
-        ShareCode.of(scenario.settings().dataPieces())
-            .getPieceBytes(scenario.settings().pageBytes());
+    itemBytes = scenario.settings().pageBytes();
   }
 
-  /** Returns at how many nodes a share must be durable to survive the loss of one. */
-  int getQuorum() {
-    return scenario.settings().dataPieces() + 1;
+  /** Returns how many pieces of a share must be durable for it to survive the loss of one node. */
+  static int getQuorum(Extent extent, int provider) {
+    return extent.getFormat().stripeWidths().get(provider) + 1;
   }
 
-  /** Returns the bytes that gateways sent for each byte of a distinct share. */
+  void addStripe(List<@Nullable Label> stripe) {
+    stripe.stream().filter(Objects::nonNull).forEach(label -> getShare(label).stripe = stripe);
+  }
+
+  /** Returns the label in {@code column} of the stripe of a share, or null if it has none there. */
+  @Nullable Label findPieceLabel(Label shareLabel, int column) {
+    Share share = shares.get(shareLabel);
+    return share == null || share.stripe == null ? shareLabel : share.stripe.get(column);
+  }
+
+  /** Returns the bytes that gateways sent for each byte of a distinct share of a data extent. */
   double getEgressRatio() {
-    return (double) sentShareBytes / shares.size() / scenario.settings().pageBytes();
+    return (double) sentShareBytes / sentShareCount / scenario.settings().pageBytes();
   }
 
   void onRequestSent(StorageMember node, Request request) {
+    if (readEventNumber != eventNumber.getAsLong()) {
+      checkStripedReads();
+      readEventNumber = eventNumber.getAsLong();
+    }
     switch (request) {
-      case Request.Put put -> {
-        sentShareBytes += put.shares().length;
-        checkPut(node, put);
-      }
+      case Request.Put put -> checkPut(node, put);
       case Request.Get get when !scenario.hasFaults() ->
           get.labels().forEach(label -> checkRead(node, label));
       case Request.Delete delete -> delete.extents().forEach(label -> checkDelete(node, label));
@@ -100,13 +125,19 @@ final class TrafficChecker {
     return Arrays.stream(getContactEventNumbers(gateway)).allMatch(sent -> sent >= eventNumber);
   }
 
-  /** Returns how many of {@code nodeIds} have ever reported the share as durable. */
-  int countCopies(Label label, int[] nodeIds) {
-    Share share = shares.get(label);
-    long nodes = share == null ? 0 : share.acknowledgingNodes;
+  /**
+   * Returns how many of {@code nodeIds} have ever reported their copy of the share, or their piece
+   * of its stripe, as durable. The absent shares of a short stripe count as durable.
+   */
+  int countPieces(Label label, int[] nodeIds) {
     int count = 0;
-    for (int nodeId : nodeIds) {
-      count += (int) (nodes >> nodeId & 1);
+    for (int column = 0; column < nodeIds.length; column++) {
+      Label pieceLabel = findPieceLabel(label, column);
+      Share piece = shares.get(pieceLabel);
+      if (pieceLabel == null
+          || (piece != null && (piece.acknowledgingNodes >> nodeIds[column] & 1) != 0)) {
+        count++;
+      }
     }
     return count;
   }
@@ -120,13 +151,12 @@ final class TrafficChecker {
   }
 
   /**
-   * Returns whether two puts are of one round, which sends all replicas the same list of labels
-   * and, unless it is erasure-coded, the same array of shares.
+   * Returns whether two puts are of one round, which sends all replicas the same list of labels and
+   * the same array of shares.
    */
   @SuppressWarnings("ReferenceEquality")
   private boolean isSameRound(Request.Put first, Request.Put second) {
-    return first.labels() == second.labels()
-        && (scenario.settings().dataPieces() > 1 || first.shares() == second.shares());
+    return first.labels() == second.labels() && first.shares() == second.shares();
   }
 
   private void checkPut(StorageMember node, Request.Put put) {
@@ -135,14 +165,22 @@ final class TrafficChecker {
         () -> put.shares().length + " bytes for " + put.labels().size() + " labels");
     checkIdentifier(node, put.owner());
     checkIdentifier(node, put.extent().high());
+    ItemId id = names.decodeExtentLabel(node.provider(), put.extent());
+    Extent extent =
+        id.kind() == ItemId.KIND_DATA ? committed.get().getPages().findExtent(id.sequence()) : null;
+    boolean isDataExtent = extent != null && !extent.getFormat().isLog();
+    sentShareBytes += isDataExtent ? put.shares().length : 0;
     for (int index = 0; index < put.labels().size(); index++) {
       Label label = put.labels().get(index);
       checkIdentifier(node, label.high());
       Share earlier = shares.putIfAbsent(label, new Share(put));
       Invariant.LABEL_WRITTEN_ONCE.check(
           earlier == null || isSameRound(earlier.put, put), label::toString);
+      // The parity of a stripe with a single share equals that share.
+      boolean isNewShare = earlier == null && !names.isParityLabel(node.provider(), id, label);
+      sentShareCount += isDataExtent && isNewShare ? 1 : 0;
       Invariant.SHARES_ARE_DISTINCT.check(
-          earlier != null
+          !isNewShare
               || sharePrefixes.add(
                   ByteBuffer.wrap(put.shares()).getLong((index + 1) * itemBytes - Long.BYTES)),
           label::toString);
@@ -161,8 +199,30 @@ final class TrafficChecker {
    */
   private void checkRead(StorageMember node, Label label) {
     Share share = getShare(label);
+    if (share.stripe != null) {
+      stripedReads.add(label);
+      return;
+    }
     Invariant.LABEL_READ_ONCE.check((share.readNodes & 1L << node.id()) == 0, label::toString);
     share.readNodes |= 1L << node.id();
+  }
+
+  /**
+   * Checks the reads of one event. A reconstruction reads a whole stripe with its parity, at most
+   * once for each of its shares. Apart from that, a share is read once.
+   */
+  private void checkStripedReads() {
+    for (Label label : stripedReads) {
+      Share share = getShare(label);
+      List<@Nullable Label> stripe = Objects.requireNonNull(share.stripe);
+      int width = stripe.size() - 2;
+      if (stripe.indexOf(label) >= width) {
+        Invariant.LABEL_READ_ONCE.check(++share.readCount <= width, label::toString);
+      } else if (!stripedReads.contains(stripe.getLast())) {
+        Invariant.LABEL_READ_ONCE.check(++share.readCount == 1, label::toString);
+      }
+    }
+    stripedReads.clear();
   }
 
   private void checkDelete(StorageMember node, Label label) {

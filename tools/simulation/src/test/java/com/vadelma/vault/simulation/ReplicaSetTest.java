@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.history.HistoryChecker;
@@ -26,17 +24,17 @@ class ReplicaSetTest {
   private SimulatedClients clients;
 
   @ParameterizedTest
-  @CsvSource({"1, 3.0", "2, 2.0", "4, 1.5"})
-  void gatewayEgressMatchesTheSettings(int dataPieces, double expectedRatio) {
-    loadRecords(dataPieces);
+  @CsvSource({"3, 3.0", "5, 2.0", "6, 1.5", "11, 1.25"})
+  void gatewayEgressMatchesTheLayout(int nodeCount, double expectedRatio) {
+    loadRecords(nodeCount);
     assertThat(cluster.traffic.getEgressRatio()).isCloseTo(expectedRatio, within(0.05));
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 4})
-  void recordsSurviveTheLossOfEachPairOfAdjacentNodesInTurn(int dataPieces) {
-    loadRecords(dataPieces);
-    for (int index = 0; index <= dataPieces; index++) {
+  @ValueSource(ints = {3, 5, 6, 11})
+  void recordsSurviveTheLossOfEachPairOfAdjacentNodesInTurn(int nodeCount) {
+    loadRecords(nodeCount);
+    for (int index = 0; index < nodeCount - 1; index++) {
       replaceDisks(index);
       replaceDisks(index + 1);
       cluster.events.runFor(TIMEOUT_NANOS);
@@ -45,9 +43,9 @@ class ReplicaSetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 4})
-  void repairBesideAForgingNodeRestoresAuthenticRedundancy(int dataPieces) {
-    loadRecords(dataPieces);
+  @ValueSource(ints = {3, 5, 6, 11})
+  void repairBesideAForgingNodeRestoresAuthenticRedundancy(int nodeCount) {
+    loadRecords(nodeCount);
     for (SimulatedStorageNode node : listNodes(0)) {
       node.setForgingShares(true);
       node.startForgingToPeers();
@@ -58,16 +56,14 @@ class ReplicaSetTest {
     checkAllRecords();
   }
 
-  private void loadRecords(int dataPieces) {
-    ObjectNode values = Json.MAPPER.valueToTree(new ShardSettings(512, 3, 2000, 86_400, 60, 64, 4));
-    values.put("data_pieces", dataPieces);
-    ShardSettings settings = Json.MAPPER.convertValue(values, ShardSettings.class);
+  private void loadRecords(int nodeCount) {
+    var settings = new ShardSettings(512, 3, 2000, 86_400, 60, 64, 4);
     var scenario =
         new Scenario(
             Scenario.Kind.SURVIVABLE_FAULTS,
             settings,
             3,
-            dataPieces + 2,
+            nodeCount,
             100,
             4,
             0,

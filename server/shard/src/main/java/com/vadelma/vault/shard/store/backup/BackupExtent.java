@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.store.backup;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.Label;
@@ -10,6 +11,7 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.backup.BackupSplitter.Share;
 import com.vadelma.vault.shard.store.extents.Inventory;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.QuorumWrite;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
@@ -35,6 +37,9 @@ final class BackupExtent {
   private final ShardKeys keys;
   private final BackupFormat format;
   private final BackupSplitter splitter;
+  private final List<Layout> layouts = new ArrayList<>();
+
+  /** The nodes of each layout, including those that have since left the cluster. */
   private final List<List<StorageNode>> replicas = new ArrayList<>();
 
   /** For each node that may lack shares, the index of the first such batch. */
@@ -67,7 +72,8 @@ final class BackupExtent {
     format = new BackupFormat(keyring, keys, name, keyGeneration, context.settings.pageBytes());
     splitter = new BackupSplitter(context, format, backup.padPools().createBackupPadPool());
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      replicas.add(nodes.chooseReplicas(provider));
+      layouts.add(nodes.chooseLayout(provider, false));
+      replicas.add(nodes.findNodes(layouts.get(provider).nodeIds()));
     }
   }
 
@@ -100,7 +106,7 @@ final class BackupExtent {
             .allMatch(
                 set ->
                     set.stream().filter(node -> !isIncomplete(node)).count()
-                        >= nodes.computeQuorum(set.size()));
+                        >= new Redundancy(1, set.size()).getWriteQuorum());
   }
 
   /**
@@ -125,8 +131,8 @@ final class BackupExtent {
     return IntStream.range(0, replicas.size())
         .anyMatch(
             provider ->
-                nodes.hasHealthierReplicas(provider, replicas.get(provider))
-                    || nodes.hasFasterReplicas(provider, replicas.get(provider)));
+                nodes.hasHealthierLayout(provider, layouts.get(provider))
+                    || nodes.hasFasterLayout(provider, layouts.get(provider)));
   }
 
   boolean isStoredOn(StorageNode node) {
@@ -169,12 +175,12 @@ final class BackupExtent {
     pendingProviderCount = missingProviders.cardinality();
     latestWrites.clear();
     for (int provider : missingProviders.stream().toArray()) {
-      int[] replicaIds = replicas.get(provider).stream().mapToInt(StorageNode::getId).toArray();
+      Request.Put put = createPut(provider, shares.get(provider));
       latestWrites.add(
           QuorumWrite.sendPut(
               nodes,
-              replicaIds,
-              createPut(provider, shares.get(provider)),
+              layouts.get(provider),
+              _ -> put,
               isDurable -> {
                 hasFailed |= !isDurable;
                 missingProviders.set(provider, !isDurable);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,10 @@ final class BackupReader {
   private final BackupFormat format;
   private final List<StorageMember> holders;
   private final int pageBytes;
-  private final ShareCode code;
+
+  /** Whole copies, and the code of {@code data_pieces}, in which release 0.1.0 wrote backups. */
+  private final List<ShareCode> codes;
+
   private final BackupSource source;
 
   /** The providers that must return a share before its page counts as present. */
@@ -58,7 +62,7 @@ final class BackupReader {
     this.format = format;
     holders = source.getHolders(name.toItemId());
     this.pageBytes = pageBytes;
-    this.code = code;
+    codes = Stream.of(ShareCode.of(1), code).distinct().toList();
     this.source = source;
     // Requires two providers where possible: backup shares have no MAC, so one node can return a
     // share for a label that was never written.
@@ -166,7 +170,23 @@ final class BackupReader {
   }
 
   private @Nullable Page openPage(long pageId, List<List<byte[]>> pieces) {
-    return format.openPage(pageId, pieces.stream().map(code::listCandidates).toList());
+    return format.openPage(pageId, pieces.stream().map(this::listCandidates).toList());
+  }
+
+  /** Returns the whole copies among {@code pieces}, and the shares that coded pieces give. */
+  private List<byte[]> listCandidates(List<byte[]> pieces) {
+    return codes.stream()
+        .flatMap(
+            code ->
+                code
+                    .listCandidates(
+                        pieces.stream().filter(piece -> isPieceOf(code, piece)).toList())
+                    .stream())
+        .toList();
+  }
+
+  private boolean isPieceOf(ShareCode code, byte[] piece) {
+    return piece.length == code.getPieceBytes(pageBytes);
   }
 
   private List<List<byte[]>> getSlot(long slotId) {
@@ -207,7 +227,7 @@ final class BackupReader {
     replies.forEach(
         (node, reply) -> {
           byte[] piece = reply.shares().get(index);
-          if (piece != null && piece.length == code.getPieceBytes(pageBytes)) {
+          if (piece != null && codes.stream().anyMatch(code -> isPieceOf(code, piece))) {
             pieces.get(node.provider()).add(piece);
           }
         });

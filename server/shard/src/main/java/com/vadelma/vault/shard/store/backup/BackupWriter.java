@@ -115,8 +115,7 @@ public final class BackupWriter implements DirectoryBackup {
     tail = backup.tail();
     fallbackWriter = new BackupFallbackWriter(backup);
     pacer = new FullBackupPacer(context.nanoTime());
-    inheritedBackup =
-        new InheritedBackup(tail.getConfirmedPosition(), context.settings.dataPieces());
+    inheritedBackup = new InheritedBackup(tail.getConfirmedPosition());
     inventory.addListener(this::onNodeListed);
   }
 

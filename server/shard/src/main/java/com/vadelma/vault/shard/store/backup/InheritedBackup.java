@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.store.backup;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.shard.store.backup.BackupName.Kind;
 import com.vadelma.vault.shard.store.extents.Inventory;
@@ -17,13 +18,12 @@ import java.util.stream.IntStream;
  */
 final class InheritedBackup {
   private final long lastPosition;
-  private final int dataPieceCount;
+
   private final Map<ItemId, Map<StorageNode, Integer>> shareCountsByExtent = new HashMap<>();
 
   /** Counts the extents up to {@code lastPosition}. This leader's own come after it. */
-  InheritedBackup(long lastPosition, int dataPieceCount) {
+  InheritedBackup(long lastPosition) {
     this.lastPosition = lastPosition;
-    this.dataPieceCount = dataPieceCount;
   }
 
   void onNodeListed(StorageNode node, Inventory.Listing listing) {
@@ -63,6 +63,7 @@ final class InheritedBackup {
                 node -> node.getProvider() == provider && node.isReachable() && node.isVerified())
             .toList();
     return replicas.stream().map(shareCounts::get).distinct().count() != 1
-        || replicas.size() < replicas.getFirst().getMember().kind().getReplicaCount(dataPieceCount);
+        || replicas.size()
+            < Redundancy.forCopies(replicas.getFirst().getMember().kind()).nodeCount();
   }
 }

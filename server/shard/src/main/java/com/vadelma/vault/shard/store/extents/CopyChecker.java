@@ -6,8 +6,10 @@ import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StripeCode;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.extents.Inventory.Content;
+import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
@@ -18,8 +20,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +29,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Shares of failed rounds can hide a gap from the committed count, but not from a peer's
  * listing. They may also have too few pieces to be rebuilt, so listings need not converge. A copy
- * that differs from a peer's is therefore recopied once and then checked label by label.
+ * that differs from a peer's is therefore recopied once and then checked label by label. The nodes
+ * of a stripe hold different labels, so each is compared with the labels of its column instead.
  */
 public final class CopyChecker {
+  /**
+   * Bounds the labels that one listing makes the shard thread compute, plus those of one extent.
+   */
+  private static final int MAX_INDEXED_SLOTS_PER_LISTING = 8192;
+
+  /** A node can have held every column of an extent in turn, and a row has at least one share. */
+  private static final int MAX_PIECES_PER_SLOT = 1 + StripeCode.PARITY_COUNT;
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
   private final Inventory inventory;
+  private final StripeIndex stripeIndex;
   private final Int2ObjectMap<NodeContents> contentsByNodeId = new Int2ObjectOpenHashMap<>();
 
   /** The contents of one node's closed extents, by extent number. */
@@ -51,18 +63,29 @@ public final class CopyChecker {
     this.nodes = nodes;
     this.keys = keys;
     this.inventory = inventory;
+    stripeIndex = inventory.getStripeIndex();
   }
 
   public void onNodeListed(StorageNode node, Inventory.Listing listing) {
     NodeContents contents = getContents(node.getId());
     contents.listed.clear();
+    int indexedSlotCount = 0;
     for (long number : listing.closedExtents()) {
       Extent extent = context.pages.findExtent(number);
       if (extent != null) {
         contents.listed.put(number, inventory.getContent(listing, extent));
+        if (indexedSlotCount < MAX_INDEXED_SLOTS_PER_LISTING
+            && isIndexable(extent, node.getProvider())) {
+          indexedSlotCount += stripeIndex.indexExtent(extent, node.getProvider());
+        }
       }
     }
     contents.complete.keySet().retainAll(contents.listed.keySet());
+  }
+
+  /** A new leader lists the nodes even before its keyring has caught up with the directory. */
+  private boolean isIndexable(Extent extent, int provider) {
+    return Layout.of(extent, provider).isStriped() && keys.canOpenAll(List.of(extent));
   }
 
   /** Returns the number of extents that lack a copy at some provider. */
@@ -79,6 +102,9 @@ public final class CopyChecker {
 
   /** Returns whether every replica has been listed with all shares. */
   boolean hasAllCopies(Extent extent, int provider) {
+    if (isIndexable(extent, provider)) {
+      stripeIndex.indexExtent(extent, provider);
+    }
     return !lacksCopy(extent, provider)
         && Arrays.stream(extent.getReplicas(provider))
             .allMatch(id -> findListedContent(extent, id) != null);
@@ -107,6 +133,13 @@ public final class CopyChecker {
     if (content == null || content.equals(getContents(node.getId()).complete.get(number))) {
       return false;
     }
+    Layout layout = Layout.of(extent, node.getProvider());
+    if (layout.isStriped()) {
+      return stripeIndex
+              .findLabelDigest(extent, node.getProvider(), layout.findColumn(node))
+              .orElse(content.labelDigest())
+          != content.labelDigest();
+    }
     for (int peerId : extent.getReplicas(node.getProvider())) {
       Content peerContent = findListedContent(extent, peerId);
       if (peerContent != null
@@ -118,8 +151,8 @@ public final class CopyChecker {
     return false;
   }
 
-  /** Tells {@code callback} whether {@code node} lists every committed share of {@code extent}. */
-  void checkCopy(Extent extent, StorageNode node, BooleanConsumer callback) {
+  /** Tells {@code callback} whether {@code node} lists every committed piece of {@code column}. */
+  void checkCopy(Extent extent, StorageNode node, int column, BooleanConsumer callback) {
     int provider = node.getProvider();
     nodes.sendRequest(
         node,
@@ -128,13 +161,14 @@ public final class CopyChecker {
             callback.accept(
                 response instanceof Response.Labels listing
                     && extent.getState() != Extent.State.RELEASED
-                    && checkLabels(extent, node, listing.labels())));
+                    && checkLabels(extent, node, column, listing.labels())));
   }
 
-  private boolean checkLabels(Extent extent, StorageNode node, List<Label> labels) {
+  private boolean checkLabels(Extent extent, StorageNode node, int column, List<Label> labels) {
     boolean isComplete =
-        labels.size() <= extent.getCapacity()
-            && hasAllShares(extent, node.getProvider(), new HashSet<>(labels));
+        labels.size() <= MAX_PIECES_PER_SLOT * extent.getCapacity()
+            && streamExpectedLabels(extent, node.getProvider(), column)
+                .allMatch(new HashSet<>(labels)::contains);
     if (isComplete) {
       getContents(node.getId()).complete.put(extent.getNumber(), computeContent(labels));
     }
@@ -149,11 +183,15 @@ public final class CopyChecker {
     return new Content(labels.size(), digest);
   }
 
-  private boolean hasAllShares(Extent extent, int provider, Set<Label> labels) {
+  private Stream<Label> streamExpectedLabels(Extent extent, int provider, int column) {
+    if (Layout.of(extent, provider).isStriped()) {
+      return stripeIndex.listBatches(extent, provider).stream()
+          .flatMap(batch -> batch.labels().listLabels(column).stream());
+    }
     return IntStream.range(0, extent.getCapacity())
         .filter(offset -> extent.hasShare(offset, provider))
         .mapToObj(offset -> Slots.of(extent.getNumber(), offset))
-        .allMatch(slot -> labels.contains(keys.computeShareLabel(provider, extent, slot)));
+        .map(slot -> keys.computeShareLabel(provider, extent, slot));
   }
 
   private @Nullable Content findListedContent(Extent extent, int nodeId) {

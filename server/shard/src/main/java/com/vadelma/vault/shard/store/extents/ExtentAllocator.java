@@ -201,9 +201,7 @@ public final class ExtentAllocator {
       if (abandonmentCredits > 0
           && IntStream.range(0, Membership.PROVIDER_COUNT)
               .anyMatch(
-                  provider ->
-                      nodes.hasFasterReplicas(
-                          provider, nodes.findNodes(open.extent.getReplicas(provider))))) {
+                  provider -> nodes.hasFasterLayout(provider, Layout.of(open.extent, provider)))) {
         abandonmentCredits--;
         context.addCount(ShardMetrics.Counter.STALLED_EXTENTS, 1);
         ready.remove(open);
@@ -215,8 +213,7 @@ public final class ExtentAllocator {
 
   /** Returns whether the next round is expected to wait for a slow node of {@code provider}. */
   public boolean isNextExtentStalled(int provider) {
-    return !ready.isEmpty()
-        && !nodes.hasFastQuorum(nodes.findNodes(ready.element().extent.getReplicas(provider)));
+    return !ready.isEmpty() && !nodes.hasFastQuorum(Layout.of(ready.element().extent, provider));
   }
 
   private void abandonExtent(OpenExtent open) {
@@ -248,7 +245,7 @@ public final class ExtentAllocator {
                               && repairCloseLimit.tryCountEvent(node)));
       if (needsMoveOrRepair
           || current.size() < extent.getReplicas(provider).length
-          || nodes.hasHealthierReplicas(provider, current)) {
+          || nodes.hasHealthierLayout(provider, Layout.of(extent, provider))) {
         return true;
       }
     }

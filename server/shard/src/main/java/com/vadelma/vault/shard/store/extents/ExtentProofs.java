@@ -12,7 +12,7 @@ import java.util.Collection;
  *
  * <p>The label alone does not: one in 2^23 random labels decodes to a given shard and a valid kind.
  * A proof is a second label, under another key, that decodes to the same shard, kind and random
- * epoch. A guess matches those 80 bits with probability 2^-80.
+ * epoch. A guess matches those 80 bits with probability 2^-79 at most.
  */
 public final class ExtentProofs {
   private ExtentProofs() {}
@@ -39,7 +39,7 @@ public final class ExtentProofs {
         .map(generation -> LabelCipher.forShares(keyring, generation, provider).decodeLabel(bytes))
         .anyMatch(
             share ->
-                share.kind() == extent.kind()
+                share.getExtentKind() == extent.kind()
                     && share.shard() == extent.shard()
                     && share.epoch() == extent.epoch());
   }

@@ -9,6 +9,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.NodeRateLimit;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
@@ -69,6 +70,7 @@ public final class Inventory {
   private final ShardKeys keys;
   private final Proposer proposer;
   private final RollbackDetector rollbackDetector;
+  private final StripeIndex stripeIndex;
   private final NodeRateLimit verificationLimit;
   private final IntSet nodesBeingListed = new IntOpenHashSet();
   private final Set<Copy> incompleteCopies = new HashSet<>();
@@ -108,7 +110,13 @@ public final class Inventory {
     this.keys = keys;
     this.proposer = proposer;
     rollbackDetector = new RollbackDetector(context, nodes, keys, isUnknownBackup);
+    stripeIndex = new StripeIndex(keys);
     verificationLimit = new NodeRateLimit(context, VERIFICATION_BURST, VERIFICATION_PERIOD);
+  }
+
+  /** Returns where the pieces of striped extents belong. */
+  public StripeIndex getStripeIndex() {
+    return stripeIndex;
   }
 
   public void addListener(BiConsumer<StorageNode, Listing> listener) {
@@ -175,7 +183,7 @@ public final class Inventory {
         nodes.findNodes(replicas).stream()
             .filter(replica -> !isIncomplete(number, replica.getId()))
             .count();
-    if (completeCount < nodes.computeQuorum(replicas.length)) {
+    if (completeCount < nodes.getRedundancy(Layout.of(extent, provider)).getWriteQuorum()) {
       markDegraded(extent, provider);
     }
   }
@@ -259,7 +267,7 @@ public final class Inventory {
     return nodes.findNodes(extent.getReplicas(provider)).stream()
             .filter(node -> node.isReachable() && !isIncomplete(extent.getNumber(), node.getId()))
             .count()
-        >= nodes.getCode().getDataPieceCount();
+        >= nodes.getRedundancy(Layout.of(extent, provider)).width();
   }
 
   /** Returns, by node id, the number of extents of which the directory places a copy there. */
@@ -296,7 +304,7 @@ public final class Inventory {
     var closedExtents = new LongOpenHashSet();
     Set<Label> extentsBeingWritten = Set.copyOf(node.getExtentsBeingWritten());
     for (Extent extent : findExtentsOf(node)) {
-      expectedCounts.put(extent.getNumber(), extent.getShareCount(node.getProvider()));
+      expectedCounts.put(extent.getNumber(), StripeIndex.countPieces(extent, node));
       if (extent.getState() != Extent.State.OPEN) {
         closedExtents.add(extent.getNumber());
       }

@@ -3,11 +3,14 @@ package com.vadelma.vault.shard.store.extents;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.NodeRateLimit;
 import com.vadelma.vault.shard.store.nodes.ReplicaPlacement;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
@@ -28,8 +31,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings each extent back to a full set of copies. Nodes copy shares from their peers; the leader
- * only says which, so repair cannot bring back an extent that the directory has released.
+ * Brings each extent back to a full set of copies. Nodes copy or rebuild pieces from their peers;
+ * the leader only says which, so repair cannot bring back an extent that the directory has
+ * released.
  *
  * <p>A replica in which {@link CopyChecker} finds a gap is recopied. One that drains, has left or
  * stays away is replaced by a spare node of the same operator, which receives its copy before the
@@ -54,6 +58,7 @@ public final class Repairer {
   private final StorageNodes nodes;
   private final ShardKeys keys;
   private final CopyChecker checker;
+  private final StripeIndex stripeIndex;
   private final Proposer proposer;
   private final Consumer<Extent> onForgeryFound;
   private final Set<Task> running = new HashSet<>();
@@ -66,19 +71,24 @@ public final class Repairer {
   /** For each node, the next extent number when its last report of a forgery started a sweep. */
   private final Map<StorageNode, Long> sweptExtentLimits = new HashMap<>();
 
-  private record Task(Extent extent, StorageNode target) {}
+  /**
+   * {@code column} is the index that {@code target} has, or will have, among the extent's nodes.
+   */
+  private record Task(Extent extent, StorageNode target, int column) {}
 
   public Repairer(
       LeaderContext context,
       StorageNodes nodes,
       ShardKeys keys,
       CopyChecker checker,
+      StripeIndex stripeIndex,
       Proposer proposer,
       Consumer<Extent> onForgeryFound) {
     this.context = context;
     this.nodes = nodes;
     this.keys = keys;
     this.checker = checker;
+    this.stripeIndex = stripeIndex;
     this.proposer = proposer;
     this.onForgeryFound = onForgeryFound;
     forgerySweepLimit =
@@ -128,7 +138,7 @@ public final class Repairer {
       }
       if (node != null
           && checker.needsRecopy(extent, node)
-          && startCopy(new Task(extent, node), null)) {
+          && startCopy(new Task(extent, node, index), null)) {
         return true;
       }
     }
@@ -149,15 +159,19 @@ public final class Repairer {
     }
     var kept = new ArrayList<>(replicas);
     kept.removeIf(node -> node.getId() == oldIds[replacedIndex]);
+    ShareCode code = nodes.getCode(Layout.of(extent, provider));
     List<StorageNode> spares =
         nodes.getNodes(provider).stream()
             .filter(node -> node.getWritePenalty() == 0 && !replicas.contains(node))
             .filter(
                 node ->
+                    kept.stream()
+                        .allMatch(other -> code.canShareExtent(other.getId(), node.getId())))
+            .filter(
+                node ->
                     node.getMember().operator().equals(replicas.getFirst().getMember().operator()))
             .toList();
-    Optional<StorageNode> spare =
-        ReplicaPlacement.chooseSpare(spares, kept, nodes.getCode(), context.random);
+    Optional<StorageNode> spare = ReplicaPlacement.chooseSpare(spares, kept, context.random);
     if (spare.isEmpty()) {
       return false;
     }
@@ -166,7 +180,7 @@ public final class Repairer {
     var replace = new Command.SetReplicas(extent.getNumber(), provider, newIds);
     // Replaces the node only once the spare is complete. A share may exist only at the replaced
     // node and at an unreachable one, and a second replacement would then lose it.
-    return startCopy(new Task(extent, spare.get()), replace);
+    return startCopy(new Task(extent, spare.get(), replacedIndex), replace);
   }
 
   /** Proposes {@code replacement}, if any, once the target holds every committed share. */
@@ -178,38 +192,60 @@ public final class Repairer {
             >= MAX_REPAIRS_PER_TARGET) {
       return false;
     }
-    List<Request.Source> sources = listSources(task);
-    if (sources.isEmpty()) {
+    Layout layout = Layout.of(task.extent(), target.getProvider());
+    List<StorageNode> peers = listPeers(layout, target);
+    if (peers.size() < nodes.getRedundancy(layout).width()) {
       return false;
     }
     running.add(task);
-    var repair =
-        new Request.Repair(
-            keys.getOwner(target.getProvider()),
-            keys.computeExtentLabel(target.getProvider(), task.extent()),
-            sources,
-            nodes.getCode().getDataPieceCount(),
-            nodes.getCode().getRepairRow(target.getId()));
     nodes.sendRequest(
         target,
-        repair,
+        createRequest(task, layout, peers),
         REPAIR_TIMEOUT_NANOS,
         response -> handleResponse(task, response, replacement));
     return true;
   }
 
+  private Request createRequest(Task task, Layout layout, List<StorageNode> peers) {
+    StorageNode target = task.target();
+    int provider = target.getProvider();
+    Label extent = keys.computeExtentLabel(provider, task.extent());
+    if (!layout.isStriped()) {
+      ShareCode code = nodes.getCode(layout);
+      return new Request.Repair(
+          keys.getOwner(provider),
+          extent,
+          peers.stream().map(node -> Request.Source.of(node.getMember())).toList(),
+          code.getDataPieceCount(),
+          code.getRepairRow(target.getId()));
+    }
+    // The target is the last source, for the rows of a batch in which two peers lack their pieces.
+    List<Request.ColumnSource> sources =
+        Stream.concat(peers.stream(), Stream.of(target))
+            .filter(node -> layout.findColumn(node) >= 0)
+            .map(
+                node ->
+                    new Request.ColumnSource(
+                        layout.findColumn(node), Request.Source.of(node.getMember())))
+            .toList();
+    return new Request.RepairStripes(
+        keys.getOwner(provider),
+        extent,
+        task.column(),
+        sources,
+        stripeIndex.listBatches(task.extent(), provider));
+  }
+
   /**
-   * Returns the reachable peers in random order. That spreads the load, because the first sources
-   * send shares and the next one only digests.
+   * Returns the reachable peers in random order. That spreads the load, because normally only the
+   * first sources send pieces.
    */
-  private List<Request.Source> listSources(Task task) {
-    List<StorageNode> replicas =
-        nodes.findNodes(task.extent().getReplicas(task.target().getProvider()));
+  private List<StorageNode> listPeers(Layout layout, StorageNode target) {
+    List<StorageNode> replicas = nodes.findNodes(layout.nodeIds());
     Collections.shuffle(replicas, context.random);
     return replicas.stream()
-        .filter(node -> node.isReachable() && !node.equals(task.target()))
+        .filter(node -> node.isReachable() && !node.equals(target))
         .filter(node -> node.getMember().kind() == Membership.StorageKind.NATIVE)
-        .map(node -> Request.Source.of(node.getMember()))
         .toList();
   }
 
@@ -220,6 +256,7 @@ public final class Repairer {
       checker.checkCopy(
           task.extent(),
           task.target(),
+          task.column(),
           isComplete -> {
             if (isComplete && replacement != null) {
               // Ends the task only once the new replica set is applied, so that no other task

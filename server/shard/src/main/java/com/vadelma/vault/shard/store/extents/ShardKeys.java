@@ -86,6 +86,16 @@ public final class ShardKeys {
     return Label.fromBytes(ciphers.get(provider).computeLabel(id));
   }
 
+  /** Returns the labeler of an extent's pieces. It stays valid after the key is retired. */
+  BatchLabels.Labeler createLabeler(int provider, Extent extent) {
+    LabelCipher cipher =
+        shareCiphers
+            .computeIfAbsent(extent.getKeyGeneration(), this::createShareCiphers)
+            .get(provider);
+    return (kind, sequence) ->
+        Label.fromBytes(cipher.computeLabel(new ItemId(kind, shard, extent.getEpoch(), sequence)));
+  }
+
   public Label computeShareLabel(int provider, Extent extent, long slot) {
     return computeShareLabel(
         provider,

@@ -1,23 +1,35 @@
 package com.vadelma.vault.shard.store.extents;
 
+import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.StripedBatch;
+import com.vadelma.vault.shard.core.Invariants;
+import com.vadelma.vault.shard.store.extents.BatchLabels.LabeledSlot;
+import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.QuorumWrite;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 
 /** One provider's shares of consecutive slots of one extent, encoded for the extent's nodes. */
 public final class ShareBatch {
-  private final Extent extent;
+  private final SlotRange range;
   private final int provider;
-  private final Request.Put put;
+
+  /** The put for each index of the extent's nodes. */
+  private final IntFunction<Request.Put> puts;
+
+  /** Empty for whole copies. */
+  private final byte[] digest;
 
   /** Supplies the shares of a batch. */
   public interface ShareSource {
@@ -32,15 +44,18 @@ public final class ShareBatch {
     }
   }
 
-  private ShareBatch(Extent extent, int provider, Request.Put put) {
-    this.extent = extent;
+  private ShareBatch(SlotRange range, int provider, IntFunction<Request.Put> puts, byte[] digest) {
+    this.range = range;
     this.provider = provider;
-    this.put = put;
+    this.puts = puts;
+    this.digest = digest;
   }
 
   /**
-   * Labels, orders and authenticates the shares of {@code range}. It reads only the extent's
-   * immutable fields, so any thread may call it with {@code keys} of its own.
+   * Labels, orders, authenticates and stripes the shares of {@code range}. It reads only the
+   * extent's immutable fields, so any thread may call it with {@code keys} of its own.
+   *
+   * @param labelOrder the order of whole copies; stripes always have the natural order
    */
   public static ShareBatch encode(
       ShardKeys keys,
@@ -50,34 +65,69 @@ public final class ShareBatch {
       Comparator<Label> labelOrder,
       ShareSource source) {
     Extent extent = range.extent();
-    Label[] labels = new Label[range.slotCount()];
-    Arrays.setAll(labels, index -> keys.computeShareLabel(provider, extent, range.getSlot(index)));
-    List<Integer> order =
-        IntStream.range(0, labels.length)
-            .boxed()
-            .sorted(Comparator.comparing(index -> labels[index], labelOrder))
-            .toList();
-    byte[] shares = new byte[labels.length * pageBytes];
-    int offset = 0;
-    for (int index : order) {
-      source.writeShare(range.getSlot(index), shares, offset);
-      keys.getAuthenticator(provider, extent)
-          .writeMac(range.getSlot(index), shares, offset, pageBytes);
-      offset += pageBytes;
-    }
-    return new ShareBatch(
-        extent,
-        provider,
+    BatchLabels.Labeler labeler = keys.createLabeler(provider, extent);
+    ShareAuthenticator authenticator = keys.getAuthenticator(provider, extent);
+    ShareSource items =
+        (slot, output, offset) -> {
+          source.writeShare(slot, output, offset);
+          authenticator.writeMac(slot, output, offset, pageBytes);
+        };
+    var emptyPut =
         new Request.Put(
             keys.getOwner(provider),
             keys.computeExtentLabel(provider, extent),
-            order.stream().map(index -> labels[index]).toList(),
-            shares));
+            List.of(),
+            new byte[0],
+            selectStream(extent.getFormat(), provider));
+    int width = extent.getFormat().stripeWidths().get(provider);
+    if (width == 1) {
+      List<LabeledSlot> slots =
+          BatchLabels.sortSlots(labeler, range.getSlot(0), range.slotCount(), labelOrder);
+      byte[] shares = new byte[slots.size() * pageBytes];
+      for (int index = 0; index < slots.size(); index++) {
+        items.writeShare(slots.get(index).slot(), shares, index * pageBytes);
+      }
+      Request.Put put =
+          emptyPut.withShares(slots.stream().map(LabeledSlot::label).toList(), shares);
+      return new ShareBatch(range, provider, _ -> put, new byte[0]);
+    }
+    Invariants.checkAtMost("the stripe width", width, "the batch's slots", range.slotCount());
+    BatchLabels batch =
+        BatchLabels.computeLabels(labeler, width, range.getSlot(0), range.slotCount());
+    List<byte[]> shares = Arrays.asList(new byte[range.slotCount()][pageBytes]);
+    for (int rank = 0; rank < shares.size(); rank++) {
+      items.writeShare(batch.slots()[rank], shares.get(rank), 0);
+    }
+    byte[][] columns = batch.labels().encodeColumns(shares);
+    return new ShareBatch(
+        range,
+        provider,
+        column -> emptyPut.withShares(batch.labels().listLabels(column), columns[column]),
+        StripedBatch.computeDigest(shares));
   }
 
-  /** Returns the commands that must precede those that commit the slots of {@code batches}. */
+  private static Request.Put.Stream selectStream(ExtentFormat format, int provider) {
+    if (!format.isLog()) {
+      return Request.Put.Stream.DATA;
+    }
+    return provider == format.logProvider() ? Request.Put.Stream.LOG : Request.Put.Stream.LOG_PADS;
+  }
+
+  /**
+   * Returns the commands that must precede those that commit the slots of {@code batches}, which
+   * have one range.
+   */
   public static List<Command> listCommands(List<ShareBatch> batches) {
-    return List.of();
+    var digests = new ByteArrayOutputStream();
+    batches.stream()
+        .sorted(Comparator.comparingInt(ShareBatch::getProvider))
+        .forEachOrdered(batch -> digests.writeBytes(batch.digest));
+    if (digests.size() == 0) {
+      return List.of();
+    }
+    SlotRange range = batches.getFirst().range;
+    return List.of(
+        new Command.AddBatch(range.getSlot(0), range.slotCount(), digests.toByteArray()));
   }
 
   public int getProvider() {
@@ -86,10 +136,11 @@ public final class ShareBatch {
 
   /** Sends the batch, and tells {@code onComplete} once whether it is durable. */
   public QuorumWrite send(StorageNodes nodes, Inventory inventory, BooleanConsumer onComplete) {
+    Extent extent = range.extent();
     return QuorumWrite.sendPut(
         nodes,
-        extent.getReplicas(provider),
-        put,
+        Layout.of(extent, provider),
+        puts,
         onComplete,
         node -> inventory.markIncomplete(extent, node));
   }

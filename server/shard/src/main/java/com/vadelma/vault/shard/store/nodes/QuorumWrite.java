@@ -8,9 +8,10 @@ import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one batch of shares to a replica set, and reports when a quorum has made it durable. */
+/** Writes one batch to the nodes of a layout, and reports when a quorum has made it durable. */
 public final class QuorumWrite {
   /** A node that stalled a write is avoided for this multiple of its latency after it answers. */
   private static final int AVOIDANCE_MULTIPLE = 4;
@@ -36,33 +37,36 @@ public final class QuorumWrite {
   }
 
   /**
-   * Sends {@code put} to each of {@code replicaIds}.
+   * Sends each node of {@code layout} the put that {@code puts} gives for its index.
    *
    * @param onComplete called once, with whether the shares are durable
    * @param onNodeFailed called for each node that may lack the shares, even after completion
    */
   public static QuorumWrite sendPut(
       StorageNodes nodes,
-      int[] replicaIds,
-      Request.Put put,
+      Layout layout,
+      IntFunction<Request.Put> puts,
       BooleanConsumer onComplete,
       Consumer<StorageNode> onNodeFailed) {
-    List<StorageNode> replicas = nodes.findNodes(replicaIds);
-    int quorum = nodes.computeQuorum(replicaIds.length);
+    List<StorageNode> replicas = nodes.findNodes(layout.nodeIds());
+    int quorum = nodes.getRedundancy(layout).getWriteQuorum();
     var write = new QuorumWrite(quorum, replicas, onComplete, onNodeFailed);
     if (replicas.size() < quorum) {
       onComplete.accept(false);
       return write;
     }
-    Label extent = put.extent();
-    replicas.forEach(node -> node.extentsBeingWritten.add(extent));
-    nodes.sendPut(
-        replicaIds,
-        put,
-        (node, response) -> {
-          node.extentsBeingWritten.remove(extent);
-          write.handleResponse(node, response);
-        });
+    for (StorageNode node : replicas) {
+      Request.Put put = puts.apply(layout.findColumn(node));
+      Label extent = put.extent();
+      node.extentsBeingWritten.add(extent);
+      nodes.sendRequest(
+          node,
+          put,
+          response -> {
+            node.extentsBeingWritten.remove(extent);
+            write.handleResponse(node, response);
+          });
+    }
     return write;
   }
 

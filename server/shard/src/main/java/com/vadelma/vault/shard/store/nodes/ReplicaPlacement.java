@@ -1,6 +1,6 @@
 package com.vadelma.vault.shard.store.nodes;
 
-import com.vadelma.vault.protocol.ShareCode;
+import com.vadelma.vault.protocol.StripeCode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,22 +27,62 @@ public final class ReplicaPlacement {
    * @param ringPosition where on the ring the set starts, from 0 to 1
    */
   static List<StorageNode> chooseReplicas(
-      List<StorageNode> providerNodes,
-      double ringPosition,
-      ShareCode code,
-      RandomGenerator random) {
+      List<StorageNode> providerNodes, double ringPosition, RandomGenerator random) {
     List<StorageNode> ring = createRing(providerNodes);
     Collections.rotate(ring, -(int) (ringPosition * ring.size()));
+    return selectNodes(ring, 1, random);
+  }
+
+  /**
+   * Returns the nodes of a striped extent by column.
+   *
+   * <p>The shard's arc is divided into as many windows as it has whole stripes, and at least one.
+   * The data nodes are the first of a random window, so a round reads from {@code width} nodes per
+   * window. Parity is not read, so it goes to any two other nodes of the window.
+   */
+  static List<StorageNode> chooseStripeNodes(
+      List<StorageNode> providerNodes,
+      int shard,
+      int shardCount,
+      int width,
+      RandomGenerator random) {
+    List<StorageNode> ring = createRing(providerNodes);
+    int nodeCount = width + StripeCode.PARITY_COUNT;
+    int windowsPerShard = Math.max(1, ring.size() / (shardCount * nodeCount));
+    int windowCount = shardCount * windowsPerShard;
+    int window = shard * windowsPerShard + random.nextInt(windowsPerShard);
+    Collections.rotate(ring, -window * ring.size() / windowCount);
+    int windowSize = Math.max(Math.ceilDiv(ring.size(), windowCount), nodeCount + 1);
+    Collections.shuffle(ring.subList(width, Math.min(ring.size(), windowSize)), random);
+    List<StorageNode> columns = selectNodes(ring, width, random);
+    moveUnavailableNodesToParity(columns, width);
+    return columns;
+  }
+
+  /** Avoids reconstructions while a provider has no spare for an unavailable node. */
+  private static void moveUnavailableNodesToParity(List<StorageNode> columns, int width) {
+    for (int column = 0; column < width; column++) {
+      for (int parityColumn = width; parityColumn < columns.size(); parityColumn++) {
+        if (!columns.get(column).acceptsWrites() && columns.get(parityColumn).acceptsWrites()) {
+          Collections.swap(columns, column, parityColumn);
+        }
+      }
+    }
+  }
+
+  /** Takes the nodes for {@code width} from the start of {@code ring}, which it modifies. */
+  private static List<StorageNode> selectNodes(
+      List<StorageNode> ring, int width, RandomGenerator random) {
     if (ring.isEmpty()) {
       return List.of();
     }
     StorageNode firstHealthy =
         Collections.min(ring, Comparator.comparingInt(StorageNode::getWritePenalty));
     ring.removeIf(node -> !node.member.operator().equals(firstHealthy.member.operator()));
-    int replicaCount = firstHealthy.member.kind().getReplicaCount(code.getDataPieceCount());
+    int replicaCount = firstHealthy.member.kind().getReplicaCount(width);
     var replicas = new ArrayList<StorageNode>();
     for (int count = 0; count < replicaCount; count++) {
-      streamEligibleNodes(ring, replicas, code)
+      streamEligibleNodes(ring, replicas)
           .min(Comparator.comparing(node -> sharesMachine(node, replicas)))
           .ifPresent(replicas::add);
     }
@@ -53,24 +93,19 @@ public final class ReplicaPlacement {
           replicas,
           index,
           replicas.contains(firstHealthy) ? List.of() : List.of(firstHealthy),
-          code,
           random);
-      replaceIfUnhealthy(replicas, index, ring, code, random);
+      replaceIfUnhealthy(replicas, index, ring, random);
     }
     return replicas;
   }
 
   private static void replaceIfUnhealthy(
-      List<StorageNode> replicas,
-      int index,
-      List<StorageNode> candidates,
-      ShareCode code,
-      RandomGenerator random) {
+      List<StorageNode> replicas, int index, List<StorageNode> candidates, RandomGenerator random) {
     if (replicas.get(index).getWritePenalty() > 0) {
       StorageNode current = replicas.remove(index);
       replicas.add(
           index,
-          chooseSpare(candidates, replicas, code, random)
+          chooseSpare(candidates, replicas, random)
               .filter(spare -> createPreference(replicas).compare(spare, current) < 0)
               .orElse(current));
     }
@@ -94,11 +129,8 @@ public final class ReplicaPlacement {
    * more spare bytes. Always taking the emptiest node would send every shard to the same one.
    */
   public static Optional<StorageNode> chooseSpare(
-      List<StorageNode> candidates,
-      List<StorageNode> replicas,
-      ShareCode code,
-      RandomGenerator random) {
-    var ranked = new ArrayList<>(streamEligibleNodes(candidates, replicas, code).toList());
+      List<StorageNode> candidates, List<StorageNode> replicas, RandomGenerator random) {
+    var ranked = new ArrayList<>(streamEligibleNodes(candidates, replicas).toList());
     Collections.shuffle(ranked, random);
     Comparator<StorageNode> preference = createPreference(replicas);
     ranked.sort(preference);
@@ -109,13 +141,10 @@ public final class ReplicaPlacement {
   }
 
   private static Stream<StorageNode> streamEligibleNodes(
-      List<StorageNode> candidates, List<StorageNode> replicas, ShareCode code) {
+      List<StorageNode> candidates, List<StorageNode> replicas) {
     return candidates.stream()
         .filter(node -> !node.member.draining())
-        .filter(
-            node ->
-                replicas.stream()
-                    .allMatch(replica -> code.canShareExtent(replica.getId(), node.getId())));
+        .filter(node -> !replicas.contains(node));
   }
 
   private static Comparator<StorageNode> createPreference(List<StorageNode> replicas) {

@@ -119,7 +119,7 @@ public final class StorageNode {
 
   /**
    * Returns the used bytes that the node reports, capped at the sum of its peers' reports. A true
-   * report cannot exceed that, because a peer holds a copy of each share.
+   * report cannot exceed that, because each piece has a copy or parity at a peer.
    */
   public long getUsedBytes() {
     long reportedBytes = getReportedUsedBytes();

@@ -4,7 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.crypto.ShareAuthenticator;
+import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -19,7 +20,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -43,9 +43,14 @@ public final class StorageNodes implements ProviderHealth {
   private final int shardCount;
   private final Supplier<Membership> membershipSource;
   private final StorageTransport transport;
-  private final ShareCode code;
+  private final ShareCode firstFormatCode;
+
   private final Int2ObjectMap<StorageNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
   private List<List<StorageNode>> nodesByProvider = List.of();
+
+  /** For each provider, that of a new striped extent. */
+  private List<Redundancy> redundancies = List.of();
+
   private @Nullable Membership membership;
   private Consumer<StorageNode> restartListener = _ -> {};
   private long overdueTicket;
@@ -64,31 +69,24 @@ public final class StorageNodes implements ProviderHealth {
     this.shardCount = shardCount;
     this.membershipSource = membershipSource;
     this.transport = transport;
-    code = ShareCode.of(context.settings.dataPieces());
+    firstFormatCode = ShareCode.of(context.settings.dataPieces());
     refreshMembership();
   }
 
-  /** Returns the code that spreads a share over the nodes of its provider. */
-  public ShareCode getCode() {
-    return code;
+  /** Returns the code of a {@code layout} without stripes. */
+  public ShareCode getCode(Layout layout) {
+    return layout.formatVersion() == ExtentFormat.FIRST_VERSION ? firstFormatCode : ShareCode.of(1);
   }
 
-  /** Returns whether {@code stored} has the length of a piece of a share or of a pad's seed. */
-  boolean hasShareLength(byte[] stored) {
-    return stored.length == code.getPieceBytes(context.settings.pageBytes())
-        || stored.length == code.getPieceBytes(getPadItemBytes());
+  /** Returns the redundancy of a new striped extent at {@code provider}. */
+  public Redundancy getRedundancy(int provider) {
+    return redundancies.get(provider);
   }
 
-  /** Returns the size of what a provider stores of a pad, with its MAC. */
-  public int getPadItemBytes() {
-    return context.settings.padSeedBytes() > 0
-        ? context.settings.padSeedBytes() + ShareAuthenticator.MAC_BYTES
-        : context.settings.pageBytes();
-  }
-
-  /** Returns how many of {@code replicaCount} nodes make a share durable. */
-  public int computeQuorum(int replicaCount) {
-    return code.computeWriteQuorum(replicaCount);
+  public Redundancy getRedundancy(Layout layout) {
+    return new Redundancy(
+        layout.isStriped() ? layout.stripeWidth() : getCode(layout).getDataPieceCount(),
+        layout.nodeIds().length);
   }
 
   /** Sets who is told when a node replies with an incarnation that is new to this leader. */
@@ -125,7 +123,19 @@ public final class StorageNodes implements ProviderHealth {
    * Returns where {@code provider} stores a new extent: in whole copies unless {@code isStriped}.
    */
   public Layout chooseLayout(int provider, boolean isStriped) {
-    return new Layout(1, chooseReplicas(provider).stream().mapToInt(StorageNode::getId).toArray());
+    int width = isStriped ? redundancies.get(provider).width() : 1;
+    List<StorageNode> chosen =
+        width > 1
+            ? ReplicaPlacement.chooseStripeNodes(
+                getNodes(provider), context.shard, shardCount, width, context.random)
+            : ReplicaPlacement.chooseReplicas(
+                getNodes(provider),
+                (context.shard + context.random.nextDouble()) / shardCount,
+                context.random);
+    return new Layout(
+        width,
+        chosen.stream().mapToInt(StorageNode::getId).toArray(),
+        ExtentFormat.CURRENT_VERSION);
   }
 
   /** Returns whether enough nodes of {@code layout} accept writes to make a batch durable. */
@@ -135,48 +145,58 @@ public final class StorageNodes implements ProviderHealth {
       StorageNode node = findNode(id);
       writableCount += node != null && node.acceptsWrites() ? 1 : 0;
     }
-    return writableCount >= computeQuorum(layout.nodeIds().length);
-  }
-
-  /** Returns the nodes of {@code provider} for a new extent of this shard. */
-  public List<StorageNode> chooseReplicas(int provider) {
-    double ringPosition = (context.shard + context.random.nextDouble()) / shardCount;
-    return ReplicaPlacement.chooseReplicas(getNodes(provider), ringPosition, code, context.random);
+    return writableCount >= getRedundancy(layout).getWriteQuorum();
   }
 
   /**
-   * Returns whether a new extent would have fewer unreachable or full nodes than {@code replicas}.
+   * Returns whether a new extent would have fewer unreachable or full nodes than {@code layout}.
    */
-  public boolean hasHealthierReplicas(int provider, List<StorageNode> replicas) {
-    int penalty = sumLastingPenalties(replicas);
-    return penalty > 0 && sumLastingPenalties(chooseReplicas(provider)) < penalty;
+  public boolean hasHealthierLayout(int provider, Layout layout) {
+    int penalty = sumLastingPenalties(layout);
+    return penalty > 0 && sumLastingPenalties(chooseLayout(provider, layout.isStriped())) < penalty;
   }
 
-  private static int sumLastingPenalties(List<StorageNode> replicas) {
-    return replicas.stream().mapToInt(StorageNode::getLastingWritePenalty).sum();
+  private int sumLastingPenalties(Layout layout) {
+    return findNodes(layout.nodeIds()).stream().mapToInt(StorageNode::getLastingWritePenalty).sum();
   }
 
   /**
-   * Returns whether writes to {@code replicas} wait for a slow node, and a new extent's would not.
+   * Returns whether writes to {@code layout} wait for a slow node, and a new extent's would not.
    */
-  public boolean hasFasterReplicas(int provider, List<StorageNode> replicas) {
-    return !hasFastQuorum(replicas) && hasFastQuorum(chooseReplicas(provider));
+  public boolean hasFasterLayout(int provider, Layout layout) {
+    return !hasFastQuorum(layout) && hasFastQuorum(chooseLayout(provider, layout.isStriped()));
   }
 
-  /** Returns whether the membership gives {@code provider} more nodes than a replica set takes. */
+  /** Returns whether the membership gives {@code provider} more nodes than a new extent takes. */
   public boolean hasSpareNode(int provider) {
-    List<StorageNode> eligible =
-        getNodes(provider).stream().filter(node -> !node.member.draining()).toList();
-    return !eligible.isEmpty() && eligible.size() > getReplicaCount(eligible.getFirst());
+    return getNodes(provider).stream().filter(node -> !node.member.draining()).count()
+        > redundancies.get(provider).nodeCount();
   }
 
-  private int getReplicaCount(StorageNode node) {
-    return node.member.kind().getReplicaCount(context.settings.dataPieces());
+  public boolean hasFastQuorum(Layout layout) {
+    return findNodes(layout.nodeIds()).stream()
+            .filter(node -> node.acceptsWrites() && !node.isSlow())
+            .count()
+        >= getRedundancy(layout).getWriteQuorum();
   }
 
-  public boolean hasFastQuorum(List<StorageNode> replicas) {
-    return replicas.stream().filter(node -> node.acceptsWrites() && !node.isSlow()).count()
-        >= computeQuorum(replicas.size());
+  /**
+   * Returns whether a node of {@code layout} drains and repair cannot replace it, because its
+   * operator has no other native node outside the layout.
+   */
+  public boolean hasIrreplaceableDrainingNode(Layout layout) {
+    return findNodes(layout.nodeIds()).stream()
+        .anyMatch(node -> node.member.draining() && !hasReplacement(node, layout));
+  }
+
+  private static boolean hasReplacement(StorageNode node, Layout layout) {
+    return node.member.kind() == Membership.StorageKind.NATIVE
+        && node.providerNodes.stream()
+            .anyMatch(
+                spare ->
+                    !spare.member.draining()
+                        && spare.member.operator().equals(node.member.operator())
+                        && layout.findColumn(spare) < 0);
   }
 
   @Override
@@ -192,20 +212,6 @@ public final class StorageNodes implements ProviderHealth {
   @Override
   public boolean isSpaceLow() {
     return spaceLow;
-  }
-
-  /** Calls {@code callback} once with the answer of each member among {@code replicaIds}. */
-  void sendPut(int[] replicaIds, Request.Put put, BiConsumer<StorageNode, Response> callback) {
-    for (int row = 0; row < replicaIds.length; row++) {
-      StorageNode node = findNode(replicaIds[row]);
-      if (node != null) {
-        byte[] pieces = code.encodePieces(put.shares(), put.labels().size(), row);
-        sendRequest(
-            node,
-            put.withShares(put.labels(), pieces),
-            response -> callback.accept(node, response));
-      }
-    }
   }
 
   public void sendRequest(StorageNode node, Request request, Consumer<Response> callback) {
@@ -347,6 +353,10 @@ public final class StorageNodes implements ProviderHealth {
                 provider ->
                     nodes.values().stream().filter(node -> node.getProvider() == provider).toList())
             .toList();
+    redundancies =
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .mapToObj(provider -> Redundancy.forStripes(current.listActiveNodes(provider)))
+            .toList();
     nodes.values().forEach(node -> node.providerNodes = getNodes(node.getProvider()));
     summarizeHealth();
   }
@@ -362,14 +372,13 @@ public final class StorageNodes implements ProviderHealth {
   }
 
   private boolean hasQuorumsOf(Predicate<StorageNode> condition) {
-    for (List<StorageNode> providerNodes : nodesByProvider) {
-      List<StorageNode> eligible =
-          providerNodes.stream().filter(node -> !node.member.draining()).filter(condition).toList();
-      if (eligible.isEmpty()
-          || eligible.size() < computeQuorum(getReplicaCount(eligible.getFirst()))) {
-        return false;
-      }
-    }
-    return true;
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .allMatch(
+            provider ->
+                getNodes(provider).stream()
+                        .filter(node -> !node.member.draining())
+                        .filter(condition)
+                        .count()
+                    >= redundancies.get(provider).getWriteQuorum());
   }
 }

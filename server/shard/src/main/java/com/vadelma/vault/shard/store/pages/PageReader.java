@@ -13,10 +13,13 @@ import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.extents.Inventory;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.nodes.CopyRead;
 import com.vadelma.vault.shard.store.nodes.HedgedRead;
-import com.vadelma.vault.shard.store.nodes.HedgedRead.ShareRead;
+import com.vadelma.vault.shard.store.nodes.Layout;
+import com.vadelma.vault.shard.store.nodes.ShareRead;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import com.vadelma.vault.shard.store.nodes.StripeRead;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -156,8 +159,8 @@ public final class PageReader {
           context.metrics.recordProviderLatency(provider, false, latencyNanos);
         };
 
-    new HedgedRead(context, nodes, shares, recordLatency)
-        .sendRequests(labelOrder, Math.max(minHedgeNanos, hedgeDelays.get(provider).getNanos()));
+    new HedgedRead(context, nodes, shares, labelOrder, recordLatency)
+        .sendRequests(Math.max(minHedgeNanos, hedgeDelays.get(provider).getNanos()));
   }
 
   private final class PageRead {
@@ -183,27 +186,36 @@ public final class PageReader {
       long shareSlot = context.pages.getShareSlot(slot, provider);
       Extent extent = context.pages.getExtentOf(shareSlot);
       ShareAuthenticator authenticator = keys.getAuthenticator(provider, extent);
-      return new ShareRead(
-          keys.computeShareLabel(provider, extent, shareSlot),
-          nodes.findNodes(extent.getReplicas(provider))) {
-        @Override
-        protected boolean isAuthentic(byte[] share) {
-          return authenticator.isAuthentic(shareSlot, share);
-        }
+      var shareListener =
+          new ShareRead.Listener() {
+            @Override
+            public void onPieceMissing(StorageNode node) {
+              if (extent.getState() != Extent.State.RELEASED
+                  && !inventory.isIncomplete(extent.getNumber(), node.getId())) {
+                context.metrics.recordBadShare(node.getMember().name());
+              }
+            }
 
-        @Override
-        protected void onCopyMissing(StorageNode node) {
-          if (extent.getState() != Extent.State.RELEASED
-              && !inventory.isIncomplete(extent.getNumber(), node.getId())) {
-            context.metrics.recordBadShare(node.getMember().name());
-          }
-        }
-
-        @Override
-        protected void onAnswer(byte @Nullable [] share, boolean damaged) {
-          addShare(provider, share, damaged);
-        }
-      };
+            @Override
+            public void onAnswer(byte @Nullable [] share, boolean damaged) {
+              addShare(provider, share, damaged);
+            }
+          };
+      Layout layout = Layout.of(extent, provider);
+      return layout.isStriped()
+          ? new StripeRead(
+              nodes,
+              layout,
+              inventory.getStripeIndex().locateShare(extent, provider, shareSlot),
+              authenticator,
+              context.settings.pageBytes(),
+              shareListener)
+          : new CopyRead(
+              nodes,
+              layout,
+              keys.computeShareLabel(provider, extent, shareSlot),
+              share -> authenticator.isAuthentic(shareSlot, share),
+              shareListener);
     }
 
     private void addShare(int provider, byte @Nullable [] share, boolean damaged) {

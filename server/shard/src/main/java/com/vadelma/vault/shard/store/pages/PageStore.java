@@ -117,7 +117,15 @@ public final class PageStore {
             deferredPages,
             deleter::onExtentReleased);
     copyChecker = new CopyChecker(context, nodes, keys, inventory);
-    repairer = new Repairer(context, nodes, keys, copyChecker, proposer, sweeper::markForged);
+    repairer =
+        new Repairer(
+            context,
+            nodes,
+            keys,
+            copyChecker,
+            inventory.getStripeIndex(),
+            proposer,
+            sweeper::markForged);
     inventory.addListener(copyChecker::onNodeListed);
     inventory.addListener((node, _) -> repairer.onNodeListed(node));
     inventory.addListener(

@@ -113,6 +113,7 @@ final class RoundCommitter {
         context.barrier.addWaiter(
             () -> {
               if (backup.canAnswerNewStore()
+                  && !round.target.extent.getFormat().isStriped()
                   && round.streamLateProviders().noneMatch(nodes::hasSpareNode)) {
                 round.proposeDurablePages();
               }

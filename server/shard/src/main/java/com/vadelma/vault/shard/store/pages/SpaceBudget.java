@@ -107,9 +107,10 @@ final class SpaceBudget {
               .sorted(Comparator.comparingLong(StorageNode::getSpareBytes))
               .toList();
       double usedBytes = members.stream().mapToDouble(StorageNode::getUsedBytes).sum();
-      if (usedBytes > 0 && members.size() > 1) {
-        // Caps each node at the second largest spare space, since a share needs two nodes.
-        long usableBytes = members.get(members.size() - 2).getSpareBytes();
+      int quorum = nodes.getRedundancy(provider).getWriteQuorum();
+      if (usedBytes > 0 && members.size() >= quorum) {
+        // Caps each node at the least spare space of the emptiest quorum, which a batch needs.
+        long usableBytes = members.get(members.size() - quorum).getSpareBytes();
         double spareBytes =
             members.stream().mapToDouble(node -> Math.min(usableBytes, node.getSpareBytes())).sum();
         limit = Math.min(limit, spareBytes / usedBytes);

@@ -12,13 +12,14 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.extents.PadPool;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
-import com.vadelma.vault.shard.store.nodes.StorageNode;
+import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -353,7 +354,7 @@ public final class Sweeper {
       if (extent.getOpenedAtMillis() < openedBefore
           || extent.getKeyGeneration() < keyGeneration
           || forgedExtents.contains(extent.getNumber())
-          || (hasDrainingNode && isWithLeavingOperator(extent))) {
+          || (hasDrainingNode && hasIrreplaceableDrainingNode(extent))) {
         lastUrgentExtent = lastReferencing;
       }
     }
@@ -365,24 +366,8 @@ public final class Sweeper {
             .sum();
   }
 
-  private boolean isWithLeavingOperator(Extent extent) {
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      for (StorageNode replica : nodes.findNodes(extent.getReplicas(provider))) {
-        if (replica.getMember().draining() && !canCopyFrom(replica)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  /** Returns whether repair can move the node's extents, which it does within one operator. */
-  private boolean canCopyFrom(StorageNode source) {
-    return source.getMember().kind() == Membership.StorageKind.NATIVE
-        && nodes.getNodes(source.getProvider()).stream()
-            .anyMatch(
-                node ->
-                    !node.getMember().draining()
-                        && node.getMember().operator().equals(source.getMember().operator()));
+  private boolean hasIrreplaceableDrainingNode(Extent extent) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .anyMatch(provider -> nodes.hasIrreplaceableDrainingNode(Layout.of(extent, provider)));
   }
 }

@@ -3,6 +3,7 @@ package com.vadelma.vault.shard.store.extents;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -10,6 +11,7 @@ import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.ShardFixture;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.QuorumWrite;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
@@ -53,7 +55,12 @@ class InventoryTest {
     var unansweredPut =
         new Request.Put(
             1, keys.computeExtentLabel(0, extent), List.of(new Label(1, 1)), new byte[1]);
-    QuorumWrite.sendPut(nodes, new int[] {node.getId()}, unansweredPut, _ -> {}, _ -> {});
+    QuorumWrite.sendPut(
+        nodes,
+        new Layout(1, new int[] {node.getId()}, ExtentFormat.CURRENT_VERSION),
+        _ -> unansweredPut,
+        _ -> {},
+        _ -> {});
     long incarnation = hasRestarted ? 2 : 1;
     forcedResponse.set(new Response.Extents(new Response.NodeState(incarnation, false), List.of()));
     inventory.listNodes();

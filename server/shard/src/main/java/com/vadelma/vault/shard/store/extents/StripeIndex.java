@@ -1,0 +1,186 @@
+package com.vadelma.vault.shard.store.extents;
+
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.directory.Command.AddBatch;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.StripedBatch;
+import com.vadelma.vault.shard.store.nodes.Layout;
+import com.vadelma.vault.shard.store.nodes.StorageNode;
+import com.vadelma.vault.shard.store.nodes.StripeRead;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.WeakHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Derives which node holds which piece of a striped extent.
+ *
+ * <p>A share's column is its rank among the labels of its batch, which the directory does not
+ * store. The leader computes the columns when it first needs a batch, and keeps them in 2 bytes per
+ * slot.
+ */
+public final class StripeIndex {
+  private static final int COLUMN_BITS = Character.SIZE / Slots.SHARE_COUNT;
+
+  /** Reconstructions often need the same batch again, as when a new leader reads the log. */
+  private static final int MAX_RECENT_BATCHES = 32;
+
+  private final ShardKeys keys;
+
+  /** An entry disappears with its extent. Extents are compared by identity. */
+  private final Map<Extent, ExtentIndex> indexes = new WeakHashMap<>();
+
+  private final Object2ObjectLinkedOpenHashMap<BatchId, BatchLabels> recentBatches =
+      new Object2ObjectLinkedOpenHashMap<>();
+
+  private record BatchId(long firstSlot, int provider) {}
+
+  private static final class ExtentIndex {
+    /** For each slot and provider, the share's column plus 1, or 0 until its batch is indexed. */
+    final char[] columns;
+
+    /** For each provider and column, the label digest of the indexed batches. */
+    final long[][] labelDigests = new long[Slots.SHARE_COUNT][];
+
+    final int[] indexedBatchCounts = new int[Slots.SHARE_COUNT];
+
+    ExtentIndex(Extent extent) {
+      columns = new char[extent.getCapacity()];
+      Arrays.setAll(labelDigests, provider -> new long[extent.getReplicas(provider).length]);
+    }
+
+    /** Returns the column of the share, or -1 if its batch is not indexed. */
+    int findColumn(long slot, int provider) {
+      return ((columns[Slots.getOffset(slot)] >> (COLUMN_BITS * provider))
+              & ((1 << COLUMN_BITS) - 1))
+          - 1;
+    }
+
+    void addBatch(BatchLabels batch, int provider) {
+      for (int rank = 0; rank < batch.slots().length; rank++) {
+        int column = rank % batch.labels().width();
+        columns[Slots.getOffset(batch.slots()[rank])] |=
+            (char) ((column + 1) << (COLUMN_BITS * provider));
+      }
+      long[] digests = labelDigests[provider];
+      for (int column = 0; column < digests.length; column++) {
+        for (Label label : batch.labels().listLabels(column)) {
+          digests[column] = label.toggleInDigest(digests[column]);
+        }
+      }
+      indexedBatchCounts[provider]++;
+    }
+  }
+
+  StripeIndex(ShardKeys keys) {
+    this.keys = keys;
+  }
+
+  /** Returns the position of the committed share of {@code slot} at {@code provider}. */
+  public StripeRead.Position locateShare(Extent extent, int provider, long slot) {
+    ExtentIndex index = getIndex(extent);
+    BatchLabels.Labeler labeler = keys.createLabeler(provider, extent);
+    Supplier<BatchLabels> batch =
+        () -> getLabels(labeler, extent, provider, extent.getBatches().getBatchOf(slot));
+    if (index.findColumn(slot, provider) < 0) {
+      index.addBatch(batch.get(), provider);
+    }
+    return new StripeRead.Position(
+        slot,
+        labeler.computeLabel(ItemId.KIND_DATA, slot),
+        index.findColumn(slot, provider),
+        () -> batch.get().getStripeOf(slot));
+  }
+
+  /** Returns how many committed pieces of {@code extent} belong on {@code node}, in any layout. */
+  static int countPieces(Extent extent, StorageNode node) {
+    Layout layout = Layout.of(extent, node.getProvider());
+    if (!layout.isStriped()) {
+      return extent.getShareCount(node.getProvider());
+    }
+    int column = layout.findColumn(node);
+    int pieceCount = 0;
+    for (AddBatch batch : extent.getBatches().listBatches()) {
+      pieceCount += StripedBatch.countPieces(layout.stripeWidth(), batch.slotCount(), column);
+    }
+    return pieceCount;
+  }
+
+  /** Indexes the remaining batches of {@code extent}, and returns their number of slots. */
+  int indexExtent(Extent extent, int provider) {
+    if (isIndexed(extent, provider)) {
+      return 0;
+    }
+    ExtentIndex index = getIndex(extent);
+    BatchLabels.Labeler labeler = keys.createLabeler(provider, extent);
+    int slotCount = 0;
+    for (AddBatch batch : extent.getBatches().listBatches()) {
+      if (index.findColumn(batch.firstSlot(), provider) < 0) {
+        index.addBatch(getLabels(labeler, extent, provider, batch), provider);
+        slotCount += batch.slotCount();
+      }
+    }
+    return slotCount;
+  }
+
+  /** Returns the digest of the committed labels of {@code column}, if the extent is indexed. */
+  OptionalLong findLabelDigest(Extent extent, int provider, int column) {
+    return isIndexed(extent, provider)
+        ? OptionalLong.of(getIndex(extent).labelDigests[provider][column])
+        : OptionalLong.empty();
+  }
+
+  /** Returns the labels and the digest of each committed batch of {@code extent}. */
+  List<Request.DigestedBatch> listBatches(Extent extent, int provider) {
+    BatchLabels.Labeler labeler = keys.createLabeler(provider, extent);
+    int digestOffset =
+        StripedBatch.DIGEST_BYTES
+            * (int)
+                IntStream.range(0, provider)
+                    .filter(other -> Layout.of(extent, other).isStriped())
+                    .count();
+    return extent.getBatches().listBatches().stream()
+        .map(
+            batch ->
+                new Request.DigestedBatch(
+                    getLabels(labeler, extent, provider, batch).labels(),
+                    Arrays.copyOfRange(
+                        batch.digests(), digestOffset, digestOffset + StripedBatch.DIGEST_BYTES)))
+        .toList();
+  }
+
+  private boolean isIndexed(Extent extent, int provider) {
+    return getIndex(extent).indexedBatchCounts[provider]
+        == extent.getBatches().listBatches().size();
+  }
+
+  private ExtentIndex getIndex(Extent extent) {
+    return indexes.computeIfAbsent(extent, ExtentIndex::new);
+  }
+
+  private BatchLabels getLabels(
+      BatchLabels.Labeler labeler, Extent extent, int provider, AddBatch batch) {
+    var id = new BatchId(batch.firstSlot(), provider);
+    BatchLabels labels = recentBatches.getAndMoveToLast(id);
+    if (labels == null) {
+      labels =
+          BatchLabels.computeLabels(
+              labeler,
+              Layout.of(extent, provider).stripeWidth(),
+              batch.firstSlot(),
+              batch.slotCount());
+      recentBatches.put(id, labels);
+      if (recentBatches.size() > MAX_RECENT_BATCHES) {
+        recentBatches.removeFirst();
+      }
+    }
+    return labels;
+  }
+}
