@@ -93,6 +93,26 @@ final class SimulatedCluster {
         id, name, provider, "operator" + provider, StorageKind.NATIVE, name, name, id, draining);
   }
 
+  /** Puts each provider's nodes on {@code machineCount} machines. Call it before they start. */
+  void limitMachineCount(int machineCount) {
+    List<StorageMember> members =
+        membership.nodes().stream()
+            .map(
+                node ->
+                    new StorageMember(
+                        node.id(),
+                        node.name(),
+                        node.provider(),
+                        node.operator(),
+                        node.kind(),
+                        "machine" + node.id() % machineCount,
+                        node.host(),
+                        node.port(),
+                        false))
+            .toList();
+    membership = new Membership(membership.version(), List.of(), members);
+  }
+
   void startNodes() {
     membership.nodes().forEach(this::startStorageNode);
     for (int index = 0; index < scenario.gatewayCount(); index++) {

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** All replicas of some extents are down, while their provider has three other nodes. */
 class UnreachableExtentTest {
-  private final LoadedCluster load = new LoadedCluster(1, 6);
+  private final LoadedCluster load =
+      new LoadedCluster(1, 6, cluster -> cluster.limitMachineCount(3));
   private final SimulatedCluster cluster = load.cluster;
   private final PageTable pages = cluster.getCommittedDirectory().getPages();
   private final Extent unreachableExtent;

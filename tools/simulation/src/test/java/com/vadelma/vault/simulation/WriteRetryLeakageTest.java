@@ -116,7 +116,14 @@ class WriteRetryLeakageTest {
   /** Each call repeats the same run, so two trials differ only in their operation. */
   private void startCluster() {
     recorder = new RequestRecorder();
-    load = new LoadedCluster(1, 5, recorder::attachTo);
+    load =
+        new LoadedCluster(
+            1,
+            5,
+            cluster -> {
+              cluster.limitMachineCount(4);
+              recorder.attachTo(cluster);
+            });
     events = load.cluster.events;
   }
 
