@@ -34,12 +34,16 @@ paths:
       summary: Fetch a record
       responses:
         "200":
-          description: The bytes that were stored.
+          description: >-
+            The bytes that were stored, with the Content-Type of their store, or
+            application/octet-stream if it had none.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
             Vadelma-Shard: {$ref: "#/components/headers/Shard"}
           content:
             application/octet-stream:
+              schema: {type: string, format: binary}
+            "*/*":
               schema: {type: string, format: binary}
         "304":
           description: If-None-Match names the current version.
@@ -55,7 +59,7 @@ paths:
       summary: Fetch a record's ETag and length
       responses:
         "200":
-          description: The record exists.
+          description: The record exists. Content-Type is omitted unless the record is cached.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
             Vadelma-Shard: {$ref: "#/components/headers/Shard"}
@@ -73,7 +77,8 @@ paths:
       summary: Create or replace a record
       description: >-
         A body that does not match its Content-Digest, Repr-Digest, Digest or Content-MD5 header
-        gets 400. One with a Content-Encoding gets 415.
+        gets 400. One with a Content-Encoding gets 415. Content-Type is stored with the record. It
+        must be one media type of at most 512 printable ASCII characters, or the store gets 400.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
@@ -81,6 +86,8 @@ paths:
         required: true
         content:
           application/octet-stream:
+            schema: {type: string, format: binary}
+          "*/*":
             schema: {type: string, format: binary}
       responses:
         "200":
@@ -142,6 +149,7 @@ paths:
                     required: [id, body_base64]
                     properties:
                       id: {type: string}
+                      media_type: {type: string, description: Absent if the store gave none.}
                       body_base64: {type: string}
                   - type: object
                     required: [end, count]

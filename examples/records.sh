@@ -12,11 +12,12 @@ call_vault() {
     --header @<(printf 'Authorization: Bearer %s' "$token") "$@" "$url"
 }
 
-call_vault --fail --request PUT --data-binary '{"name":"Aino"}'
+call_vault --fail --request PUT --data-binary '{"name":"Aino"}' --header 'Content-Type: application/json'
 etag=$(call_vault --fail --head | sed -n 's/^etag: *\("[^"]*"\).*/\1/Ip')
 
 # --retry is safe on a store only with an idempotency key.
 call_vault --fail --request PUT --data-binary '{"name":"Aino Virtanen"}' \
+  --header 'Content-Type: application/json' \
   --header "If-Match: $etag" --header "Idempotency-Key: rename-$etag" --retry 5
 call_vault --fail --write-out '\n'
 

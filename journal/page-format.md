@@ -39,3 +39,34 @@ more records need five fragments, and those are read with their groups of 8. 3,0
 these sizes (7% and 17% fewer bytes), but it splits 19% of the records instead of 9%, stores a record
 of exactly 2,048 bytes in a page of its own, and the leakage limits were set at 4,608. The default
 stays 4,608; `page_bytes` can be chosen at `init`.
+
+## Media types (format 3)
+
+A fetch must return the store's `Content-Type`, which is as secret as the body. An upgraded cluster
+keeps its page size, and relocation never splits an entry, so a full fragment of format 2 must fit in
+a new page. The options were compared by arithmetic; none was timed.
+
+| Option | Result |
+| --- | --- |
+| A length byte in every entry | Rejected: an old full fragment would exceed the page by one byte. |
+| A prefix of the body | Rejected: it copies the body, and the directory's size is no longer `Content-Length`. |
+| A code in the directory | Rejected: it puts the type on gateways' disks, and arbitrary types need memory per record. |
+| A code in the 7 unused bits of the id length | Chosen. 35 common texts cost 0 bytes, others their length plus 2. Format 2 is the case in which every code is 0. |
+
+A literal follows the body, so fragment offsets are those of format 2 and fragments can arrive in any
+order. It may continue in further entries: the smallest page with the longest id holds 205 bytes, and
+a limit that low would refuse `multipart/related` types with several parameters, which 0.1.0 accepted.
+The directory counts a literal in the record's overhead, which saturates at 508 bytes per entry. A store
+made only of tiny records with the longest ids and types is therefore underestimated by up to 35%.
+
+**HEAD** answers from the directory, which lacks the type. Reading a page for it would make `getEtag`
+a cache miss, and fail for a quarantined record. So HEAD has the type if the record is cached, and omits
+it otherwise.
+
+**Idempotency.** The first idea was to hash the type only if there is one. That breaks the retry of a
+store that sent `Content-Type` to 0.1.0, which ignored it. Falling back to the old fingerprint then
+lets a typed store match a new untyped one. So every new fingerprint has the type, even an empty one,
+and after a conflict the gateway tries the old fingerprint once. A real conflict costs two attempts.
+
+**Export** still writes a resource as a plain line whatever its type, because FHIR tools read those
+files. That loses `application/json` and parameters; `--envelopes` keeps them.

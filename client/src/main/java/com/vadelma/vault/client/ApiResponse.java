@@ -50,7 +50,11 @@ public final class ApiResponse {
   /** Returns the status and, for an RFC 9457 body, its cause and next step. */
   public String describeProblem() {
     String contentType = getHeader("content-type");
-    if (body.length == 0 || contentType == null || !contentType.contains("problem+json")) {
+    // A record may have this media type too, and its body must not reach a message.
+    if (status < 400
+        || body.length == 0
+        || contentType == null
+        || !contentType.contains("problem+json")) {
       return "status " + status;
     }
     JsonNode problem = parseJson();

@@ -4,10 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 
-/** The limits of ids and bodies, which the client checks before it sends a request. */
+/** The limits of ids, bodies and media types, which the client checks before it sends a request. */
 public final class RecordLimits {
   public static final int MAX_ID_BYTES = 256;
   public static final int MAX_BODY_BYTES = 16 << 20;
+  public static final int MAX_MEDIA_TYPE_LENGTH = 512;
 
   private static final String PATH_PREFIX = "/v1/records/";
 
@@ -32,6 +33,21 @@ public final class RecordLimits {
       throw new IllegalArgumentException(
           "body is larger than " + MAX_BODY_BYTES + " bytes (16 MiB); split the record");
     }
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless {@code mediaType} is at most 512 printable ASCII
+   * characters. The gateway checks its grammar.
+   */
+  public static void checkMediaType(String mediaType) {
+    if (mediaType.length() > MAX_MEDIA_TYPE_LENGTH) {
+      throw new IllegalArgumentException(
+          "media type has "
+              + mediaType.length()
+              + " characters; use at most "
+              + MAX_MEDIA_TYPE_LENGTH);
+    }
+    ApiRequest.requirePrintable("media type", mediaType, ' ');
   }
 
   static String encodePath(String id) {

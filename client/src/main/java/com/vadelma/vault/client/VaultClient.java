@@ -180,6 +180,9 @@ public final class VaultClient implements AutoCloseable {
     if (options.ifAbsent()) {
       request = request.withHeader("if-none-match", "*");
     }
+    if (options.mediaType() != null) {
+      request = request.withHeader("content-type", options.mediaType());
+    }
     String key = options.idempotencyKey();
     if (key == null && retryTimeoutNanos > 0) {
       key = idempotencyKeyPrefix + idempotencyKeyCount.incrementAndGet();
@@ -188,9 +191,13 @@ public final class VaultClient implements AutoCloseable {
   }
 
   private static Optional<StoredRecord> toRecord(ApiResponse response) {
-    return response.getStatus() == 404
-        ? Optional.empty()
-        : Optional.of(new StoredRecord(response.getBody(), requireEtag(response)));
+    if (response.getStatus() == 404) {
+      return Optional.empty();
+    }
+    String mediaType =
+        Objects.requireNonNullElse(
+            response.getHeader("content-type"), StoredRecord.DEFAULT_MEDIA_TYPE);
+    return Optional.of(new StoredRecord(response.getBody(), requireEtag(response), mediaType));
   }
 
   private static String requireEtag(ApiResponse response) {

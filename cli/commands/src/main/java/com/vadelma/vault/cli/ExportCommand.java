@@ -35,6 +35,12 @@ final class ExportCommand implements Callable<Integer> {
   private boolean gzip;
 
   @Option(
+      names = "--envelopes",
+      description =
+          "Write FHIR resources as envelopes too, so that they keep their exact media types.")
+  private boolean envelopesOnly;
+
+  @Option(
       names = "--concurrency",
       paramLabel = "N",
       description = "Partitions read at once (default: ${DEFAULT-VALUE}).")
@@ -62,6 +68,7 @@ final class ExportCommand implements Callable<Integer> {
               concurrency,
               gzip,
               System.err);
+      exporter.setEnvelopesOnly(envelopesOnly);
       if (outputDirectory == null) {
         exporter.exportToStream(StandardStreams.openStandardOutput());
         StandardStreams.syncStandardOutput();

@@ -3,6 +3,7 @@ package com.vadelma.vault.cli;
 import com.vadelma.vault.cli.transfer.Importer;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.WriteOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description = {
-      "Store the records of FHIR NDJSON files, plain or gzip.",
+      "Store the records of FHIR NDJSON files, plain or gzip, as application/fhir+json.",
       "The id is resourceType/id, and of lines with the same id the last one wins. A bad line is"
           + " reported and skipped, and makes the exit code 1. So is a whole gzip file that fails"
           + " its checksum."
@@ -44,7 +45,16 @@ final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClientConfig config = cluster.readClientConfig().setHttp2(true).setRouteCacheSize(0);
     try (var client = new VaultClient(config)) {
-      var importer = new Importer(client::putAsync, config.getToken(), concurrency, System.err);
+      var importer =
+          new Importer(
+              record ->
+                  client.putAsync(
+                      record.id(),
+                      record.body(),
+                      WriteOptions.UNCONDITIONAL.withMediaType(record.mediaType())),
+              config.getToken(),
+              concurrency,
+              System.err);
       return importer.importFiles(files, resumeFile) == 0 ? ExitCode.OK : ExitCode.FAILURE;
     }
   }

@@ -3,10 +3,12 @@ package com.vadelma.vault.cli;
 import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.RecordLimits;
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.WriteOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,16 +31,23 @@ final class PutCommand implements Callable<Integer> {
       description = "Only if the record does not exist; otherwise exit with code 4.")
   private boolean ifAbsent;
 
+  @Option(
+      names = "--media-type",
+      paramLabel = "TYPE",
+      description = "The Content-Type that fetches return (default: application/octet-stream).")
+  private @Nullable String mediaType;
+
   @Mixin private ConditionOptions condition = new ConditionOptions();
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Override
   public Integer call() throws IOException {
     RecordLimits.checkId(id);
+    WriteOptions options = condition.toWriteOptions(ifAbsent).withMediaType(mediaType);
     try (VaultClient client = cluster.openClient();
         InputStream input = StandardStreams.openInput(file)) {
       byte[] body = input.readNBytes(RecordLimits.MAX_BODY_BYTES + 1);
-      System.out.println(client.put(id, body, condition.toWriteOptions(ifAbsent)).etag());
+      System.out.println(client.put(id, body, options).etag());
     }
     return ExitCode.OK;
   }

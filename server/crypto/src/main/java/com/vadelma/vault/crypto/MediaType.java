@@ -89,14 +89,14 @@ public final class MediaType {
     }
     if (!isValidText(text)) {
       throw new IllegalArgumentException(
-          "text must be at most " + MAX_LENGTH + " printable ASCII characters or tabs");
+          "text must be at most " + MAX_LENGTH + " printable ASCII characters");
     }
     return new MediaType(text, LITERAL_CODE);
   }
 
   private static boolean isValidText(String text) {
     return text.length() <= MAX_LENGTH
-        && text.chars().allMatch(value -> value == '\t' || (value >= ' ' && value <= '~'));
+        && text.chars().allMatch(value -> value >= ' ' && value <= '~');
   }
 
   static MediaType fromCode(int code) {

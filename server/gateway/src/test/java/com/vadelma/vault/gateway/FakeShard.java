@@ -20,10 +20,12 @@ import java.util.function.UnaryOperator;
 
 /** A replica whose records are in a {@link Store} that all replicas share. */
 final class FakeShard implements Shard {
+  private record FirstResult(long fingerprint, Outcome outcome) {}
+
   /** The records of the shard, and the faults that a test injects. */
   static final class Store {
     private final Map<RecordTag, Outcome.Found> records = new HashMap<>();
-    private final Map<IdempotencyKey, Outcome> firstResults = new HashMap<>();
+    private final Map<IdempotencyKey, FirstResult> firstResults = new HashMap<>();
     private long lastVersion;
     volatile long delayNanos;
     volatile List<Integer> unreachableProviders = List.of();
@@ -35,6 +37,10 @@ final class FakeShard implements Shard {
       return lastVersion;
     }
 
+    synchronized void replaceFingerprints(long fingerprint) {
+      firstResults.replaceAll((_, first) -> new FirstResult(fingerprint, first.outcome()));
+    }
+
     synchronized List<RecordTag> listTags(int partition) {
       return records.keySet().stream()
           .filter(tag -> Math.floorMod(tag.high(), PARTITION_COUNT) == partition)
@@ -42,6 +48,14 @@ final class FakeShard implements Shard {
     }
 
     synchronized Outcome applyOperation(Operation operation) {
+      if (operation instanceof Operation.Store store && store.idempotencyKey() != null) {
+        FirstResult first = firstResults.get(store.idempotencyKey().withoutFingerprint());
+        if (first != null) {
+          return first.fingerprint() == store.idempotencyKey().fingerprint()
+              ? first.outcome()
+              : new Outcome.IdempotencyConflict();
+        }
+      }
       Outcome.Found record = records.get(operation.tag());
       long version = record == null ? Precondition.ABSENT : record.version();
       boolean unmatched = operation.precondition().passesIfNoneMatch(version);
@@ -49,8 +63,6 @@ final class FakeShard implements Shard {
       return switch (operation) {
         case Operation.Fetch _ when record == null -> new Outcome.NotFound();
         case Operation.Fetch _ when !unmatched -> new Outcome.NotModified(version);
-        case Operation.Store store when firstResults.containsKey(store.idempotencyKey()) ->
-            firstResults.get(store.idempotencyKey());
         case Operation _ when !passes -> new Outcome.PreconditionFailed();
         case Operation.Fetch fetch ->
             fetch.metadataOnly()
@@ -70,7 +82,9 @@ final class FakeShard implements Shard {
           new Outcome.Found(++lastVersion, store.id(), store.body(), store.mediaType()));
       var outcome = new Outcome.Stored(lastVersion, created);
       if (store.idempotencyKey() != null) {
-        firstResults.put(store.idempotencyKey(), outcome);
+        firstResults.put(
+            store.idempotencyKey().withoutFingerprint(),
+            new FirstResult(store.idempotencyKey().fingerprint(), outcome));
       }
       return outcome;
     }

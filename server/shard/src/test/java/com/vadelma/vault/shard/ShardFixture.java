@@ -224,7 +224,7 @@ public final class ShardFixture implements Scheduler {
     return new Membership(1, List.of(), members);
   }
 
-  private Outcome runOperation(Operation operation) {
+  Outcome runOperation(Operation operation) {
     var outcome = new AtomicReference<Outcome>();
     replica.submit(operation, outcome::set);
     runUntil(() -> outcome.get() != null);

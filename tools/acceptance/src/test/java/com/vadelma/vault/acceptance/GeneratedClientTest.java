@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.client.StoredRecord;
+import com.vadelma.vault.client.WriteOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +31,7 @@ class GeneratedClientTest {
       String idPrefix = "generated-" + language + "/";
       checkBodies(client, idPrefix);
       checkIds(client, idPrefix);
+      checkMediaTypes(client, idPrefix + "typed");
       checkConditions(client, idPrefix + "conditions");
       checkOtherOperations(client);
     }
@@ -41,6 +43,17 @@ class GeneratedClientTest {
     for (byte[] body :
         List.of(binary, new byte[0], "{ \"name\": \"Väinö\" }\r\n".getBytes(UTF_8))) {
       assertRoundTrip(client, idPrefix + body.length, body);
+    }
+  }
+
+  /** A client must not parse or transcode a record because of its media type. */
+  private void checkMediaTypes(GeneratedClient client, String id) throws IOException {
+    byte[] body = {'{', ' ', (byte) 0xff};
+    for (String mediaType : List.of("application/json", "application/fhir+json", "text/plain")) {
+      cluster.client.put(id, body, WriteOptions.UNCONDITIONAL.withMediaType(mediaType));
+      assertThat(assertStatus(200, client, "fetchRecord", Map.of("id", id)).body())
+          .as(mediaType)
+          .isEqualTo(body);
     }
   }
 

@@ -40,6 +40,7 @@ public final class Exporter {
   private final boolean gzip;
   private final PrintStream messages;
   private final Progress progress;
+  private boolean envelopesOnly;
 
   /** Opens the body of {@code GET /v1/export/PARTITION}. */
   public interface Source {
@@ -62,6 +63,11 @@ public final class Exporter {
     this.gzip = gzip;
     this.messages = messages;
     progress = new Progress(messages, "exported");
+  }
+
+  /** Sets whether resources are written as envelopes too, which preserves their media types. */
+  public void setEnvelopesOnly(boolean envelopesOnly) {
+    this.envelopesOnly = envelopesOnly;
   }
 
   /** Writes all records to {@code target}, which stays open. */
@@ -178,7 +184,7 @@ public final class Exporter {
       }
       RecordLine record = RecordLine.parseLine(line);
       if (writtenIds.add(record.id())) {
-        writeLine(output, record.formatLine());
+        writeLine(output, envelopesOnly ? record.formatEnvelope() : record.formatLine());
         progress.countRecord();
       }
     }

@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ public final class Importer {
   /** Refusals that concern one line; any other failure stops the import. */
   private static final Set<Integer> LINE_REFUSAL_STATUSES = Set.of(400, 403, 413);
 
-  private final BiFunction<String, byte[], CompletableFuture<?>> store;
+  private final Function<RecordLine, CompletableFuture<?>> store;
   private final String tokenFingerprint;
   private final int maxWindowLines;
   private final Semaphore storePermits;
@@ -56,9 +56,9 @@ public final class Importer {
     }
   }
 
-  /** {@code store} takes an id and a body, sends {@code token}, and retries by itself. */
+  /** {@code store} sends {@code token} and retries by itself. */
   public Importer(
-      BiFunction<String, byte[], CompletableFuture<?>> store,
+      Function<RecordLine, CompletableFuture<?>> store,
       String token,
       int concurrency,
       PrintStream messages) {
@@ -148,9 +148,7 @@ public final class Importer {
     storePermits.acquireUninterruptibly();
     CompletableFuture<?> previous = latestStoreById.get(record.id());
     CompletableFuture<?> result =
-        previous == null
-            ? store.apply(record.id(), record.body())
-            : previous.thenCompose(_ -> store.apply(record.id(), record.body()));
+        previous == null ? store.apply(record) : previous.thenCompose(_ -> store.apply(record));
     result = result.whenComplete((_, _) -> storePermits.release());
     latestStoreById.put(record.id(), result);
     return new PendingLine(fileIndex, lineNumber, record.id(), record.body().length, result);

@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli.transfer;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record and its two forms as a line of NDJSON.
@@ -22,11 +24,16 @@ import java.util.regex.Pattern;
  * resource: {"resourceType": "T", "id": "I", ...}   the id is T/I and the body is the line
  * envelope: {"id": "I", "body_base64": "..."}       any id and any body
  * </pre>
+ *
+ * @param mediaType {@code application/fhir+json} for a resource; an envelope's {@code media_type},
+ *     or null
  */
-record RecordLine(String id, byte[] body) {
+public record RecordLine(String id, byte[] body, @Nullable String mediaType) {
   private static final String TYPE_KEY = "resourceType";
   private static final String ID_KEY = "id";
   private static final String BODY_KEY = "body_base64";
+  private static final String MEDIA_TYPE_KEY = "media_type";
+  private static final String RESOURCE_MEDIA_TYPE = "application/fhir+json";
   private static final Set<String> KEYS = Set.of(TYPE_KEY, ID_KEY, BODY_KEY);
   private static final Pattern TYPE_PATTERN = Pattern.compile("\\w+");
   private static final JsonFactory FACTORY =
@@ -36,15 +43,22 @@ record RecordLine(String id, byte[] body) {
               StreamReadConstraints.builder().maxStringLength(LineReader.MAX_LINE_BYTES).build())
           .build();
 
-  private record Envelope(String id, byte[] bodyBase64) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private record Envelope(String id, @Nullable String mediaType, byte[] bodyBase64) {}
 
   static RecordLine parseLine(byte[] line) throws BadLineException {
-    Map<String, String> values = readValues(line);
+    Map<String, String> values = readValues(line, KEYS);
     try {
       RecordLine record =
           values.containsKey(BODY_KEY) && !values.containsKey(TYPE_KEY)
-              ? new RecordLine(requireValue(values, ID_KEY), decodeBase64(values.get(BODY_KEY)))
-              : new RecordLine(requireType(values) + "/" + requireValue(values, ID_KEY), line);
+              ? new RecordLine(
+                  requireValue(values, ID_KEY),
+                  decodeBase64(values.get(BODY_KEY)),
+                  readMediaType(line))
+              : new RecordLine(
+                  requireType(values) + "/" + requireValue(values, ID_KEY),
+                  line,
+                  RESOURCE_MEDIA_TYPE);
       RecordLimits.checkId(record.id);
       RecordLimits.checkBody(record.body);
       return record;
@@ -53,9 +67,30 @@ record RecordLine(String id, byte[] body) {
     }
   }
 
-  /** Returns the line, without a line ending, that is read back as exactly this record. */
+  /**
+   * Reads an envelope's media type in a pass of its own, since a resource may use that key freely.
+   */
+  private static @Nullable String readMediaType(byte[] envelope) throws BadLineException {
+    String mediaType = readValues(envelope, Set.of(MEDIA_TYPE_KEY)).get(MEDIA_TYPE_KEY);
+    if (mediaType != null) {
+      RecordLimits.checkMediaType(mediaType);
+    }
+    return mediaType;
+  }
+
+  /** Returns a line, without a line ending, that is read back with this id and body. */
   byte[] formatLine() {
-    return isResource() ? body : Json.toBytes(new Envelope(id, body));
+    return isResource() ? body : formatEnvelope();
+  }
+
+  /** Returns a line, without a line ending, that also preserves the media type of a resource. */
+  byte[] formatEnvelope() {
+    return Json.toBytes(new Envelope(id, mediaType, body));
+  }
+
+  @Override
+  public String toString() {
+    return "RecordLine[redacted]";
   }
 
   static boolean isBlank(byte[] line) {
@@ -84,8 +119,9 @@ record RecordLine(String id, byte[] body) {
     }
   }
 
-  /** Checks the syntax of the whole line, and returns the top-level values of {@link #KEYS}. */
-  private static Map<String, String> readValues(byte[] line) throws BadLineException {
+  /** Checks the syntax of the whole line, and returns the top-level values of {@code keys}. */
+  private static Map<String, String> readValues(byte[] line, Set<String> keys)
+      throws BadLineException {
     var values = new HashMap<String, String>();
     try (JsonParser parser = FACTORY.createParser(line)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
@@ -94,7 +130,7 @@ record RecordLine(String id, byte[] body) {
       }
       for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
         JsonToken token = parser.nextToken();
-        if (!KEYS.contains(key)) {
+        if (!keys.contains(key)) {
           parser.skipChildren();
         } else if (token != JsonToken.VALUE_STRING || values.put(key, parser.getText()) != null) {
           throw new BadLineException("the key '" + key + "' must occur once, with a string value");

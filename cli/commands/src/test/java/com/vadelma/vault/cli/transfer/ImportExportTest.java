@@ -36,6 +36,7 @@ class ImportExportTest {
 
   @TempDir Path directory;
   private final Map<String, byte[]> records = new ConcurrentHashMap<>();
+  private final Map<String, String> mediaTypes = new ConcurrentHashMap<>();
   private final ByteArrayOutputStream messageBytes = new ByteArrayOutputStream();
   private final PrintStream messages = new PrintStream(messageBytes, true, UTF_8);
   private final Random random = new Random(1);
@@ -73,6 +74,8 @@ class ImportExportTest {
             "{\"resourceType\":\"A\",\"id\":\"1\"",
             "{\"resourceType\":\"A\",\"id\":\"" + "x".repeat(255) + "\"}",
             "{\"id\":\"a\",\"body_base64\":\"!\"}",
+            "{\"id\":\"a\",\"body_base64\":\"\",\"media_type\":\"a/Secret\\n\"}",
+            "{\"id\":\"a\",\"body_base64\":\"\",\"media_type\":7}",
             FIRST + "\r" + FIRST,
             formatResource(3, "x".repeat(16 << 20)),
             "x".repeat(30 << 20));
@@ -152,7 +155,8 @@ class ImportExportTest {
     var slowStore = new CompletableFuture<Void>().orTimeout(1, TimeUnit.MINUTES);
     var importer =
         new Importer(
-            (id, body) -> {
+            record -> {
+              String id = record.id();
               if (id.equals("Patient/0")) {
                 return slowStore;
               }
@@ -161,7 +165,7 @@ class ImportExportTest {
               if (id.equals("Patient/9")) {
                 slowStore.complete(null);
               }
-              return storeLater(id, body);
+              return storeLater(record);
             },
             TOKEN,
             2,
@@ -180,10 +184,10 @@ class ImportExportTest {
     Path resumeFile = directory.resolve("position");
     var failing =
         new Importer(
-            (id, body) ->
-                id.equals("Patient/60")
+            record ->
+                record.id().equals("Patient/60")
                     ? CompletableFuture.failedFuture(new IOException("outage"))
-                    : storeLater(id, body),
+                    : storeLater(record),
             TOKEN,
             8,
             messages);
@@ -201,7 +205,10 @@ class ImportExportTest {
     var resumedIds = new ArrayList<String>();
     var resumed =
         new Importer(
-            (id, _) -> CompletableFuture.completedFuture(resumedIds.add(id)), TOKEN, 8, messages);
+            record -> CompletableFuture.completedFuture(resumedIds.add(record.id())),
+            TOKEN,
+            8,
+            messages);
     assertThat(resumed.importFiles(files, resumeFile)).isOne();
     assertThat(resumedIds).hasSize(40).startsWith("Patient/60");
     assertThat(resumeFile).doesNotExist();
@@ -246,6 +253,31 @@ class ImportExportTest {
         .anyMatch(line -> line.startsWith("{\"resourceType\""));
     assertThat(importContent(output.toByteArray())).isZero();
     assertThat(records).containsExactlyInAnyOrderEntriesOf(expected);
+  }
+
+  @Test
+  void envelopesPreserveMediaTypesAndResourcesAreFhirJson() throws Exception {
+    byte[] resource = "{\"resourceType\":\"A\",\"id\":\"1\",\"media_type\":7}".getBytes(UTF_8);
+    byte[] stream =
+        String.join(
+                "\n",
+                Json.toText(
+                    Map.of("id", "A/1", "media_type", "application/json", "body_base64", resource)),
+                Json.toText(Map.of("id", "typed", "media_type", "image/png", "body_base64", "")),
+                Json.toText(Map.of("id", "untyped", "body_base64", "")),
+                "{\"end\":true,\"count\":3}")
+            .getBytes(UTF_8);
+    for (boolean envelopesOnly : List.of(false, true)) {
+      var output = new ByteArrayOutputStream();
+      var exporter = new Exporter(_ -> new ByteArrayInputStream(stream), 1, 1, false, messages);
+      exporter.setEnvelopesOnly(envelopesOnly);
+      exporter.exportToStream(output);
+
+      assertThat(importContent(output.toByteArray())).isZero();
+      String resourceType = envelopesOnly ? "application/json" : "application/fhir+json";
+      assertThat(mediaTypes)
+          .isEqualTo(Map.of("A/1", resourceType, "typed", "image/png", "untyped", "null"));
+    }
   }
 
   @Test
@@ -350,9 +382,10 @@ class ImportExportTest {
     return new Importer(this::storeLater, TOKEN, 256, messages).importFiles(files, null);
   }
 
-  private CompletableFuture<?> storeLater(String id, byte[] body) {
+  private CompletableFuture<?> storeLater(RecordLine record) {
+    mediaTypes.put(record.id(), String.valueOf(record.mediaType()));
     return CompletableFuture.runAsync(
-        () -> records.put(id, body),
+        () -> records.put(record.id(), record.body()),
         CompletableFuture.delayedExecutor(random.nextInt(5000), TimeUnit.MICROSECONDS));
   }
 

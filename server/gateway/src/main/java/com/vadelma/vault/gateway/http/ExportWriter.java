@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
@@ -134,6 +135,9 @@ final class ExportWriter {
                 200));
     json.writeStartObject();
     json.writeStringField("id", new String(found.id(), StandardCharsets.UTF_8));
+    if (!found.mediaType().equals(MediaType.NONE)) {
+      json.writeStringField("media_type", found.mediaType().getText());
+    }
     json.writeBinaryField("body_base64", found.body());
     finishLine();
     recordCount++;

@@ -1,11 +1,14 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.crypto.KeyedHash;
+import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
+import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import io.netty.util.AsciiString;
@@ -14,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request to {@code /v1/records/{id}}. */
@@ -34,6 +38,7 @@ final class RecordCall extends ApiCall {
   private @Nullable RecordTag tag;
   private String callerName = "";
   private Precondition precondition = Precondition.NONE;
+  private MediaType mediaType = MediaType.NONE;
   private int shard = -1;
 
   RecordCall(LoopContext context, RequestHead head) {
@@ -68,6 +73,9 @@ final class RecordCall extends ApiCall {
     }
     checkIdempotencyKey();
     precondition = EntityTags.parsePrecondition(head.ifMatch, head.ifNoneMatch);
+    if (action == Action.STORE) {
+      mediaType = ContentTypes.parseHeader(head.contentType);
+    }
     shard = context.getRouter().selectShard(tag);
     if (!context.getOverloadControl().admitsBody(shard, head.contentLength)) {
       throw new ProblemException(Problem.OVERLOADED);
@@ -96,43 +104,62 @@ final class RecordCall extends ApiCall {
   @Override
   void executeRequest(byte[] body, Exchange exchange) {
     RecordTag recordTag = Objects.requireNonNull(tag);
-    Operation operation =
-        switch (action) {
-          case STORE ->
-              new Operation.Store(recordTag, precondition, computeIdempotencyKey(body), id, body);
-          case DELETE ->
-              new Operation.Delete(recordTag, precondition, computeIdempotencyKey(Reply.NO_BODY));
-          default -> new Operation.Fetch(recordTag, precondition, action == Action.HEAD);
+    Consumer<Outcome> callback =
+        outcome -> {
+          Reply reply = toReply(outcome, exchange);
+          if (reply.problem() == Problem.OVERLOADED) {
+            context.getOverloadControl().recordShardRefusal(shard, body.length);
+          }
+          exchange.sendReply(reply);
         };
-    context
-        .getRouter()
-        .routeOperation(
-            operation,
-            outcome -> {
-              Reply reply = toReply(outcome, exchange);
-              if (reply.problem() == Problem.OVERLOADED) {
-                context.getOverloadControl().recordShardRefusal(shard, body.length);
-              }
-              exchange.sendReply(reply);
-            });
+    if (action == Action.STORE) {
+      routeStore(body, callback);
+      return;
+    }
+    Operation operation =
+        action == Action.DELETE
+            ? new Operation.Delete(
+                recordTag, precondition, computeIdempotencyKey(Reply.NO_BODY, false))
+            : new Operation.Fetch(recordTag, precondition, action == Action.HEAD);
+    context.getRouter().routeOperation(operation, callback);
   }
 
-  private @Nullable IdempotencyKey computeIdempotencyKey(byte[] body) {
+  /**
+   * Routes a store, and repeats it after an idempotency conflict with the fingerprint of release
+   * 0.1.0, which lacks the media type. That matches only a key that was recorded before the
+   * upgrade.
+   */
+  private void routeStore(byte[] body, Consumer<Outcome> callback) {
+    Router router = context.getRouter();
+    router.routeOperation(
+        createStore(body, true),
+        outcome -> {
+          if (outcome instanceof Outcome.IdempotencyConflict) {
+            router.routeOperation(createStore(body, false), callback);
+          } else {
+            callback.accept(outcome);
+          }
+        });
+  }
+
+  private Operation.Store createStore(byte[] body, boolean hashesMediaType) {
+    IdempotencyKey key = computeIdempotencyKey(body, hashesMediaType);
+    return new Operation.Store(Objects.requireNonNull(tag), precondition, key, id, body, mediaType);
+  }
+
+  private @Nullable IdempotencyKey computeIdempotencyKey(byte[] body, boolean hashesMediaType) {
     if (head.idempotencyKey == null) {
       return null;
     }
-    ByteBuffer key =
-        context
-            .getIdempotencyHash()
-            .computeHash(encodeText(callerName), id, encodeText(head.idempotencyKey));
+    KeyedHash hash = context.getIdempotencyHash();
+    ByteBuffer key = hash.computeHash(encodeText(callerName), id, encodeText(head.idempotencyKey));
+    byte[] method = encodeText(head.method);
+    byte[] ifMatch = encodeText(Arrays.toString(precondition.ifMatch()));
+    byte[] ifNoneMatch = encodeText(Arrays.toString(precondition.ifNoneMatch()));
     ByteBuffer fingerprint =
-        context
-            .getIdempotencyHash()
-            .computeHash(
-                encodeText(head.method),
-                encodeText(Arrays.toString(precondition.ifMatch())),
-                encodeText(Arrays.toString(precondition.ifNoneMatch())),
-                body);
+        hashesMediaType
+            ? hash.computeHash(method, ifMatch, ifNoneMatch, body, encodeText(mediaType.getText()))
+            : hash.computeHash(method, ifMatch, ifNoneMatch, body);
     return new IdempotencyKey(key.getLong(), key.getInt(), fingerprint.getLong());
   }
 
@@ -142,12 +169,12 @@ final class RecordCall extends ApiCall {
 
   private Reply toReply(Outcome outcome, Exchange exchange) {
     return switch (outcome) {
-      case Outcome.Found(long version, _, byte[] body, _) ->
+      case Outcome.Found(long version, _, byte[] body, MediaType storedType) ->
           exchange.tryReserve(body.length)
-              ? Reply.ofRecord(version, body.length, body)
+              ? Reply.ofRecord(version, body.length, body, storedType)
               : Reply.ofProblem(Problem.OVERLOADED);
-      case Outcome.Metadata(long version, int size, _) ->
-          Reply.ofRecord(version, size, Reply.NO_BODY);
+      case Outcome.Metadata(long version, int size, var storedType) ->
+          Reply.ofRecord(version, size, Reply.NO_BODY, storedType);
       case Outcome.NotModified(long version) -> Reply.ofVersion(304, version);
       case Outcome.NotFound() -> Reply.ofProblem(Problem.RECORD_NOT_FOUND);
       case Outcome.Stored(long version, boolean created) ->

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.crypto.MediaType;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -58,9 +59,10 @@ public record Reply(
     return new Reply(200, contentType, -1, NO_BODY, 0, null, null, writer);
   }
 
-  static Reply ofRecord(long version, int size, byte[] body) {
-    return new Reply(
-        200, HttpHeaderValues.APPLICATION_OCTET_STREAM, size, body, version, null, null, null);
+  /** {@code mediaType} is null if it is unknown, which omits Content-Type. */
+  static Reply ofRecord(long version, int size, byte[] body, @Nullable MediaType mediaType) {
+    CharSequence contentType = mediaType == null ? null : ContentTypes.formatHeader(mediaType);
+    return new Reply(200, contentType, size, body, version, null, null, null);
   }
 
   static Reply ofVersion(int status, long version) {
@@ -95,8 +97,14 @@ public record Reply(
   }
 
   void addHeaders(BiConsumer<AsciiString, CharSequence> headers) {
+    boolean isRecord = status == 200 && version != 0;
     if (contentType != null) {
       headers.accept(HttpHeaderNames.CONTENT_TYPE, contentType);
+      if (isRecord) {
+        ContentTypes.addSandboxHeaders(contentType, headers);
+      }
+    }
+    if (contentType != null || isRecord) {
       headers.accept(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     }
     if (contentLength >= 0) {

@@ -22,6 +22,7 @@ final class RequestHead {
   @Nullable String ifMatch;
   @Nullable String ifNoneMatch;
   @Nullable String idempotencyKey;
+  @Nullable String contentType;
   boolean expectsContinue;
   Map<CheckedHeader, String> checkedHeaders = Map.of();
 
@@ -48,6 +49,8 @@ final class RequestHead {
       ifNoneMatch = joinValues(ifNoneMatch, value);
     } else if (IDEMPOTENCY_KEY.contentEqualsIgnoreCase(name)) {
       idempotencyKey = joinValues(idempotencyKey, value);
+    } else if (HttpHeaderNames.CONTENT_TYPE.contentEqualsIgnoreCase(name)) {
+      contentType = joinValues(contentType, value);
     } else if (HttpHeaderNames.EXPECT.contentEqualsIgnoreCase(name)
         && HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value)) {
       expectsContinue = true;

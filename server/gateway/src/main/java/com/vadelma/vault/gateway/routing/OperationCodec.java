@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.routing;
 
+import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
@@ -14,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  * The message headers of forwarded operations and outcomes. Record bodies travel beside them.
  *
  * <pre>
- * operation: kind (1) | tag (12) | If-Match | If-None-Match | key (writes) | id (stores)
+ * operation: kind (1) | tag (12) | If-Match | If-None-Match | key (writes) | id, media type (stores)
  * versions:  count (1; -1 if absent) | count x version (8)
  * key:       present (1) | high (8) | low (4) | fingerprint (8)
  * id:        length (2) | bytes
+ * media type: length (2) | ASCII text; in a metadata outcome, after present (1)
  * outcome:   kind (1) | the fields of the record, in order
  * </pre>
  */
@@ -68,6 +70,7 @@ final class OperationCodec {
         writePrefix(output, OperationKind.STORE, store);
         writeKey(output, store.idempotencyKey());
         writeBytes(output, store.id());
+        writeText(output, store.mediaType().getText());
       }
       case Operation.Delete delete -> {
         writePrefix(output, OperationKind.DELETE, delete);
@@ -83,17 +86,26 @@ final class OperationCodec {
     return switch (kind) {
       case FETCH -> new Operation.Fetch(tag, precondition, false);
       case FETCH_METADATA -> new Operation.Fetch(tag, precondition, true);
-      case STORE -> new Operation.Store(tag, precondition, readKey(input), readBytes(input), body);
+      case STORE ->
+          new Operation.Store(
+              tag, precondition, readKey(input), readBytes(input), body, readMediaType(input));
       case DELETE -> new Operation.Delete(tag, precondition, readKey(input));
     };
   }
 
   static void writeOutcome(ByteBuf output, Outcome outcome) {
     switch (outcome) {
-      case Outcome.Found(long version, byte[] id, _, _) ->
-          writeBytes(writeEnum(output, OutcomeKind.FOUND).writeLong(version), id);
-      case Outcome.Metadata(long version, int size, _) ->
-          writeEnum(output, OutcomeKind.METADATA).writeLong(version).writeInt(size);
+      case Outcome.Found(long version, byte[] id, _, MediaType mediaType) -> {
+        writeBytes(writeEnum(output, OutcomeKind.FOUND).writeLong(version), id);
+        writeText(output, mediaType.getText());
+      }
+      case Outcome.Metadata(long version, int size, var mediaType) -> {
+        writeEnum(output, OutcomeKind.METADATA).writeLong(version).writeInt(size);
+        output.writeBoolean(mediaType != null);
+        if (mediaType != null) {
+          writeText(output, mediaType.getText());
+        }
+      }
       case Outcome.NotModified(long version) ->
           writeEnum(output, OutcomeKind.NOT_MODIFIED).writeLong(version);
       case Outcome.NotFound() -> writeEnum(output, OutcomeKind.NOT_FOUND);
@@ -109,8 +121,11 @@ final class OperationCodec {
 
   static Outcome readOutcome(ByteBuf input, byte[] body) {
     return switch (readEnum(input, OUTCOME_KINDS)) {
-      case FOUND -> new Outcome.Found(input.readLong(), readBytes(input), body);
-      case METADATA -> new Outcome.Metadata(input.readLong(), input.readInt(), null);
+      case FOUND ->
+          new Outcome.Found(input.readLong(), readBytes(input), body, readMediaType(input));
+      case METADATA ->
+          new Outcome.Metadata(
+              input.readLong(), input.readInt(), input.readBoolean() ? readMediaType(input) : null);
       case NOT_MODIFIED -> new Outcome.NotModified(input.readLong());
       case NOT_FOUND -> new Outcome.NotFound();
       case STORED -> new Outcome.Stored(input.readLong(), input.readBoolean());
@@ -151,6 +166,10 @@ final class OperationCodec {
           "unknown " + values.getClass().getComponentType().getSimpleName() + " " + ordinal);
     }
     return values[ordinal];
+  }
+
+  private static MediaType readMediaType(ByteBuf input) {
+    return MediaType.fromText(readText(input));
   }
 
   private static void writePrefix(ByteBuf output, OperationKind kind, Operation operation) {

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
@@ -27,6 +28,10 @@ class OperationCodecTest {
     return bytes;
   }
 
+  private MediaType createMediaType() {
+    return MediaType.fromText(List.of("", "text/html", "a/literal").get(random.nextInt(3)));
+  }
+
   @Test
   void operationsRoundTrip() {
     for (int round = 0; round < 100; round++) {
@@ -39,7 +44,8 @@ class OperationCodecTest {
       for (Operation operation :
           List.of(
               new Operation.Fetch(tag, precondition, random.nextBoolean()),
-              new Operation.Store(tag, precondition, key, createBytes(), createBytes()),
+              new Operation.Store(
+                  tag, precondition, key, createBytes(), createBytes(), createMediaType()),
               new Operation.Delete(tag, precondition, key))) {
         OperationCodec.writeOperation(buffer, operation);
         assertThat(OperationCodec.readOperation(buffer, OperationCodec.getBody(operation)))
@@ -55,7 +61,8 @@ class OperationCodecTest {
     for (Outcome.RefusalCause cause : Outcome.RefusalCause.values()) {
       for (Outcome outcome :
           List.of(
-              new Outcome.Found(random.nextLong(), createBytes(), createBytes()),
+              new Outcome.Found(random.nextLong(), createBytes(), createBytes(), createMediaType()),
+              new Outcome.Metadata(random.nextLong(), random.nextInt(), createMediaType()),
               new Outcome.Metadata(random.nextLong(), random.nextInt(), null),
               new Outcome.NotModified(random.nextLong()),
               new Outcome.NotFound(),

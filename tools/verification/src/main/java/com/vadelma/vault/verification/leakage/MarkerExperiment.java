@@ -3,6 +3,7 @@ package com.vadelma.vault.verification.leakage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.deployment.ClusterFile;
 import com.vadelma.vault.deployment.LocalCluster;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The exact checks on providers' files and heaps, on a cluster of processes with default settings.
  * Ids are a marker and a sequence number. One record in ten repeats a second marker, and the others
- * are all zeros.
+ * are all zeros. Every media type has the second marker too.
  */
 final class MarkerExperiment {
   static final String NAME = "markers";
@@ -33,6 +34,8 @@ final class MarkerExperiment {
   private static final String CONTENT_MARKER = "LeakageMarkerOfContent";
   private static final String CONTROL_MARKER = "LeakageMarkerOfTheControl";
   private static final List<String> MARKERS = List.of(ID_MARKER, CONTENT_MARKER);
+  private static final WriteOptions STORE_OPTIONS =
+      WriteOptions.UNCONDITIONAL.withMediaType("application/" + CONTENT_MARKER);
   private static final int RECORD_COUNT = 4000;
   private static final int CONCURRENCY = 64;
 
@@ -115,7 +118,7 @@ final class MarkerExperiment {
           RECORD_COUNT,
           CONCURRENCY,
           0,
-          index -> client.putAsync(ID_MARKER + index, createBody(index)));
+          index -> client.putAsync(ID_MARKER + index, createBody(index), STORE_OPTIONS));
       WorkloadDriver.sendOperations(
           RECORD_COUNT / 4, CONCURRENCY, 0, index -> client.getAsync(ID_MARKER + index));
       results.add(checkHeaps(nodes, cluster.findLeader(client), directory));
