@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 final class LoadedCluster {
   private static final int DEFAULT_ROUND_TRIP_MILLIS = 4;
   private static final int OPERATIONS_PER_SECOND = 3300;
-  private static final int RECORD_COUNT = 3000;
+  static final int RECORD_COUNT = 3000;
   private static final int HOT_RECORD_COUNT = 60;
   private static final double HOT_FRACTION = 0.8;
   private static final double MEDIAN_RECORD_BYTES = 310;
