@@ -13,8 +13,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param nodeReplacementSeconds how long a node is unreachable before spare nodes take over its
  *     extents
  * @param minPadPoolSize the least number of unused pads per provider
- * @param minRelocationPoolSize the least number of entries that the relocation pool retains. Its
- *     key is {@code relocation_floor}.
+ * @param minRelocationPoolSize the shuffle pool's least mean delay, in retired pages, and twice its
+ *     least size. Its key is {@code relocation_floor}.
  * @param padSeedBytes 32 if the extents of release 0.1.0 store each pad as its seed, and otherwise
  *     0. A new cluster cannot set it.
  * @param dataPieces k from 2 to 4 if the extents of release 0.1.0 cut each share into k pieces and
@@ -90,12 +90,11 @@ public record ShardSettings(
   }
 
   /**
-   * Returns the entries that the relocation pool of a shard with {@code recordCount} records
-   * retains: 1% of them, within once and twice {@code minRelocationPoolSize}. A larger store has
-   * fewer reads of any one age, so it needs a longer delay. The upper bound limits a new leader's
-   * refill.
+   * Returns the longest delay in the shuffle pool of a shard with {@code livePages}, in retired
+   * pages. A larger store has fewer reads of any one age, so it needs a longer delay. The upper
+   * bound limits a new leader's refill.
    */
-  public int computeRelocationPoolSize(long recordCount) {
-    return (int) Math.clamp(recordCount / 100, minRelocationPoolSize, 2L * minRelocationPoolSize);
+  public int computeMaxPoolDelay(long livePages) {
+    return (int) Math.clamp(livePages / 4, 2L * minRelocationPoolSize, 32L * minRelocationPoolSize);
   }
 }

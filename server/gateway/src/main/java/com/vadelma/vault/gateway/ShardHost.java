@@ -85,6 +85,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     var resources = new Resources();
     replicas.put(shard, resources);
     var transport = resources.add(new NettyStorageTransport(storageLoops, frontEnd.getTls()));
+    var worker = resources.addThread("flush" + shard);
     var scheduler = resources.addThread("shard" + shard);
     ClusterDocuments documents = frontEnd.getDocuments();
     var environment =
@@ -106,7 +107,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
                     .daemon()
                     .name("backup" + shard)
                     .uncaughtExceptionHandler((_, failure) -> onFatalError(failure))
-                    .start(task));
+                    .start(task),
+            worker);
     var replica = new ShardReplica(instrumentation.shardDecorator().apply(environment));
     scheduler.execute(() -> maintainConnections(transport, scheduler));
     // The replica leads only while the documents are current, because with an outdated keyring it

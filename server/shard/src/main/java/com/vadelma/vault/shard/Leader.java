@@ -105,8 +105,7 @@ final class Leader {
             store.getBackup());
     tracker = records.getTracker();
     rounds =
-        new RoundScheduler(
-            context, mechanisms.createPlanner(context.settings), store, records, deferredShares);
+        new RoundScheduler(context, mechanisms.createPlanner(), store, records, deferredShares);
   }
 
   void start() {
@@ -118,6 +117,7 @@ final class Leader {
   void stop() {
     enterPhase(Phase.STOPPED);
     context.deactivate();
+    records.getPool().close();
     tracker.abandonAll(RefusalCause.NOT_LEADER);
   }
 
@@ -165,7 +165,7 @@ final class Leader {
     if (phase == Phase.SERVING && !store.hasFoundUnknownExtent()) {
       context.barrier.releaseWaiters();
       store.prepareWrites();
-      rounds.sendDueRounds();
+      rounds.sendDueRequests();
     }
     proposer.proposeLogEntries();
   }
@@ -185,7 +185,7 @@ final class Leader {
 
   private void runFastTick() {
     store.refreshMembership();
-    context.barrier.expediteCommit();
+
     if (phase != Phase.BEGINNING) {
       store.probeSilentNodes();
     }
@@ -202,11 +202,11 @@ final class Leader {
   }
 
   private void runSlowTick() {
-    store.forgetRetiredKeys();
+    store.forgetSecrets();
     if (findOutage() == null) {
       records.getRetiredPages().scheduleRetries();
       store.maintainExtents();
-      records.getPool().flushEntriesThrough(store.getSweeper().findLastOverdueExtent());
+      records.getPool().flushEntriesThrough(store.findLastOverdueExtent());
     }
   }
 

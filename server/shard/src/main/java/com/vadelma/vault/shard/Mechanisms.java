@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard;
 
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.shard.records.RecordService;
 import com.vadelma.vault.shard.rounds.RoundPlanner;
 import com.vadelma.vault.shard.store.pages.PageStore;
@@ -12,7 +11,7 @@ import com.vadelma.vault.shard.store.pages.PageStore;
 public interface Mechanisms extends PageStore.Factory, RecordService.Factory {
   Mechanisms DEFAULT = new Mechanisms() {};
 
-  default RoundPlanner createPlanner(ShardSettings settings) {
-    return new RoundPlanner(settings.minPadPoolSize());
+  default RoundPlanner createPlanner() {
+    return new RoundPlanner();
   }
 }

@@ -23,6 +23,7 @@ import java.util.function.Supplier;
  * @param membership read again periodically; the leader uses new nodes and drains others by itself
  * @param mechanisms {@link Mechanisms#DEFAULT} in production
  * @param backgroundExecutor serializes the directory for full backups
+ * @param workerExecutor one thread, which seals flushes and log pads
  */
 public record ShardEnvironment(
     int shard,
@@ -37,7 +38,8 @@ public record ShardEnvironment(
     ShardMetrics metrics,
     ShardObserver observer,
     Mechanisms mechanisms,
-    Executor backgroundExecutor) {
+    Executor backgroundExecutor,
+    Executor workerExecutor) {
 
   /** Creates a single-threaded environment for a cluster's last shard, as a simulation needs. */
   public ShardEnvironment(
@@ -64,6 +66,7 @@ public record ShardEnvironment(
         metrics,
         observer,
         Mechanisms.DEFAULT,
+        scheduler,
         scheduler);
   }
 
@@ -82,7 +85,8 @@ public record ShardEnvironment(
         metrics,
         observer,
         newMechanisms,
-        backgroundExecutor);
+        backgroundExecutor,
+        workerExecutor);
   }
 
   LeaderContext createLeaderContext(Directory directory) {
@@ -91,6 +95,6 @@ public record ShardEnvironment(
 
   StoreEnvironment createStoreEnvironment() {
     return new StoreEnvironment(
-        shardCount, random, keyring, membership, transport, backgroundExecutor);
+        shardCount, random, keyring, membership, transport, backgroundExecutor, workerExecutor);
   }
 }

@@ -6,6 +6,7 @@ import com.vadelma.vault.bench.Bodies;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.deployment.SettingsOverrides;
+import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.simulation.PageCostMeter.Quantity;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -41,7 +43,7 @@ import picocli.CommandLine.Option;
     description =
         "Count the pages that the hospital workload writes per operation in steady state.")
 public final class PageCostCommand implements Callable<Integer> {
-  private static final int COPIES_PER_PAGE = 12;
+  private static final int WHOLE_COPIES = 3;
   private static final int SIZE_SAMPLE_COUNT = 1_000_000;
 
   @Option(names = "--uniform", description = "Use the uniform workload.")
@@ -80,7 +82,7 @@ public final class PageCostCommand implements Callable<Integer> {
   @Option(names = "--idempotency-keys", description = "Give each store and delete a key.")
   boolean usesIdempotencyKeys;
 
-  @Option(names = "--memory-fraction", description = "Caches and relocation pools per live byte.")
+  @Option(names = "--memory-fraction", description = "Caches and shuffle pools per live byte.")
   double memoryFraction = 0.05;
 
   @Option(
@@ -142,8 +144,17 @@ public final class PageCostCommand implements Callable<Integer> {
     rows.putFirst("pages.stores", entryPages - rows.values().stream().reduce(0.0, Double::sum));
     rows.put("pages.unused_space", dataPages - entryPages);
     rows.put("pages.backup", backupPages);
-    rows.put("pages", dataPages + backupPages);
-    rows.put("disk_kb", (dataPages + backupPages) * pageBytes * COPIES_PER_PAGE / 1000);
+    double logPages = mean.applyAsDouble(Counter.LOG_PAGES);
+    rows.put("pages.log", logPages);
+    rows.put("pages", dataPages + backupPages + logPages);
+    // Backup pages and the log's closing shares are stored whole in every layout.
+    double wholeShares = WHOLE_COPIES * (Slots.SHARE_COUNT * backupPages + logPages);
+    double stripedShares = Slots.SHARE_COUNT * dataPages + (Slots.SHARE_COUNT - 1) * logPages;
+    DoubleUnaryOperator toKilobytes =
+        overhead -> (wholeShares + overhead * stripedShares) * pageBytes / 1000;
+    rows.put("disk_kb.three_copies", toKilobytes.applyAsDouble(WHOLE_COPIES));
+    rows.put("disk_kb.4+2", toKilobytes.applyAsDouble(1.5));
+    rows.put("disk_kb.8+2", toKilobytes.applyAsDouble(1.25));
     rows.put("reads", mean.applyAsDouble(Counter.PAGES_READ));
     rows.put("reads.sweep", mean.applyAsDouble(Counter.SWEEP_READS));
     rows.put("reads.cover_and_groups", mean.applyAsDouble(Counter.COVER_READS));
@@ -159,14 +170,8 @@ public final class PageCostCommand implements Callable<Integer> {
     return rows;
   }
 
-  /**
-   * Returns the settings, with pads stored as seeds, which saves memory and changes no page count.
-   */
   ShardSettings createSettings() {
-    return new SettingsOverrides(
-            Map.of("pad_seed_bytes", BigDecimal.valueOf(ShardSettings.PAD_SEED_BYTES)))
-        .merge(new SettingsOverrides(settingValues))
-        .toSettings();
+    return new SettingsOverrides(settingValues).toSettings();
   }
 
   int drawRecordSize(RandomGenerator random) {
@@ -177,24 +182,14 @@ public final class PageCostCommand implements Callable<Integer> {
             : recordSizes.get(random.nextInt(recordSizes.size())));
   }
 
-  /** Returns one shard's memory budget minus the mean size of its relocation pool. */
+  /** Returns one shard's memory budget. */
   long computeCacheBytes() {
-    int pageBytes = createSettings().pageBytes();
     var random = new SplittableRandom(seed);
-    double totalBytes = 0;
-    long entryCount = 0;
-    for (int count = 0; count < SIZE_SAMPLE_COUNT; count++) {
-      int size = drawRecordSize(random);
-      totalBytes += size;
-      entryCount += Math.max(1, Math.ceilDiv(size, pageBytes));
-    }
-    double liveBytes = totalBytes / SIZE_SAMPLE_COUNT * recordCount / shardCount;
-    // The entries that are ready or in flight add about a fifth to the waiting ones.
-    double poolBytes =
-        1.2
-            * createSettings().computeRelocationPoolSize(recordCount / shardCount)
-            * totalBytes
-            / entryCount;
-    return (long) Math.max(0, memoryFraction * liveBytes - poolBytes);
+    double meanBytes =
+        IntStream.generate(() -> drawRecordSize(random))
+            .limit(SIZE_SAMPLE_COUNT)
+            .average()
+            .orElseThrow();
+    return (long) (memoryFraction * meanBytes * recordCount / shardCount);
   }
 }

@@ -85,7 +85,7 @@ final class PageCostRun {
 
   /** Sends operations until the sweep has fenced every extent that exists now. */
   private void runSweepPass() {
-    Extent newest = replica.getDirectory().getPages().getExtents().stream().toList().getLast();
+    Extent newest = replica.getDirectory().getPages().getDataExtents().stream().toList().getLast();
     while (newest.getState().compareTo(Extent.State.FENCED) < 0) {
       waitForArrival();
       int index = keys.drawIndex(host.getNowNanos());

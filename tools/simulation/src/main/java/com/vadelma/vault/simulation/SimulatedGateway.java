@@ -7,6 +7,7 @@ import com.vadelma.vault.shard.ShardReplica;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordCache;
+import com.vadelma.vault.shard.api.TinyLfuCache;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -26,6 +27,11 @@ final class SimulatedGateway implements SimulatedNode {
   /** Evicts in insertion order; the production cache draws from an unseeded generator. */
   private record FifoCache(int capacity, SequencedMap<RecordTag, Outcome.Found> records)
       implements RecordCache {
+    @Override
+    public Reservation createReservation() {
+      return new TinyLfuCache(0).createReservation();
+    }
+
     @Override
     public Outcome.@Nullable Found get(RecordTag tag) {
       return records.get(tag);

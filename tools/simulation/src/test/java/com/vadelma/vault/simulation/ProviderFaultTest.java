@@ -1,6 +1,5 @@
 package com.vadelma.vault.simulation;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,8 @@ import com.vadelma.vault.simulation.LoadedCluster.Answer;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients without retries see of silent and slow nodes, under load and in virtual time. */
 class ProviderFaultTest {
@@ -97,22 +98,22 @@ class ProviderFaultTest {
         .isEqualTo(fallbackBatchCount);
   }
 
-  @Test
-  void withoutSpareNodesMostStoresCommitAheadOfALateRound() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void noStoreWaitsForALateProviderWithoutSpareNodes(int provider) {
     var load = new LoadedCluster(1, 3);
-    load.cluster.getProviderNodes(0).subList(0, 2).forEach(node -> load.pauseNode(node, 300));
+    load.cluster
+        .getProviderNodes(provider)
+        .subList(0, 2)
+        .forEach(node -> load.pauseNode(node, 300));
     load.runLoad(100);
 
     List<Answer> stores =
         load.takeAnswers().stream()
             .filter(answer -> answer.operation() instanceof Operation.Store)
             .toList();
-    assertThat(stores)
-        .noneMatch(Answer::isFailure)
-        .filteredOn(answer -> answer.latencyNanos() < MILLISECONDS.toNanos(100))
-        .hasSizeBetween(stores.size() / 2, stores.size() - 1);
-    assertThat(load.cluster.metrics.getCount(Counter.EARLY_PAGES)).isPositive();
-    assertThat(load.cluster.metrics.getCount(Counter.RESENT_PAGES)).isZero();
+    assertThat(stores).noneMatch(Answer::isFailure);
+    assertThat(findMaxMillis(stores, Operation.Store.class)).isLessThan(100);
   }
 
   @Test

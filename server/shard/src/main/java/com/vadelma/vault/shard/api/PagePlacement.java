@@ -9,4 +9,5 @@ import java.util.List;
  * @param slot the directory's address of the page
  * @param labels one for each provider
  */
-public record PagePlacement(long slot, int closingProvider, List<Label> labels) {}
+public record PagePlacement(
+    long slot, int closingProvider, List<Label> labels, boolean isLogPage) {}

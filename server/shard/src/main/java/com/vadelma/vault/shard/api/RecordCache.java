@@ -3,8 +3,24 @@ package com.vadelma.vault.shard.api;
 import com.vadelma.vault.directory.RecordTag;
 import org.jspecify.annotations.Nullable;
 
-/** A bounded cache of records. The shard compares each hit's version with the directory. */
+/**
+ * A bounded cache of records, which shares its memory with the shuffle pools. The shard compares
+ * each hit's version with the directory.
+ */
 public interface RecordCache {
+  /** The part of the cache's memory that one shuffle pool uses. */
+  interface Reservation {
+    /** Returns the cache's capacity, divided by the number of reservations. */
+    long getFairShareBytes();
+
+    /** Shrinks or grows the cache, so that it leaves {@code byteCount} bytes to the pool. */
+    void setUsedBytes(long byteCount);
+
+    void cancel();
+  }
+
+  Reservation createReservation();
+
   Outcome.@Nullable Found get(RecordTag tag);
 
   void put(RecordTag tag, Outcome.Found record);

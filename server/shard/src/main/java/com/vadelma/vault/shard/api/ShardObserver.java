@@ -19,8 +19,18 @@ public interface ShardObserver {
   /** This replica began to lead {@code shard}. */
   default void onLeaderStarted(int shard) {}
 
-  /** A round that moves data leaves. Its other events follow. */
+  /** A log batch, a read round or both leave. Their other events follow. */
   default void onRoundStarted(int shard, long round) {}
+
+  /** The requests that belong to no round. */
+  enum BackgroundRequest {
+    FLUSH,
+    SWEEP,
+    REREAD
+  }
+
+  /** A background request begins. Its other events follow. */
+  default void onBackgroundRequestStarted(int shard, BackgroundRequest kind) {}
 
   /** A page is written. */
   default void onPageWritten(int shard, PagePlacement page, List<EntryTruth> entries) {}

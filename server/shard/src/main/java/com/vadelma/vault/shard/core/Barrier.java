@@ -12,19 +12,25 @@ import java.util.ArrayDeque;
  */
 public final class Barrier {
   private final ArrayDeque<Runnable> waiters = new ArrayDeque<>();
-  private final ArrayDeque<CommitWaiter> commitWaiters = new ArrayDeque<>();
+  private final ArrayDeque<PartialWaiter> commitWaiters = new ArrayDeque<>();
+  private final ArrayDeque<PartialWaiter> contactWaiters = new ArrayDeque<>();
   private final long[] contactedTickets = new long[Membership.PROVIDER_COUNT];
   private long lastTicket;
   private long roundTicket;
-  private long lastTickRoundTicket;
   private long commitDueTicket;
   private long committedTicket;
 
-  private record CommitWaiter(long ticket, Runnable action) {}
+  private record PartialWaiter(long ticket, Runnable action) {}
 
   public void addWaiter(Runnable action) {
-    lastTicket++;
+    commitDueTicket = ++lastTicket;
     waiters.add(action);
+  }
+
+  /** Runs {@code action} once some node of each provider has replied to a later request. */
+  public void addContactWaiter(Runnable action) {
+    waiters.add(() -> {});
+    contactWaiters.add(new PartialWaiter(++lastTicket, action));
   }
 
   /**
@@ -33,8 +39,7 @@ public final class Barrier {
    */
   public void addCommitWaiter(Runnable action) {
     addWaiter(() -> {});
-    commitDueTicket = lastTicket;
-    commitWaiters.add(new CommitWaiter(lastTicket, action));
+    commitWaiters.add(new PartialWaiter(lastTicket, action));
   }
 
   public long getLastTicket() {
@@ -51,22 +56,9 @@ public final class Barrier {
     return roundTicket < lastTicket;
   }
 
-  /**
-   * Records that a round has left for all waiters so far, and requests a log entry for them. With
-   * {@code deferCommit}, the new waiters instead share the one that will commit the round's pages.
-   */
-  public void onRoundSent(boolean deferCommit) {
-    commitDueTicket = deferCommit ? roundTicket : lastTicket;
+  /** Records that gets or probes have left for all four providers. */
+  public void onRoundSent() {
     roundTicket = lastTicket;
-  }
-
-  /**
-   * Requests a log entry for the waiters of the rounds that had left at the previous call. The
-   * pages of those rounds are slow or have failed, so their log entry may never come.
-   */
-  public void expediteCommit() {
-    commitDueTicket = Math.max(commitDueTicket, lastTickRoundTicket);
-    lastTickRoundTicket = roundTicket;
   }
 
   /** Returns the last ticket that needs a log entry now. */
@@ -91,10 +83,14 @@ public final class Barrier {
   }
 
   public void releaseWaiters() {
-    long passedTicket = committedTicket;
+    long contactedTicket = lastTicket;
     for (long ticket : contactedTickets) {
-      passedTicket = Math.min(passedTicket, ticket);
+      contactedTicket = Math.min(contactedTicket, ticket);
     }
+    while (!contactWaiters.isEmpty() && contactWaiters.element().ticket() <= contactedTicket) {
+      contactWaiters.remove().action().run();
+    }
+    long passedTicket = Math.min(committedTicket, contactedTicket);
     while (lastTicket - waiters.size() < passedTicket) {
       waiters.remove().run();
     }

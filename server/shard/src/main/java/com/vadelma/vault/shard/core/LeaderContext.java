@@ -79,9 +79,9 @@ public final class LeaderContext {
     return directory.getRecords().estimateLivePages();
   }
 
-  /** Returns how many entries wait in the relocation pool, given the present record count. */
-  public int computeRelocationPoolSize() {
-    return settings.computeRelocationPoolSize(directory.getRecordCount());
+  /** Returns the most pages that are retired while one entry waits in the shuffle pool. */
+  public int computeMaxPoolDelay() {
+    return settings.computeMaxPoolDelay(estimateLivePages());
   }
 
   public void addCount(ShardMetrics.Counter counter, long amount) {

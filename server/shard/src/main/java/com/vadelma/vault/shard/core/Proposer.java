@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Batches a leader's commands into log entries and hands each command its result. */
+/**
+ * Batches a leader's commands into log entries and hands each command its result. Log entries leave
+ * twice per round delay on average, since each has a fixed cost at every replica.
+ */
 public final class Proposer {
   /** Commands that arrive while this many log entries are uncommitted share the next log entry. */
   private static final int MAX_UNCOMMITTED_LOG_ENTRIES = 2;
@@ -34,11 +37,13 @@ public final class Proposer {
   private final Runnable onFailure;
   private final ArrayDeque<QueuedCommand> queue = new ArrayDeque<>();
   private final ArrayDeque<Proposal> uncommitted = new ArrayDeque<>();
+  private final Pacer pacer;
   private long nextSequence;
   private long proposedTicket;
   private long clockNanos;
   private boolean hasAwaitedCommand;
-  private boolean isLogEntryRequired;
+  private boolean hasUrgentCommand;
+  private boolean hasOverflowed;
 
   private record QueuedCommand(Command command, Consumer<Result> callback) {}
 
@@ -54,26 +59,22 @@ public final class Proposer {
     this.term = term;
     this.onFailure = onFailure;
     clockNanos = context.nanoTime();
+    pacer = new Pacer(context);
   }
 
   public void enqueueCommand(Command command) {
     enqueueCommand(command, _ -> {});
   }
 
-  /**
-   * Queues {@code command} for the log entry that the barrier is about to need, or causes one if
-   * the barrier needs none. {@code callback} receives the result when it is applied.
-   */
+  /** Causes a log entry with {@code command}. {@code callback} receives the applied result. */
   public void enqueueCommand(Command command, Consumer<Result> callback) {
     hasAwaitedCommand = true;
     enqueueForNextLogEntry(command, callback);
   }
 
-  /**
-   * Makes the next call of {@link #proposeLogEntries} propose the queued commands without delay.
-   */
-  public void requireLogEntry() {
-    isLogEntryRequired = true;
+  /** Lets the next log entry leave up to one interval early, because a client waits for it. */
+  public void expediteLogEntry() {
+    hasUrgentCommand = true;
   }
 
   /** Enqueues a command that no request waits for, so it causes no log entry of its own. */
@@ -97,7 +98,9 @@ public final class Proposer {
         commands.add(queued.command());
         callbacks.add(queued.callback());
       }
-      isLogEntryRequired = !queue.isEmpty();
+      hasOverflowed = !queue.isEmpty();
+      hasUrgentCommand = false;
+      pacer.recordEarlyEvent(context.roundDelay.getHalfNanos());
       hasAwaitedCommand = false;
       long now = context.nanoTime();
       int elapsedMillis =
@@ -112,11 +115,13 @@ public final class Proposer {
   }
 
   private boolean needsLogEntry() {
-    return nextSequence == 0
-        || isLogEntryRequired
-        || (hasAwaitedCommand && proposedTicket == context.barrier.getLastTicket())
-        || proposedTicket < context.barrier.getCommitDueTicket()
-        || context.nanoTime() - clockNanos > IDLE_LOG_ENTRY_NANOS;
+    if (nextSequence == 0
+        || hasOverflowed
+        || context.nanoTime() - clockNanos > IDLE_LOG_ENTRY_NANOS) {
+      return true;
+    }
+    return (hasAwaitedCommand || proposedTicket < context.barrier.getCommitDueTicket())
+        && pacer.isDueWithin(hasUrgentCommand ? context.roundDelay.getHalfNanos() : 0);
   }
 
   /** Delivers the results of this leader's oldest uncommitted log entry. */

@@ -13,6 +13,9 @@ public interface ProviderHealth {
   /** Returns whether some provider has only its reserve for relocation left. */
   boolean isSpaceLow();
 
-  /** Sends each provider a request that moves no data, so that the barrier gets its replies. */
+  /**
+   * Sends a request that moves no data to each provider that has had none since the last waiter
+   * joined the barrier.
+   */
   void probeProviders();
 }

@@ -17,16 +17,16 @@ public final class RoundDelay {
     delay = MovingAverage.createWithMean((double) minNanos);
   }
 
-  /** Records the time from the departure of a round to the commit of its pages. */
+  /** Records the time from the departure of a log batch to the commit of its pages. */
   public void recordCommitTime(long nanos) {
     delay.addSample(
         Math.clamp(
             COMMIT_TIME_FRACTION * nanos, (double) minNanos, (double) MAX_MULTIPLE * minNanos));
   }
 
-  /** Returns whether the delay is at least one and a half times the configured one. */
-  public boolean isLengthened() {
-    return getNanos() >= minNanos + minNanos / 2;
+  /** Returns the interval between log entries, probes, and log batches that need no cover. */
+  public long getHalfNanos() {
+    return getNanos() / 2;
   }
 
   public long getNanos() {

@@ -1,10 +1,13 @@
 package com.vadelma.vault.shard.core;
 
-/** The sizes of a round, in pages. Extents and the pad pool are dimensioned by them too. */
+/**
+ * The sizes of read rounds, log batches and flushes, in pages. Extents and the pad pool are
+ * dimensioned by them too.
+ */
 public final class RoundSizes {
   /**
-   * The floor of a round, and the size of a page group. A large record supplies at most one of this
-   * many pages of a round.
+   * The floor of a read round and of a log batch, and the size of a page group. A large record
+   * supplies at most one of this many pages of a round.
    */
   public static final int GROUP_PAGES = 8;
 
@@ -17,6 +20,15 @@ public final class RoundSizes {
   public static final int FULL_ROUND_PAGES = 64;
 
   public static final int MAX_ROUND_PAGES = 128;
+  public static final int MAX_FLUSH_SLOTS = 256;
 
   private RoundSizes() {}
+
+  public static int roundDownToGroups(int pageCount) {
+    return pageCount - pageCount % GROUP_PAGES;
+  }
+
+  public static int roundUpToGroups(int pageCount) {
+    return roundDownToGroups(pageCount + GROUP_PAGES - 1);
+  }
 }

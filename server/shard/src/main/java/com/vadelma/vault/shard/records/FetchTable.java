@@ -21,7 +21,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers fetches from the directory, the cache, the relocation pool or pages, in that order.
+ * Answers fetches from the directory, the cache, the shuffle pool or pages, in that order.
  *
  * <p>A fetch returns a version that was current in applied state at some time between its arrival
  * and its answer, and the barrier shows that this state was not stale. Fetches of one record share
@@ -36,7 +36,7 @@ public final class FetchTable {
   private final RecordCache cache;
   private final WriteCauses writeCauses;
   private final OperationTracker tracker;
-  private final RelocationPool pool;
+  private final ShufflePool pool;
   private final Map<RecordTag, RecordRead> reads = new LinkedHashMap<>();
   private final ArrayDeque<RecordRead> queue = new ArrayDeque<>();
   private final LargeTransfers largeTransfers = new LargeTransfers();
@@ -55,7 +55,7 @@ public final class FetchTable {
       RecordCache cache,
       WriteCauses writeCauses,
       OperationTracker tracker,
-      RelocationPool pool) {
+      ShufflePool pool) {
     this.context = context;
     this.records = records;
     this.cache = cache;
@@ -145,9 +145,8 @@ public final class FetchTable {
    * Requests the next pages of waiting records, in turns.
    *
    * @param fragmentQuota the most pages that one record may request
-   * @return the number of records served
    */
-  public int requestPages(int fragmentQuota, PageRequester requester) {
+  public void requestPages(int fragmentQuota, PageRequester requester) {
     var served = new ArrayList<RecordRead>();
     while (requester.canRequestPage() && size() > 0) {
       RecordRead read = queue.remove();
@@ -167,14 +166,17 @@ public final class FetchTable {
     served.stream()
         .filter(RecordRead::hasUnrequestedEntries)
         .forEach(read -> largeTransfers.enqueueTurn(queue, read, read));
-    return served.size();
+  }
+
+  boolean isAwaited(RecordTag tag) {
+    return reads.containsKey(tag);
   }
 
   /** Passes a live entry of a page that has just been read to the fetches that wait for it. */
   void onEntryRead(RecordTag tag, PageEntry entry) {
     RecordRead read = reads.get(tag);
     writeCauses.ensureCapacity(records.getRecordCount());
-    writeCauses.setCause(tag, read == null ? Cause.UNRELATED_READ : Cause.MISS);
+    writeCauses.setCause(tag, read == null ? Cause.UNRELATED_READ : Cause.REQUEST);
     if (read != null && read.location.version() == entry.version()) {
       read.addEntry(entry);
     }
@@ -185,7 +187,8 @@ public final class FetchTable {
    * {@code record} is null after a delete.
    */
   void onRecordChanged(RecordTag tag, @Nullable Found record) {
-    writeCauses.setCause(tag, Cause.STORE);
+    writeCauses.setCause(tag, Cause.REQUEST);
+    pool.removeDeadEntries(tag);
     RecordRead read = reads.get(tag);
     if (read != null) {
       read.answerWaiters(record);

@@ -11,11 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The entries chosen for one page of a round. */
+/** The entries chosen for one page of a log batch or a flush. */
 public final class PageDraft implements OutgoingPage {
   private final List<OutgoingEntry> entries = new ArrayList<>(4);
   private int freeBytes;
-  private int closingProvider;
 
   public PageDraft(int capacity) {
     freeBytes = capacity;
@@ -23,10 +22,6 @@ public final class PageDraft implements OutgoingPage {
 
   public int getFreeBytes() {
     return freeBytes;
-  }
-
-  int getEntryCount() {
-    return entries.size();
   }
 
   void addEntry(OutgoingEntry entry) {
@@ -44,15 +39,6 @@ public final class PageDraft implements OutgoingPage {
       }
     }
     return null;
-  }
-
-  public void setClosingProvider(int provider) {
-    closingProvider = provider;
-  }
-
-  @Override
-  public int getClosingProvider() {
-    return closingProvider;
   }
 
   @Override

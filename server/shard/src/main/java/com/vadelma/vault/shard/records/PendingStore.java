@@ -21,8 +21,8 @@ import java.util.function.Consumer;
 
 /**
  * One accepted store, which passes through the states of {@link StoreState}. It supplies its
- * entries to pages, and is proposed when those are durable. The fragments of a large record are
- * staged over several rounds, and one final command publishes them.
+ * entries to log pages, and is proposed when those are durable. The fragments of a large record are
+ * staged over several batches, and one final command publishes them.
  *
  * <p>A store that needs no page is attached to one that has sent nothing yet, and is proposed with
  * it as a {@link Command.UnwrittenStore}, so all providers have replied since it arrived. Only the
@@ -37,6 +37,7 @@ final class PendingStore implements LargeTransfers.Transfer {
       Proposer proposer,
       WriteProposer writes,
       FetchTable fetches,
+      ShufflePool pool,
       DirectoryBackup backup) {}
 
   /** Keeps the order and the limits of all stores. It changes no store's state. */
@@ -107,7 +108,7 @@ final class PendingStore implements LargeTransfers.Transfer {
     return pending.isFinished();
   }
 
-  /** Returns whether the store waits for its first round. */
+  /** Returns whether the store waits for its first batch. */
   boolean isUnsent() {
     return state == StoreState.QUEUED && nextIndex == 0 && !pending.isProposed();
   }
@@ -116,8 +117,8 @@ final class PendingStore implements LargeTransfers.Transfer {
     return nextIndex < fragmentCount || !failedEntries.isEmpty();
   }
 
-  /** Queues the store for a round, unless it is already queued or has been answered. */
-  void requestRound() {
+  /** Queues the store for a log batch, unless it is already queued or has been answered. */
+  void requestBatch() {
     if (state != StoreState.QUEUED && !isFinished()) {
       enterState(StoreState.QUEUED);
       queue.appendStore(this);
@@ -142,7 +143,7 @@ final class PendingStore implements LargeTransfers.Transfer {
   }
 
   /**
-   * Refuses the store if it has waited too long for its first round, and returns whether it has
+   * Refuses the store if it has waited too long for its first batch, and returns whether it has
    * been answered. Call it when the store is at the head of the queue.
    */
   boolean refuseIfDelayed(QueueDelayLimit limit) {
@@ -176,8 +177,8 @@ final class PendingStore implements LargeTransfers.Transfer {
   /** Queues the attached stores and frees the staged fragments. */
   void onAbandoned() {
     endState(StoreState.ABANDONED);
-    detachStores(storesBefore, PendingStore::requestRound);
-    detachStores(storesAfter, PendingStore::requestRound);
+    detachStores(storesBefore, PendingStore::requestBatch);
+    detachStores(storesAfter, PendingStore::requestBatch);
     if (stagedCount > 0) {
       leader.proposer().enqueueCommand(new Command.AbortStore(version));
     }
@@ -204,20 +205,23 @@ final class PendingStore implements LargeTransfers.Transfer {
               if (result.status() == Status.REJECTED) {
                 stagedCount--;
                 entry.onPageFailed();
+              } else {
+                entry.enterPool(slot);
               }
             });
     if (++stagedCount == fragmentCount) {
       // Ignores a rejection: it implies that a fragment was rejected, which queues the store again.
-      proposeWrittenStore(-fragmentCount, () -> {});
+      proposeWrittenStore(-fragmentCount, () -> {}, () -> {});
     }
   }
 
-  private void proposeWrittenStore(long address, Runnable onRejected) {
+  private void proposeWrittenStore(long address, Runnable onApplied, Runnable onRejected) {
     RecordLocation location = splitter.createLocation(address);
     detachStores(storesBefore, store -> store.proposeOrQueue(canFollowUnwritten(store.request)));
     proposeCommand(
         new Command.Store(
             request.tag(), location, request.precondition(), request.idempotencyKey()),
+        onApplied,
         onRejected);
     detachStores(
         storesAfter,
@@ -249,13 +253,14 @@ final class PendingStore implements LargeTransfers.Transfer {
       proposeCommand(
           new Command.UnwrittenStore(
               request.tag(), version, request.precondition(), request.idempotencyKey()),
-          this::requestRound);
+          () -> {},
+          this::requestBatch);
     } else {
-      requestRound();
+      requestBatch();
     }
   }
 
-  private void proposeCommand(Command command, Runnable onRejected) {
+  private void proposeCommand(Command command, Runnable onApplied, Runnable onRejected) {
     enterState(StoreState.PROPOSED);
     leader
         .writes()
@@ -267,6 +272,7 @@ final class PendingStore implements LargeTransfers.Transfer {
               if (result.status() == Status.REJECTED) {
                 onRejected.run();
               } else {
+                onApplied.run();
                 finishStore(result, command instanceof Command.Store);
               }
             });
@@ -323,16 +329,21 @@ final class PendingStore implements LargeTransfers.Transfer {
         return;
       }
       if (fragmentCount == 1) {
-        proposeWrittenStore(slot, this::onPageFailed);
+        proposeWrittenStore(slot, () -> enterPool(slot), this::onPageFailed);
       } else {
         stageFragment(this, slot);
       }
     }
 
+    /** Has no effect if the store failed its precondition or has been replaced already. */
+    void enterPool(long slot) {
+      leader.pool().addEntry(request.tag(), entry, slot, PoolCredit.Source.STORE, 1);
+    }
+
     @Override
     public void onPageFailed() {
       failedEntries.add(this);
-      requestRound();
+      requestBatch();
     }
   }
 }

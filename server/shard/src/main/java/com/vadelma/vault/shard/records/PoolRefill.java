@@ -1,54 +1,76 @@
 package com.vadelma.vault.shard.records;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collections;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
- * Orders the retired pages that a new leader reads again to refill the relocation pool. One batch
- * is in flight at a time, so the refill leaves the link to clients.
+ * Orders the retired pages that a new leader reads again to refill the shuffle pool. It keeps more
+ * of them in flight while they arrive quickly, and one batch on a congested link, which it shares
+ * with clients.
  *
  * <p>The order is random and ignores fetches. A page that went first because a fetch waits for it
  * would be seen as a real read, and the order of retirement would show which reads were staggered.
  */
 final class PoolRefill {
-  static final int BATCH_PAGES = 64;
+  static final int MIN_BATCH_PAGES = 64;
+  private static final int MAX_PAGES_IN_FLIGHT = 768;
+  private static final long CONGESTED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final LongLinkedOpenHashSet remainingSlots;
-  private final LongSet slotsInFlight = new LongOpenHashSet();
+  /** For each page that has not been read, the number of pages that were retired after it. */
+  private final Long2IntMap ages = new Long2IntOpenHashMap();
+
+  private final LongArrayList remainingSlots;
+  private final Long2LongMap sentNanosBySlot = new Long2LongOpenHashMap();
+  private int limitPages = MIN_BATCH_PAGES;
 
   PoolRefill(long[] retiredSlots, RandomGenerator random) {
-    var order = new LongArrayList(retiredSlots);
-    Collections.shuffle(order, random);
-    remainingSlots = new LongLinkedOpenHashSet(order);
+    for (long slot : retiredSlots) {
+      ages.put(slot, retiredSlots.length - 1 - ages.size());
+    }
+    remainingSlots = new LongArrayList(retiredSlots);
+    Collections.shuffle(remainingSlots, random);
   }
 
   boolean isPending(long slot) {
-    return remainingSlots.contains(slot) || slotsInFlight.contains(slot);
+    return ages.containsKey(slot);
+  }
+
+  /** Returns how many pages earlier leaders retired after {@code slot}; 0 unless it is pending. */
+  int getAge(long slot) {
+    return ages.get(slot);
   }
 
   boolean isBatchDue() {
-    return slotsInFlight.isEmpty() && !remainingSlots.isEmpty();
+    return !remainingSlots.isEmpty()
+        && sentNanosBySlot.size() + Math.max(MIN_BATCH_PAGES, limitPages / 4) <= limitPages;
   }
 
   /** Returns the batch that is due, or no page. Call {@link #onReadEnded} for each of its pages. */
-  LongList takeBatch() {
+  LongList takeBatch(long nowNanos) {
     if (!isBatchDue()) {
       return LongList.of();
     }
     var batch = new LongArrayList();
-    while (batch.size() < BATCH_PAGES && !remainingSlots.isEmpty()) {
-      batch.add(remainingSlots.removeFirstLong());
+    while (sentNanosBySlot.size() < limitPages && !remainingSlots.isEmpty()) {
+      batch.add(remainingSlots.popLong());
+      sentNanosBySlot.put(batch.topLong(), nowNanos);
     }
-    slotsInFlight.addAll(batch);
     return batch;
   }
 
-  void onReadEnded(long slot) {
-    slotsInFlight.remove(slot);
+  void onReadEnded(long slot, long nowNanos) {
+    if (sentNanosBySlot.containsKey(slot)) {
+      ages.remove(slot);
+      boolean isCongested = nowNanos - sentNanosBySlot.remove(slot) > CONGESTED_LATENCY_NANOS;
+      limitPages =
+          Math.clamp(limitPages + (isCongested ? -1L : 1L), MIN_BATCH_PAGES, MAX_PAGES_IN_FLIGHT);
+    }
   }
 }

@@ -40,17 +40,8 @@ final class ReadyEntries<T> {
     totalBytes += size;
   }
 
-  /** Removes the oldest entry of at most {@code maxSize} bytes. */
-  @Nullable T pollFirstFit(int maxSize) {
-    if (presentSizes.previousSetBit(maxSize) < 0) {
-      return null;
-    }
-    var iterator = sizes.values().iterator();
-    int size = iterator.nextInt();
-    while (size > maxSize) {
-      size = iterator.nextInt();
-    }
-    return removeOldestOfSize(size);
+  @Nullable T pollOldest() {
+    return sizes.isEmpty() ? null : removeOldestOfSize(sizes.getInt(sizes.firstKey()));
   }
 
   /** Removes the oldest of the largest entries of at most {@code maxSize} bytes. */

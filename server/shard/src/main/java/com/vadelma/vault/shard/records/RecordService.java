@@ -17,15 +17,18 @@ public final class RecordService {
       return new OperationTracker(context);
     }
 
-    default RelocationPool createRelocationPool(
-        LeaderContext context, RecordTable records, Proposer proposer) {
-      return new RelocationPool(context, records, proposer);
+    default ShufflePool createShufflePool(
+        LeaderContext context,
+        RecordTable records,
+        Proposer proposer,
+        RecordCache.Reservation memory) {
+      return new ShufflePool(context, records, proposer, memory);
     }
   }
 
   private final WriteCauses writeCauses = new WriteCauses();
   private final OperationTracker tracker;
-  private final RelocationPool pool;
+  private final ShufflePool pool;
   private final FetchTable fetches;
   private final StoreQueue stores;
   private final DeleteProposer deletes;
@@ -42,13 +45,14 @@ public final class RecordService {
     RecordTable records = directory.getRecords();
     var writes = new WriteProposer(context, directory, proposer);
     tracker = factory.createTracker(context, records);
-    pool = factory.createRelocationPool(context, records, proposer);
+    pool = factory.createShufflePool(context, records, proposer, cache.createReservation());
     fetches = new FetchTable(context, records, cache, writeCauses, tracker, pool);
     stores =
         new StoreQueue(
-            new PendingStore.Dependencies(context, tracker, proposer, writes, fetches, backup));
+            new PendingStore.Dependencies(
+                context, tracker, proposer, writes, fetches, pool, backup));
     deletes = new DeleteProposer(context.barrier, tracker, writes, fetches, backup);
-    retiredPages = new RetiredPages(context, records, locator, proposer, pool, fetches);
+    retiredPages = new RetiredPages(context, locator, proposer, pool, fetches);
   }
 
   public void dispatchOperation(PendingOperation pending) {
@@ -71,7 +75,7 @@ public final class RecordService {
     return stores;
   }
 
-  public RelocationPool getPool() {
+  public ShufflePool getPool() {
     return pool;
   }
 

@@ -3,7 +3,6 @@ package com.vadelma.vault.shard.records;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
-import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.core.LeaderContext;
@@ -18,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves the live entries of each page that has been read to the relocation pool, and retries failed
+ * Moves the live entries of each page that has been read to the shuffle pool, and retries failed
  * reads.
  *
  * <p>Each live entry of a retired page is therefore in the pool, or its page is being read or
@@ -36,9 +35,9 @@ public final class RetiredPages implements PageReader.Listener {
   private static final int MAX_UNANSWERED_READS = 8;
 
   private final LeaderContext context;
-  private final RecordTable records;
+
   private final Proposer proposer;
-  private final RelocationPool pool;
+  private final ShufflePool pool;
   private final FetchTable fetches;
   private final RecordLocator locator;
 
@@ -46,18 +45,18 @@ public final class RetiredPages implements PageReader.Listener {
   private final LongLinkedOpenHashSet unansweredPages = new LongLinkedOpenHashSet();
   private final LongLinkedOpenHashSet quarantinedPages = new LongLinkedOpenHashSet();
   private final LongSet rereadsInProgress = new LongOpenHashSet();
+  private final LongSet sweepReadsInProgress = new LongOpenHashSet();
   private final Long2IntOpenHashMap unansweredReadCounts = new Long2IntOpenHashMap();
   private PoolRefill refill;
 
   RetiredPages(
       LeaderContext context,
-      RecordTable records,
       RecordLocator locator,
       Proposer proposer,
-      RelocationPool pool,
+      ShufflePool pool,
       FetchTable fetches) {
     this.context = context;
-    this.records = records;
+
     this.locator = locator;
     this.proposer = proposer;
     this.pool = pool;
@@ -71,6 +70,15 @@ public final class RetiredPages implements PageReader.Listener {
     for (long slot : context.pages.getQuarantinedPages()) {
       quarantinedPages.add(slot);
     }
+  }
+
+  public void onSweepRequestSent(LongCollection slots) {
+    sweepReadsInProgress.addAll(slots);
+  }
+
+  /** Returns the pages being read for the sweep, the refill or a retry. */
+  public int countBackgroundReads() {
+    return sweepReadsInProgress.size() + rereadsInProgress.size();
   }
 
   public boolean isRefillDue() {
@@ -90,7 +98,7 @@ public final class RetiredPages implements PageReader.Listener {
     if (refill.isBatchDue()) {
       fetches.recordProgressOf(refill::isPending);
     }
-    for (long slot : refill.takeBatch()) {
+    for (long slot : refill.takeBatch(context.nanoTime())) {
       beginReread(slot, batch);
     }
     while (batch.size() < maxPages && !rereadQueue.isEmpty()) {
@@ -139,6 +147,15 @@ public final class RetiredPages implements PageReader.Listener {
 
   @Override
   public void onPageOpened(long slot, byte[] plaintext) {
+    boolean isInherited = refill.isPending(slot);
+    double maxDelay =
+        Math.max(
+            ShufflePool.UNREQUESTED_DELAY,
+            1 - (double) refill.getAge(slot) / Math.max(1, context.computeMaxPoolDelay()));
+    PoolCredit.Source source =
+        sweepReadsInProgress.contains(slot) || rereadsInProgress.contains(slot)
+            ? PoolCredit.Source.SWEEP
+            : PoolCredit.Source.MISS;
     endRead(slot);
     unansweredReadCounts.remove(slot);
     unansweredPages.remove(slot);
@@ -153,8 +170,10 @@ public final class RetiredPages implements PageReader.Listener {
     }
     for (PageEntry entry : PageCodec.decodeEntries(plaintext)) {
       RecordTag tag = locator.computeTag(entry.id());
-      if (records.findEntrySlot(tag, entry.version(), entry.fragmentIndex()) == slot) {
-        pool.addEntry(tag, entry, slot);
+      // A new leader cannot tell which of the entries that it inherits were requested.
+      boolean isRequested = isInherited || fetches.isAwaited(tag);
+      if (pool.addEntry(
+          tag, entry, slot, source, isRequested ? maxDelay : ShufflePool.UNREQUESTED_DELAY)) {
         fetches.onEntryRead(tag, entry);
       }
     }
@@ -199,6 +218,7 @@ public final class RetiredPages implements PageReader.Listener {
 
   private void endRead(long slot) {
     rereadsInProgress.remove(slot);
-    refill.onReadEnded(slot);
+    sweepReadsInProgress.remove(slot);
+    refill.onReadEnded(slot, context.nanoTime());
   }
 }

@@ -9,13 +9,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits stores within the shard's limits, and feeds them into rounds in turns.
+ * Admits stores within the shard's limits, and feeds them into log batches in turns.
  *
  * <p>Two kinds of store get no turn, and are attached to another {@link PendingStore}: one that an
- * unconditional store of the same record supersedes before its round leaves, and one whose
+ * unconditional store of the same record supersedes before its batch leaves, and one whose
  * precondition is expected to fail.
  */
 public final class StoreQueue {
@@ -28,7 +29,7 @@ public final class StoreQueue {
   private static final int MAX_CONDITION_VERSIONS = 32_768;
 
   /**
-   * The most fragments of a store to which others are attached. A larger one takes several rounds,
+   * The most fragments of a store to which others are attached. A larger one takes several batches,
    * which the attached stores would have to wait for.
    */
   private static final int MAX_SUPERSEDING_FRAGMENTS = 4;
@@ -46,7 +47,6 @@ public final class StoreQueue {
   private long queuedHeadBytes;
   private int attachedCount;
   private int conditionVersionCount;
-  private int maxSuppliedFragments;
 
   /**
    * A position in the queue. A superseding store takes it over, so that a record that is stored
@@ -77,7 +77,7 @@ public final class StoreQueue {
     nextVersion = leader.context().random.nextLong();
   }
 
-  /** Returns the number of stores that wait for a round. */
+  /** Returns the number of stores that wait for a log batch. */
   public int size() {
     while (!turns.isEmpty() && turns.element().store.isFinished()) {
       removeFirst();
@@ -88,11 +88,6 @@ public final class StoreQueue {
   /** Returns the pages that one entry of each waiting store would fill. */
   public int estimatePages() {
     return (int) Math.ceilDiv(queuedHeadBytes, leader.context().pageCapacity);
-  }
-
-  /** Returns the most fragments that any waiting store has left to send. */
-  public int getMaxRemainingFragments() {
-    return largeTransfers.getMaxRemainingFragments();
   }
 
   void addStore(PendingOperation pending, Operation.Store request) {
@@ -111,7 +106,7 @@ public final class StoreQueue {
     if (isExpectedToFail(request, previous)) {
       attachFailingStore(store);
     } else if (store.fragmentCount > MAX_SUPERSEDING_FRAGMENTS) {
-      store.requestRound();
+      store.requestBatch();
     } else {
       var latest = new LatestStore(store);
       latestStores.put(request.tag(), latest);
@@ -119,7 +114,7 @@ public final class StoreQueue {
       if (turn != null && request.precondition().isUnconditional()) {
         takeOverTurn(turn, latest);
       } else {
-        store.requestRound();
+        store.requestBatch();
       }
     }
   }
@@ -144,7 +139,7 @@ public final class StoreQueue {
       last.attachFailingStore(store);
       attachedCount++;
     } else {
-      store.requestRound();
+      store.requestBatch();
     }
   }
 
@@ -159,30 +154,21 @@ public final class StoreQueue {
   /**
    * Gives {@code packer} the entries of waiting stores until it is full.
    *
-   * @param fragmentQuota the most entries that one record may supply
-   * @return the number of records that supplied entries
+   * @param fragmentQuota gives the most entries that a record of so many fragments may supply
    */
-  public int fillPages(StorePacker packer, int fragmentQuota) {
-    maxSuppliedFragments = 0;
+  public void fillPages(StorePacker packer, IntUnaryOperator fragmentQuota) {
     var served = new ArrayList<PendingStore>();
     while (size() > 0) {
-      if (turns.element().store.refuseIfDelayed(delayLimit)) {
+      PendingStore store = turns.element().store;
+      if (store.refuseIfDelayed(delayLimit)) {
         continue;
       }
-      int entryCount = turns.element().store.addEntries(packer, fragmentQuota);
-      if (entryCount == 0) {
+      if (store.addEntries(packer, fragmentQuota.applyAsInt(store.fragmentCount)) == 0) {
         break;
       }
-      maxSuppliedFragments = Math.max(maxSuppliedFragments, entryCount);
       served.add(removeFirst());
     }
-    served.stream().filter(PendingStore::hasUnsentEntries).forEach(PendingStore::requestRound);
-    return served.size();
-  }
-
-  /** Returns the most entries that one record supplied in the last call of {@link #fillPages}. */
-  public int getMaxSuppliedFragments() {
-    return maxSuppliedFragments;
+    served.stream().filter(PendingStore::hasUnsentEntries).forEach(PendingStore::requestBatch);
   }
 
   private PendingStore removeFirst() {

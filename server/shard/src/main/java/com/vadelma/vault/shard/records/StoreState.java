@@ -9,7 +9,7 @@ import com.vadelma.vault.shard.core.Invariants;
  * ACCEPTED -> QUEUED     it needs a page
  * ACCEPTED -> ATTACHED   its precondition is expected to fail
  * QUEUED   -> ATTACHED   an unconditional store of the same record supersedes it
- * QUEUED   -> WRITING    a round takes some of its entries
+ * QUEUED   -> WRITING    a log batch takes some of its entries
  * WRITING  -> QUEUED     it has more entries, or a page failed
  * WRITING  -> PROPOSED   all its pages are durable
  * ATTACHED -> PROPOSED   the store that it is attached to is proposed

@@ -7,14 +7,12 @@ import it.unimi.dsi.fastutil.HashCommon;
  * Remembers why each record was last written, which decides what the time of that write reveals.
  *
  * <p>It is a lossy table of 4 to 8 bytes per record. Each byte has 6 bits of a tag and a cause. An
- * unknown record counts as stored, the cause that reveals most.
+ * unknown record counts as requested, the cause that reveals most.
  */
 public final class WriteCauses {
   public enum Cause {
-    /** A client's store. An observer of the request may know the round of the write. */
-    STORE,
-    /** A client's cache miss. The time of the write is known up to the relocation pool's delay. */
-    MISS,
+    /** A store or a cache miss. The time of the write is known up to the shuffle pool's delay. */
+    REQUEST,
     /**
      * A read of the page for another reason. No request for the record reveals when it happened.
      */
@@ -45,7 +43,7 @@ public final class WriteCauses {
     int cell = cells[computeIndex(tag)];
     return (cell & ~CAUSE_MASK) == computeFingerprint(tag)
         ? CAUSES[cell & CAUSE_MASK]
-        : Cause.STORE;
+        : Cause.REQUEST;
   }
 
   private int computeIndex(RecordTag tag) {

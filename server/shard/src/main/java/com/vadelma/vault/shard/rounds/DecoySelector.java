@@ -7,9 +7,9 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.records.WriteCauses;
 import com.vadelma.vault.shard.records.WriteCauses.Cause;
 import com.vadelma.vault.shard.store.pages.UnreadPages;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collections;
-import java.util.List;
 
 /**
  * Chooses the decoys of one round. Whoever knows when a record was last stored or missed can
@@ -20,20 +20,8 @@ import java.util.List;
  * only small rounds take those: a large round has enough labels of every age.
  */
 final class DecoySelector {
-  /** The most slots between a stored record's page and its decoy, which should share its round. */
-  private static final int STORE_DISTANCE = 8;
-
-  /**
-   * The same limit for a dead decoy. A more distant one is too often of another round, so a live
-   * decoy is taken instead.
-   */
-  private static final int DEAD_STORE_DISTANCE = 2;
-
-  /**
-   * The limit for a record that was last written after a miss. It is small compared with the delay
-   * of the relocation pool, which spans over 1,000 slots.
-   */
-  private static final int MISS_DISTANCE = 256;
+  /** The most slots between a page and its decoy. It is small compared with the pool's delay. */
+  private static final int MAX_DISTANCE = 256;
 
   private static final int MAX_DECOYS_PER_MISS = 3;
 
@@ -42,13 +30,11 @@ final class DecoySelector {
     void addDecoy(long slot, int closingProvider);
   }
 
-  private record Miss(long slot, boolean followsStore) {}
-
   private final LeaderContext context;
   private final UnreadPages unreadPages;
   private final WriteCauses writeCauses;
   private final DecoyConsumer consumer;
-  private final List<Miss> misses = new ArrayList<>();
+  private final LongList misses = new LongArrayList();
   private int decoyCount;
 
   DecoySelector(
@@ -64,9 +50,8 @@ final class DecoySelector {
 
   /** Notes that the round reads the page at {@code slot} for a fetch of {@code tag}. */
   void addMiss(long slot, RecordTag tag) {
-    Cause cause = writeCauses.getCause(tag);
-    if (cause != Cause.UNRELATED_READ) {
-      misses.add(new Miss(slot, cause == Cause.STORE));
+    if (writeCauses.getCause(tag) == Cause.REQUEST) {
+      misses.add(slot);
     }
   }
 
@@ -77,8 +62,8 @@ final class DecoySelector {
    */
   void selectDecoys(int targetCount, int freeCount) {
     Collections.shuffle(misses, context.random);
-    var uncoveredMisses = new ArrayList<Miss>();
-    for (Miss miss : misses) {
+    var uncoveredMisses = new LongArrayList();
+    for (long miss : misses) {
       if (!tryAddDecoy(miss, false)) {
         uncoveredMisses.add(miss);
       }
@@ -89,27 +74,26 @@ final class DecoySelector {
     }
   }
 
-  private void addLiveDecoys(List<Miss> selectedMisses, int maxDecoyCount) {
+  private void addLiveDecoys(LongList selectedMisses, int maxDecoyCount) {
     for (int index = 0; index < selectedMisses.size() && decoyCount < maxDecoyCount; index++) {
-      tryAddDecoy(selectedMisses.get(index), true);
+      tryAddDecoy(selectedMisses.getLong(index), true);
     }
   }
 
   /**
-   * Adds a decoy for {@code miss} and returns whether it found one. It takes the nearest candidate
-   * if the record was last written by a store, and otherwise the one with fewest live entries.
+   * Adds a decoy for {@code miss} and returns whether it found one. It takes the nearest of the
+   * candidates with fewest live entries.
    */
-  private boolean tryAddDecoy(Miss miss, boolean mayBeLive) {
-    Extent extent = context.pages.getExtentOf(miss.slot());
-    int offset = Slots.getOffset(miss.slot());
+  private boolean tryAddDecoy(long miss, boolean mayBeLive) {
+    Extent extent = context.pages.getExtentOf(miss);
+    int offset = Slots.getOffset(miss);
     int provider = extent.findClosingProvider(offset);
-    int storeDistance = mayBeLive ? STORE_DISTANCE : DEAD_STORE_DISTANCE;
-    int maxDistance = miss.followsStore() ? storeDistance : MISS_DISTANCE;
+
     int maxLiveEntries = mayBeLive ? Integer.MAX_VALUE : 0;
     int direction = context.random.nextBoolean() ? 1 : -1;
     long decoy = Slots.NONE;
     // Growing steps in alternate directions visit the offsets in order of distance.
-    for (int step = 1; maxLiveEntries >= 0 && step <= 2 * maxDistance; step++) {
+    for (int step = 1; maxLiveEntries >= 0 && step <= 2 * MAX_DISTANCE; step++) {
       offset += direction * step;
       direction = -direction;
       if (offset >= 0
@@ -118,7 +102,7 @@ final class DecoySelector {
           && extent.findClosingProvider(offset) == provider
           && unreadPages.isDecoyCandidate(Slots.of(extent.getNumber(), offset))) {
         decoy = Slots.of(extent.getNumber(), offset);
-        maxLiveEntries = miss.followsStore() ? -1 : extent.getLiveEntryCount(offset) - 1;
+        maxLiveEntries = extent.getLiveEntryCount(offset) - 1;
       }
     }
     if (decoy != Slots.NONE) {

@@ -8,23 +8,19 @@ import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.records.FetchTable;
 import com.vadelma.vault.shard.records.WriteCauses;
 import com.vadelma.vault.shard.store.pages.PageReader;
-import com.vadelma.vault.shard.store.pages.Sweeper;
 import com.vadelma.vault.shard.store.pages.UnreadPages;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 
 /**
- * Chooses the pages of one round's {@link ReadPlan}: those that clients need, their decoys, the
- * sweep's, and random unread pages as cover.
+ * Chooses the pages of one round's {@link ReadPlan}: those that clients need, their decoys, and
+ * random unread pages as cover.
  *
  * <p>A quiet round reads aligned groups of pages. Their closing shares have one age, so ranking
  * labels by age pairs nothing across providers. The fragments of a large record are also read with
@@ -42,10 +38,10 @@ final class ReadSelector implements FetchTable.PageRequester {
   private final LeaderContext context;
   private final RoundShape shape;
   private final UnreadPages unreadPages;
-  private final Sweeper sweeper;
+
   private final DecoySelector decoys;
   private final LongLinkedOpenHashSet batch = new LongLinkedOpenHashSet();
-  private final LongSet sweptPages = new LongOpenHashSet();
+
   private final Long2ObjectMap<List<RecordTag>> requestedTags = new Long2ObjectOpenHashMap<>();
 
   /** For each page that may be staggered, the bit mask of the providers that cannot wait. */
@@ -54,15 +50,12 @@ final class ReadSelector implements FetchTable.PageRequester {
   private int requestLimit;
 
   ReadSelector(
-      LeaderContext context,
-      RoundShape shape,
-      UnreadPages unreadPages,
-      Sweeper sweeper,
-      WriteCauses writeCauses) {
+      LeaderContext context, RoundShape shape, UnreadPages unreadPages, WriteCauses writeCauses) {
+
     this.context = context;
     this.shape = shape;
     this.unreadPages = unreadPages;
-    this.sweeper = sweeper;
+
     decoys = new DecoySelector(context, unreadPages, writeCauses, this::addDecoy);
   }
 
@@ -70,17 +63,11 @@ final class ReadSelector implements FetchTable.PageRequester {
     return batch.size();
   }
 
-  /** Adds the pages of {@code plan}, and returns the number of fetches that they serve. */
-  int addPlannedPages(ReadPlan plan, FetchTable fetches) {
-    requestLimit = batch.size() + plan.maxRequestedPages();
-    int recordCount = fetches.requestPages(plan.fragmentQuota(), this);
-    decoys.selectDecoys(
-        plan.minAnonymousPages() - (batch.size() - sweptPages.size()),
-        shape.floorPages() - batch.size());
-    addCoverPages(plan.storeCoverPages());
-    addSweepPages(plan.sweep());
+  void addPlannedPages(ReadPlan plan, FetchTable fetches) {
+    requestLimit = plan.maxRequestedPages();
+    fetches.requestPages(plan.fragmentQuota(), this);
+    decoys.selectDecoys(plan.minAnonymousPages() - batch.size(), shape.floorPages() - batch.size());
     addCoverPages(shape.floorPages());
-    return recordCount;
   }
 
   @Override
@@ -95,39 +82,26 @@ final class ReadSelector implements FetchTable.PageRequester {
     if (!withGroup && unreadPages.isUnread(slot)) {
       decoys.addMiss(slot, tag);
     }
-    addPage(slot, false, withGroup);
+    addPage(slot, withGroup);
   }
 
   private void addDecoy(long slot, int closingProvider) {
-    addPage(slot, false, false);
+    addPage(slot, false);
     urgentProviders.put(slot, 1 << closingProvider);
   }
 
-  void addSweepPages(List<SweepStep> steps) {
-    for (SweepStep step : steps) {
-      addPages(
-          step.computeBatchPages(batch.size()),
-          () -> sweeper.findNextPage(step.minBacklog(), step.includesUrgent()),
-          true);
-    }
-  }
-
+  /** Adds random pages until the batch has {@code batchPages} or none is left. */
   private void addCoverPages(int batchPages) {
-    addPages(batchPages, () -> unreadPages.drawPage(batch), false);
-  }
-
-  /** Adds the pages of {@code source} until the batch has {@code batchPages} or none is left. */
-  private void addPages(int batchPages, LongSupplier source, boolean isSwept) {
     while (batch.size() < batchPages) {
-      long slot = source.getAsLong();
+      long slot = unreadPages.drawPage(batch);
       if (slot == Slots.NONE) {
         return;
       }
-      addPage(slot, isSwept, shape.isQuiet());
+      addPage(slot, shape.isQuiet());
     }
   }
 
-  private void addPage(long slot, boolean isSwept, boolean withGroup) {
+  private void addPage(long slot, boolean withGroup) {
     if (!unreadPages.isUnread(slot)) {
       return;
     }
@@ -139,12 +113,7 @@ final class ReadSelector implements FetchTable.PageRequester {
         if (groupSize == 1) {
           urgentProviders.put(member, 0);
         }
-        if (isSwept) {
-          sweptPages.add(member);
-          unreadPages.retirePage(member);
-        } else {
-          unreadPages.retireReadPage(member);
-        }
+        unreadPages.retireReadPage(member);
       }
     }
   }
@@ -187,10 +156,10 @@ final class ReadSelector implements FetchTable.PageRequester {
     int coverCount = 0;
     for (long slot : batch) {
       List<RecordTag> tags = requestedTags.getOrDefault(slot, List.of());
-      coverCount += tags.isEmpty() && !sweptPages.contains(slot) ? 1 : 0;
-      context.observer.onPageRead(context.shard, slot, tags, sweptPages.contains(slot));
+      coverCount += tags.isEmpty() ? 1 : 0;
+      context.observer.onPageRead(context.shard, slot, tags, false);
     }
-    context.addCount(Counter.SWEEP_READS, sweptPages.size());
+
     context.addCount(Counter.COVER_READS, coverCount);
   }
 }

@@ -2,37 +2,40 @@ package com.vadelma.vault.shard.rounds;
 
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Pacer;
 import com.vadelma.vault.shard.core.ProviderHealth;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RoundDelay;
 import com.vadelma.vault.shard.records.FetchTable;
+import com.vadelma.vault.shard.records.OperationTracker;
 import com.vadelma.vault.shard.records.RecordService;
-import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
+import com.vadelma.vault.shard.records.ShufflePool;
+import com.vadelma.vault.shard.records.StoreQueue;
 import com.vadelma.vault.shard.store.pages.PageStore;
-import com.vadelma.vault.shard.store.pages.PageWriter;
-import com.vadelma.vault.shard.store.pages.WriteCapacity;
-import java.util.List;
 
 /**
- * Decides when a round leaves.
+ * Decides when log batches, read rounds and probes leave, each on its own schedule, and starts the
+ * background work.
  *
- * <p>Rounds that are not full leave at most once per round delay on average, which bounds the cost
- * of their floor, but the first after a pause leaves at once. Rounds overlap up to a window of
- * slots. Requests that need no page get a round of probes.
+ * <p>A batch or read round that is not full leaves at most once per round delay on average, which
+ * bounds the cost of its floor. Batches that exceed their floor leave twice as often.
  */
 public final class RoundScheduler {
   private static final int LOAD_SMOOTHING = 8;
-  private static final int PROBES_PER_ROUND_DELAY = 2;
 
   private final LeaderContext context;
   private final RoundPlanner planner;
   private final ProviderHealth providers;
-  private final PageWriter writer;
+  private final OperationTracker tracker;
   private final FetchTable fetches;
+  private final StoreQueue stores;
+  private final ShufflePool pool;
   private final RoundReads reads;
-  private final RoundWrites writes;
-  private long nextDataRoundNanos;
-  private long nextProbeNanos;
-  private long timerNanos;
+  private final LogBatches batches;
+  private final Flushes flushes;
+  private final BackgroundReads backgroundReads;
+  private final Pacer readPacer;
+  private final Pacer batchPacer;
+  private final Pacer probePacer;
   private long roundCount;
   private double meanRecordsPerRound;
 
@@ -45,119 +48,77 @@ public final class RoundScheduler {
     this.context = context;
     this.planner = planner;
     providers = store.getProviders();
-    writer = store.getWriter();
+    tracker = records.getTracker();
     fetches = records.getFetches();
+    stores = records.getStores();
+    pool = records.getPool();
     reads = new RoundReads(context, planner, store, records, deferredShares);
-    writes = new RoundWrites(context, planner, writer, records);
-    nextDataRoundNanos = context.nanoTime();
-    nextProbeNanos = nextDataRoundNanos;
-    timerNanos = nextDataRoundNanos;
+    batches = new LogBatches(context, planner, store, records);
+    flushes = new Flushes(context, planner, store.getFlushWriter(), pool);
+    backgroundReads = new BackgroundReads(context, store, records);
+    readPacer = new Pacer(context);
+    batchPacer = new Pacer(context);
+    probePacer = new Pacer(context);
   }
 
-  /** Sends every round that is due, and sets a timer for the next. */
-  public void sendDueRounds() {
-    long now = context.nanoTime();
-    long delayNanos = context.roundDelay.getNanos();
-    boolean writable = providers.isWritable();
-    while (providers.getUnreachableProviders().isEmpty() && hasDataWork(writable)) {
-      boolean full = isFull();
-      if (!full && nextDataRoundNanos - now > 0) {
-        setTimer(now, nextDataRoundNanos);
-        return;
-      }
-      if (!sendDataRound(writable)) {
-        break;
-      }
-      context.barrier.onRoundSent(writable && !RoundPlanner.isQuiet(meanRecordsPerRound));
-      nextDataRoundNanos =
-          full ? now + delayNanos : advanceDeadline(nextDataRoundNanos, now, delayNanos);
-      nextProbeNanos = now + delayNanos / PROBES_PER_ROUND_DELAY;
+  /** Sends every request that is due, those that clients wait for first. */
+  public void sendDueRequests() {
+    pool.releaseDueEntries();
+    boolean isReachable = providers.getUnreachableProviders().isEmpty();
+    boolean hasSentRound = false;
+    while (isReachable && trySendRound()) {
+      hasSentRound = true;
     }
-    if (context.barrier.needsRound()) {
-      sendProbeRound(now);
+    if (context.barrier.needsRound() && (hasSentRound || probePacer.isDue())) {
+      providers.probeProviders();
+      context.barrier.onRoundSent();
+      probePacer.recordEvent(context.roundDelay.getHalfNanos());
     }
-  }
-
-  private void sendProbeRound(long now) {
-    if (nextProbeNanos - now > 0) {
-      setTimer(now, nextProbeNanos);
-      return;
+    if (isReachable) {
+      backgroundReads.sendRereads();
     }
-    providers.probeProviders();
-    context.barrier.onRoundSent(false);
-    nextProbeNanos =
-        advanceDeadline(
-            nextProbeNanos, now, context.roundDelay.getNanos() / PROBES_PER_ROUND_DELAY);
-  }
-
-  /**
-   * Returns the deadline after {@code deadline}. Events are then {@code interval} apart on average,
-   * and two may follow a pause at once.
-   */
-  private static long advanceDeadline(long deadline, long now, long interval) {
-    return now + Math.max(0, deadline + interval - now);
-  }
-
-  private void setTimer(long now, long deadline) {
-    if (timerNanos - now <= 0 || deadline - timerNanos < 0) {
-      timerNanos = deadline;
-      context.schedule(deadline - now, () -> {});
+    if (providers.isWritable()) {
+      backgroundReads.sendSweepRequests(
+          RoundPlanner.isQuiet(meanRecordsPerRound) || !tracker.hasRecentArrival());
+      flushes.sendDueFlushes();
     }
   }
 
-  private boolean hasDataWork(boolean writable) {
-    return reads.hasWork() || (writable && (writes.hasWork() || reads.hasSweepWork()));
-  }
-
-  private boolean isFull() {
-    return writes.isFull()
-        || reads.isFull()
-        || (RoundPlanner.isQuiet(meanRecordsPerRound)
-            && RoundPlanner.isBulkTransfer(measureLoad())
-            && writer.getSlotsInFlight() < RoundSizes.MAX_ROUND_PAGES);
-  }
-
-  private RoundShape.Load measureLoad() {
-    return new RoundShape.Load(
-        meanRecordsPerRound,
-        fetches.size(),
-        Math.max(writes.getMaxRemainingFragments(), fetches.getMaxRemainingFragments()));
-  }
-
-  /** Returns false if the round must wait for the window, an extent or pads. */
-  private boolean sendDataRound(boolean writable) {
-    RoundShape shape = planner.planShape(measureLoad());
-    OpenExtent target = null;
-    if (writable) {
-      // Aligning the end of the round may add up to one group to its floor.
-      int minSlots = shape.floorPages() + RoundSizes.GROUP_PAGES;
-      target = writer.findTargetExtent(minSlots);
-      if (target == null) {
-        return false;
-      }
-      WriteCapacity capacity = writer.measureCapacity(target);
-      if (capacity.availablePads() < minSlots) {
-        return sendPadRound(target, planner.planPadRound(capacity));
-      }
+  /** Sends a log batch, a read round or both, and returns false if neither is due. */
+  private boolean trySendRound() {
+    boolean sendsBatch = batches.hasWork() && (batches.isFull() || batchPacer.isDue());
+    boolean sendsReads = reads.hasWork() && (isReadRoundFull() || readPacer.isDue());
+    if (!sendsBatch && !sendsReads) {
+      return false;
     }
-    beginRound();
-    int recordCount =
-        reads.sendReads(shape, writable, writes.hasStores(), writes.getLastWrittenPages())
-            + (target == null ? 0 : writes.sendWrites(shape, target));
+    if (planner.hidesOperationType(meanRecordsPerRound)) {
+      sendsBatch = batches.canSendBatch();
+      sendsReads = true;
+    }
+    context.addCount(ShardMetrics.Counter.DATA_ROUNDS, 1);
+    context.observer.onRoundStarted(context.shard, roundCount++);
+    int recordCount = fetches.size() + stores.size();
+    RoundDelay delay = context.roundDelay;
+    if (sendsBatch) {
+      batchPacer.recordEvent(batches.sendBatch() ? delay.getHalfNanos() : delay.getNanos());
+    }
+    if (sendsReads) {
+      reads.sendReads(planner.planShape(measureLoad()));
+      readPacer.recordEvent(delay.getNanos());
+    }
     meanRecordsPerRound += (recordCount - meanRecordsPerRound) / LOAD_SMOOTHING;
     return true;
   }
 
-  private boolean sendPadRound(OpenExtent target, int slotCount) {
-    if (slotCount > 0) {
-      beginRound();
-      writer.writeRound(target, List.of(), slotCount);
-    }
-    return slotCount > 0;
+  private boolean isReadRoundFull() {
+    return reads.isFull()
+        || (RoundPlanner.isQuiet(meanRecordsPerRound)
+            && RoundPlanner.isBulkTransfer(measureLoad())
+            && reads.hasRoomForBulk());
   }
 
-  private void beginRound() {
-    context.addCount(ShardMetrics.Counter.DATA_ROUNDS, 1);
-    context.observer.onRoundStarted(context.shard, roundCount++);
+  private RoundShape.Load measureLoad() {
+    return new RoundShape.Load(
+        meanRecordsPerRound, fetches.size(), fetches.getMaxRemainingFragments());
   }
 }

@@ -1,9 +1,9 @@
 package com.vadelma.vault.shard.rounds;
 
 /**
- * What both the reads and the writes of one round follow.
+ * The form of one read round.
  *
- * @param floorPages the round reads and writes at least this many pages, with cover if necessary
+ * @param floorPages the round reads at least this many pages, with cover if necessary
  * @param groupPages the size of the aligned groups of pages that are read together
  * @param isQuiet whether the round reads whole groups, because it would send cover anyway
  */
@@ -11,9 +11,9 @@ public record RoundShape(int floorPages, int groupPages, boolean isQuiet) {
   /**
    * The clients' demand.
    *
-   * @param meanRecordsPerRound the records that recent rounds served
+   * @param meanRecordsPerRound the records that waited when recent rounds left
    * @param waitingFetches the records that wait to be read
-   * @param maxRemainingFragments of the largest record in progress
+   * @param maxRemainingFragments of the largest record being read
    */
   public record Load(double meanRecordsPerRound, int waitingFetches, int maxRemainingFragments) {}
 }

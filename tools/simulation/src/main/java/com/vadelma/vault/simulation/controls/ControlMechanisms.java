@@ -1,17 +1,18 @@
 package com.vadelma.vault.simulation.controls;
 
-import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.ShardEnvironment;
+import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.api.TinyLfuCache;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.records.OperationTracker;
-import com.vadelma.vault.shard.records.RelocationPool;
+import com.vadelma.vault.shard.records.PoolCredit;
+import com.vadelma.vault.shard.records.ShufflePool;
 import com.vadelma.vault.shard.rounds.RoundPlanner;
 import com.vadelma.vault.shard.store.backup.BackupPadPool;
 import com.vadelma.vault.shard.store.extents.Inventory;
@@ -49,8 +50,8 @@ public final class ControlMechanisms implements Mechanisms {
   }
 
   @Override
-  public RoundPlanner createPlanner(ShardSettings settings) {
-    return new ControlPlanner(settings.minPadPoolSize(), disabled);
+  public RoundPlanner createPlanner() {
+    return new ControlPlanner(disabled);
   }
 
   @Override
@@ -91,27 +92,35 @@ public final class ControlMechanisms implements Mechanisms {
   }
 
   @Override
-  public RelocationPool createRelocationPool(
-      LeaderContext context, RecordTable records, Proposer proposer) {
+  public ShufflePool createShufflePool(
+      LeaderContext context,
+      RecordTable records,
+      Proposer proposer,
+      RecordCache.Reservation memory) {
     UnreadPages pages = Objects.requireNonNull(unreadPages);
     boolean delaysEntries = !disabled.contains(Mechanism.RELOCATION_FLOOR);
-    return new RelocationPool(context, records, proposer) {
+    return new ShufflePool(context, records, proposer, memory) {
       @Override
-      protected int getMinSize() {
-        return delaysEntries ? super.getMinSize() : 0;
+      protected long getMaxWaitingBytes() {
+        return delaysEntries ? super.getMaxWaitingBytes() : 0;
       }
 
       @Override
-      protected int getPackingSlackPages() {
-        return delaysEntries ? super.getPackingSlackPages() : 0;
+      protected long getFlushThresholdBytes() {
+        return delaysEntries ? super.getFlushThresholdBytes() : 0;
       }
 
       // Without READ_ONCE, a page that was read keeps its entries.
       @Override
-      protected void addEntry(RecordTag tag, PageEntry entry, long sourceSlot) {
-        if (!pages.isUnread(sourceSlot)) {
-          super.addEntry(tag, entry, sourceSlot);
-        }
+      protected boolean addEntry(
+          RecordTag tag,
+          PageEntry entry,
+          long sourceSlot,
+          PoolCredit.Source source,
+          double maxDelay) {
+        return pages.isUnread(sourceSlot)
+            ? records.findEntrySlot(tag, entry.version(), entry.fragmentIndex()) == sourceSlot
+            : super.addEntry(tag, entry, sourceSlot, source, maxDelay);
       }
     };
   }

@@ -2,11 +2,10 @@ package com.vadelma.vault.simulation.controls;
 
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.rounds.LogPlan;
 import com.vadelma.vault.shard.rounds.ReadPlan;
 import com.vadelma.vault.shard.rounds.RoundPlanner;
 import com.vadelma.vault.shard.rounds.RoundShape;
-import com.vadelma.vault.shard.rounds.WritePlan;
-import com.vadelma.vault.shard.store.pages.WriteCapacity;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +16,8 @@ final class ControlPlanner extends RoundPlanner {
   private final boolean hasFloor;
   private final boolean spreadsFragments;
 
-  ControlPlanner(int minPadPoolSize, Set<Mechanism> disabled) {
-    super(minPadPoolSize);
+  ControlPlanner(Set<Mechanism> disabled) {
+
     this.disabled = disabled;
     hasFloor = !disabled.contains(Mechanism.ROUND_FLOOR);
     spreadsFragments = !disabled.contains(Mechanism.FRAGMENT_SPREADING);
@@ -35,47 +34,27 @@ final class ControlPlanner extends RoundPlanner {
 
   @Override
   public ReadPlan planReads(RoundShape shape, ReadPlan.Inputs inputs) {
-    // Without a floor there is no cover for the sweep to replace, so it gets an unlimited backlog.
-    ReadPlan plan =
-        super.planReads(
-            shape,
-            new ReadPlan.Inputs(
-                inputs.isWritable(),
-                inputs.freePoolPages(),
-                inputs.sweptPages(),
-                inputs.waitingFetches(),
-                inputs.hasStores() && hasFloor && !disabled.contains(Mechanism.STORE_COVER),
-                hasFloor ? inputs.backlogPages() : Long.MAX_VALUE,
-                inputs.urgentPagesPerRound(),
-                inputs.refusesStores(),
-                inputs.mustFlushShares()));
+    ReadPlan plan = super.planReads(shape, inputs);
     boolean staggers =
         !disabled.contains(Mechanism.STAGGERED_READS) && !disabled.contains(Mechanism.READ_ONCE);
     return new ReadPlan(
         plan.maxRequestedPages(),
         plan.fragmentQuota(),
         plan.minAnonymousPages(),
-        plan.storeCoverPages(),
-        plan.sweep(),
         staggers ? plan.staggering() : ReadPlan.Staggering.NONE);
   }
 
   @Override
-  public WritePlan planWrites(RoundShape shape, WriteCapacity capacity, WritePlan.Demand demand) {
-    WritePlan plan =
-        super.planWrites(
-            shape,
-            capacity,
-            hasFloor
-                ? demand
-                : new WritePlan.Demand(demand.storePages(), demand.excessPages(), 0, false));
-    return new WritePlan(
-        plan.maxSlots(),
-        plan.maxPages(),
-        plan.relocationPages(),
-        plan.fragmentQuota(),
-        spreadsFragments ? plan.pagesPerFragment() : 0,
-        hasFloor ? plan.alignmentPages() : 1);
+  public boolean hidesOperationType(double meanRecordsPerRound) {
+    return hasFloor
+        && !disabled.contains(Mechanism.STORE_COVER)
+        && super.hidesOperationType(meanRecordsPerRound);
+  }
+
+  @Override
+  public LogPlan planLogBatch(LogPlan.Inputs inputs) {
+    LogPlan plan = super.planLogBatch(inputs);
+    return new LogPlan(hasFloor ? plan.minPages() : 1, plan.maxPages(), plan.fragmentQuota());
   }
 
   @Override

@@ -43,7 +43,7 @@ class RepeatedRequestChecksTest {
           .observer()
           .onPageWritten(
               0,
-              new PagePlacement(slot, 0, toLabels(slot, slot + 1, slot + 2, slot + 3)),
+              new PagePlacement(slot, 0, toLabels(slot, slot + 1, slot + 2, slot + 3), false),
               List.of());
     }
     sendPut(0, 10, 20, 40, 80);

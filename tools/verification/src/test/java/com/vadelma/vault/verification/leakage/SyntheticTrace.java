@@ -124,7 +124,8 @@ final class SyntheticTrace {
     List<Label> labels = Collections.nCopies(4, new Label(label, 0));
     var entry = new EntryTruth(tag, 1, 0, 1, isFlush);
     round.events.add(
-        writer -> writer.onPageWritten(0, new PagePlacement(label, 0, labels), List.of(entry)));
+        writer ->
+            writer.onPageWritten(0, new PagePlacement(label, 0, labels, false), List.of(entry)));
     return label;
   }
 

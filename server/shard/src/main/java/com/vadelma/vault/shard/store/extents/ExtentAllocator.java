@@ -6,12 +6,10 @@ import com.vadelma.vault.crypto.PadGenerator;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.ExtentFormat;
-import com.vadelma.vault.directory.Slots;
-import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
 import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.NodeRateLimit;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
@@ -20,31 +18,19 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps committed, open extents ready for rounds. A round never spans two extents, because the
- * split would show a provider which of its shares came first.
+ * Opens and closes extents. A batch never spans two, because the split would show a provider which
+ * of its shares came first.
  */
 public final class ExtentAllocator {
-  private static final int READY_EXTENTS = 3;
-
-  /** An extent takes the shard's allowed pages divided by this, since space is freed by extent. */
-  private static final int EXTENTS_PER_SHARD = 32;
-
-  private static final int MIN_CAPACITY = 2 * RoundSizes.BULK_FLOOR_PAGES;
-
-  /**
-   * The most stalled extents that may be closed in a burst. Each extent that fills up or becomes
-   * unusable allows one more. The limit exists because even an empty extent takes directory memory.
-   */
-  private static final int MAX_ABANDONMENT_CREDITS = 4 * READY_EXTENTS;
 
   /** With the period, limits the extents that are closed to repair one node's copy. */
   private static final int REPAIR_CLOSE_BURST = 16;
@@ -58,52 +44,52 @@ public final class ExtentAllocator {
   private final Inventory inventory;
   private final Proposer proposer;
   private final NodeRateLimit repairCloseLimit;
-  private final ArrayDeque<OpenExtent> ready = new ArrayDeque<>();
+
   private final LongSet extentsInUse = new LongOpenHashSet();
   private long nextNumber;
-  private int uncommittedCount;
-  private int abandonmentCredits = MAX_ABANDONMENT_CREDITS;
 
-  /** An open extent and its unfinished rounds. */
+  /** An open extent and its unfinished batches. */
   public final class OpenExtent {
     public final Extent extent;
     private int nextOffset;
-    private int roundsInFlight;
+    private int batchesInFlight;
     private boolean abandoned;
 
     private OpenExtent(Extent extent) {
       this.extent = extent;
     }
 
-    public int getNextOffset() {
-      return nextOffset;
-    }
-
     public int getFreeSlots() {
       return extent.getCapacity() - nextOffset;
     }
 
-    /** Takes {@code count} slots for a round and returns the first one's offset. */
-    public int beginRound(int count) {
+    /** Spends the next {@code count} slots on a batch. No failure returns them. */
+    public SlotRange beginBatch(int count) {
       Invariants.checkAtMost(
-          "the slot count of a round",
+          "the slot count of a batch",
           count,
           "its extent's free slots",
           abandoned ? 0 : getFreeSlots());
       extentsInUse.add(extent.getNumber());
-      roundsInFlight++;
+      batchesInFlight++;
       nextOffset += count;
-      return nextOffset - count;
+      return new SlotRange(extent, nextOffset - count, count);
     }
 
-    /** Call after the round has failed or proposed its slots. */
-    public void endRound() {
-      roundsInFlight--;
+    /** Call after the batch has failed or proposed its slots. */
+    public void endBatch() {
+      batchesInFlight--;
+      closeIfFinished();
+    }
+
+    /** Closes the extent once its batches have ended. */
+    public void abandon() {
+      abandoned = true;
       closeIfFinished();
     }
 
     private void closeIfFinished() {
-      if (abandoned && roundsInFlight == 0) {
+      if (abandoned && batchesInFlight == 0) {
         proposer.enqueueCommand(
             new Command.AdvanceExtent(extent.getNumber(), Extent.State.CLOSED),
             _ -> extentsInUse.remove(extent.getNumber()));
@@ -132,93 +118,67 @@ public final class ExtentAllocator {
     return extentsInUse;
   }
 
-  /** Returns a usable extent with {@code minFreeSlots} free slots, or null until one commits. */
-  public @Nullable OpenExtent findExtent(int minFreeSlots) {
-    while (!ready.isEmpty()
-        && (ready.element().getFreeSlots() < minFreeSlots || !isUsable(ready.element().extent))) {
-      abandonmentCredits = Math.min(MAX_ABANDONMENT_CREDITS, abandonmentCredits + 1);
-      abandonExtent(ready.remove());
+  /**
+   * Closes extents at the head of {@code queue} until one is usable and has {@code minFreeSlots}.
+   */
+  public @Nullable OpenExtent findExtent(Queue<OpenExtent> queue, int minFreeSlots) {
+    while (!queue.isEmpty()
+        && (queue.element().getFreeSlots() < minFreeSlots || !isUsable(queue.element().extent))) {
+      queue.remove().abandon();
     }
-    return ready.peek();
+    return queue.peek();
   }
 
-  /** Proposes new extents until enough are ready. */
-  public void openExtents(long allowedPages) {
-    while (ready.size() + uncommittedCount < READY_EXTENTS && nodes.isWritable()) {
-      int[][] replicas = new int[Membership.PROVIDER_COUNT][];
-      var stripeWidths = new ArrayList<Integer>();
-      for (int provider = 0; provider < replicas.length; provider++) {
-        Layout layout = nodes.chooseLayout(provider, true);
-        if (!nodes.hasWriteQuorum(layout)) {
-          return;
-        }
-        replicas[provider] = layout.nodeIds();
-        stripeWidths.add(layout.stripeWidth());
-      }
-      int minCapacity =
-          Math.clamp(context.settings.minPadPoolSize() / 4, MIN_CAPACITY, Slots.MAX_EXTENT_SLOTS);
-      int capacity =
-          Math.clamp(allowedPages / EXTENTS_PER_SHARD, minCapacity, Slots.MAX_EXTENT_SLOTS);
-      openExtent(
-          capacity - capacity % RoundSizes.GROUP_PAGES,
-          replicas,
-          new ExtentFormat(ExtentFormat.CURRENT_VERSION, ExtentFormat.NO_PROVIDER, stripeWidths));
+  /**
+   * Proposes an extent, or returns false if some provider could not store it.
+   *
+   * @param logProvider as in {@link ExtentFormat}
+   * @param onOpened called once the extent is committed
+   */
+  public boolean tryOpenExtent(int capacity, int logProvider, Consumer<OpenExtent> onOpened) {
+    if (!nodes.isWritable()) {
+      return false;
     }
-  }
-
-  private void openExtent(int capacity, int[][] replicas, ExtentFormat format) {
+    List<Layout> layouts =
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .mapToObj(provider -> nodes.chooseLayout(provider, provider != logProvider))
+            .toList();
+    if (!layouts.stream().allMatch(nodes::hasWriteQuorum)) {
+      return false;
+    }
     long number = Math.max(nextNumber, context.pages.getNextExtentNumber());
     nextNumber = number + 1;
     Keyring keyring = keys.getKeyring();
     int generation = keyring.getCurrentGeneration();
-    byte[] wrappedSeed = PadGenerator.generate(secureRandom).wrapSeed(keyring, generation);
-    uncommittedCount++;
     proposer.enqueueCommand(
-        new Command.OpenExtent(number, generation, capacity, wrappedSeed, replicas, format),
-        _ -> {
-          uncommittedCount--;
-          ready.add(
-              new OpenExtent(
-                  Objects.requireNonNull(context.pages.findExtent(number), "opened extent")));
-        });
+        new Command.OpenExtent(
+            number,
+            generation,
+            capacity,
+            PadGenerator.generate(secureRandom).wrapSeed(keyring, generation),
+            layouts.stream().map(Layout::nodeIds).toArray(int[][]::new),
+            new ExtentFormat(
+                ExtentFormat.CURRENT_VERSION,
+                logProvider,
+                layouts.stream().map(Layout::stripeWidth).toList())),
+        _ ->
+            onOpened.accept(
+                new OpenExtent(
+                    Objects.requireNonNull(context.pages.findExtent(number), "opened extent"))));
+    return true;
   }
 
   /**
-   * Closes the extents that the sweep needs, that repair needs, or that better nodes can replace.
+   * Closes the extents of {@code queue} that are urgent, that repair needs, or that better nodes
+   * can replace.
    */
-  public void abandonExtents(long lastUrgentExtent) {
-    Predicate<OpenExtent> isOutdated =
-        open -> open.extent.getNumber() <= lastUrgentExtent || isBadlyPlaced(open.extent);
-    for (OpenExtent open : ready.stream().filter(isOutdated).toList()) {
-      ready.remove(open);
-      abandonExtent(open);
-    }
-  }
-
-  /** Closes the extents whose quorum waits for a slow node, if other nodes can take their place. */
-  public void abandonStalledExtents() {
-    for (OpenExtent open : List.copyOf(ready)) {
-      if (abandonmentCredits > 0
-          && IntStream.range(0, Membership.PROVIDER_COUNT)
-              .anyMatch(
-                  provider -> nodes.hasFasterLayout(provider, Layout.of(open.extent, provider)))) {
-        abandonmentCredits--;
-        context.addCount(ShardMetrics.Counter.STALLED_EXTENTS, 1);
-        ready.remove(open);
-        abandonExtent(open);
-        proposer.requireLogEntry();
+  public void abandonExtents(Queue<OpenExtent> queue, Predicate<Extent> isUrgent) {
+    for (OpenExtent open : List.copyOf(queue)) {
+      if (isUrgent.test(open.extent) || isBadlyPlaced(open.extent)) {
+        queue.remove(open);
+        open.abandon();
       }
     }
-  }
-
-  /** Returns whether the next round is expected to wait for a slow node of {@code provider}. */
-  public boolean isNextExtentStalled(int provider) {
-    return !ready.isEmpty() && !nodes.hasFastQuorum(Layout.of(ready.element().extent, provider));
-  }
-
-  private void abandonExtent(OpenExtent open) {
-    open.abandoned = true;
-    open.closeIfFinished();
   }
 
   private boolean isUsable(Extent extent) {

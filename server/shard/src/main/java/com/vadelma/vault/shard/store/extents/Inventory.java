@@ -163,29 +163,22 @@ public final class Inventory {
         && degradedParts.contains(new ExtentPart(extentNumber, provider));
   }
 
-  /**
-   * Returns whether all copies at {@code provider} are checked and none is known to lack shares.
-   */
-  public boolean isIntact(long extentNumber, int provider) {
-    Extent extent = context.pages.findExtent(extentNumber);
-    return extent != null
-        && !isDegraded(extentNumber, provider)
-        && nodes.findNodes(extent.getReplicas(provider)).stream()
-            .allMatch(node -> node.isVerified() && !isIncomplete(extentNumber, node.getId()));
+  public void markIncomplete(Extent extent, StorageNode node) {
+    incompleteCopies.add(new Copy(extent.getNumber(), node.getId()));
+    if (!hasCompleteQuorum(extent, node.getProvider())) {
+      markDegraded(extent, node.getProvider());
+    }
   }
 
-  public void markIncomplete(Extent extent, StorageNode node) {
-    long number = extent.getNumber();
-    int provider = node.getProvider();
-    incompleteCopies.add(new Copy(number, node.getId()));
+  /**
+   * Returns whether a quorum of the extent's nodes at {@code provider} is not known to lack shares.
+   */
+  public boolean hasCompleteQuorum(Extent extent, int provider) {
     int[] replicas = extent.getReplicas(provider);
-    long completeCount =
-        nodes.findNodes(replicas).stream()
-            .filter(replica -> !isIncomplete(number, replica.getId()))
-            .count();
-    if (completeCount < nodes.getRedundancy(Layout.of(extent, provider)).getWriteQuorum()) {
-      markDegraded(extent, provider);
-    }
+    return nodes.findNodes(replicas).stream()
+            .filter(replica -> !isIncomplete(extent.getNumber(), replica.getId()))
+            .count()
+        >= nodes.getRedundancy(Layout.of(extent, provider)).getWriteQuorum();
   }
 
   public void markDegraded(Extent extent, int provider) {

@@ -2,6 +2,7 @@ package com.vadelma.vault.shard.store.extents;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
@@ -45,23 +46,29 @@ public class PadPool {
   }
 
   /**
-   * Takes over the recent pads that earlier leaders wrote. An older one, which a failed round or a
+   * Takes over the recent pads that earlier leaders wrote. An older one, which a failed flush or a
    * full pool has left unused, would keep its extent, and all after it, for another pass of the
    * sweep.
    */
   public void loadPads() {
     long totalSlots =
-        context.pages.getExtents().stream().mapToLong(Extent::getWrittenSlotCount).sum();
+        context.pages.getDataExtents().stream().mapToLong(Extent::getWrittenSlotCount).sum();
     long oldestSlotCount = totalSlots - (long) MAX_PAD_AGE_IN_POOLS * targetSize;
-    for (Extent extent : context.pages.getExtents()) {
+    for (Extent extent : context.pages.getDataExtents()) {
       boolean isRecent = slotCount + extent.getWrittenSlotCount() > oldestSlotCount;
       for (int offset = 0;
-          isRecent && extent.getWrappedSeed() != null && offset < extent.getCapacity();
+          isRecent && hasFullLengthPads(extent) && offset < extent.getCapacity();
           offset++) {
         addPads(extent, offset, slotCount + offset);
       }
       slotCount += extent.getWrittenSlotCount();
     }
+  }
+
+  private boolean hasFullLengthPads(Extent extent) {
+    return extent.getWrappedSeed() != null
+        && (extent.getFormat().version() > ExtentFormat.FIRST_VERSION
+            || context.settings.padSeedBytes() == 0);
   }
 
   public void updateTargetSize(long allowedPages) {
@@ -136,7 +143,7 @@ public class PadPool {
 
   /**
    * Makes {@link #isUsable} false for the pads of {@code extent}. They leave the pool only when the
-   * fence is applied, because the round that is being built has already counted them.
+   * fence is applied, because the flush that is being built has already counted them.
    */
   public void onFenceProposed(Extent extent) {
     if (extent.getWrappedSeed() != null) {

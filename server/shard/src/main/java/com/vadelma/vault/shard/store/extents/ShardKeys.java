@@ -8,14 +8,12 @@ import com.vadelma.vault.crypto.PadGenerator;
 import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.directory.Extent;
-import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.protocol.Label;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -29,7 +27,6 @@ public final class ShardKeys {
   private final Map<Integer, List<LabelCipher>> shareCiphers = new HashMap<>();
   private final Map<PageKeyId, PageCipher> pageCiphers = new HashMap<>();
   private final Map<MacKeyId, ShareAuthenticator> authenticators = new HashMap<>();
-  private final Map<Long, PadGenerator> padGenerators = new HashMap<>();
 
   private final PadGenerator seededPads = PadGenerator.forSeededPads();
 
@@ -117,29 +114,6 @@ public final class ShardKeys {
                 getKeyring(), id.generation(), shard, id.epoch(), id.provider()));
   }
 
-  /** Returns the generator of an extent that is open or has unused pads. */
-  public PadGenerator getPadGenerator(Extent extent) {
-    return padGenerators.computeIfAbsent(
-        extent.getNumber(),
-        _ ->
-            PadGenerator.unwrapSeed(
-                getKeyring(),
-                extent.getKeyGeneration(),
-                Objects.requireNonNull(extent.getWrappedSeed(), "pad seed")));
-  }
-
-  /** Writes {@code input} XOR the full-length pad of a slot in {@code extent} to {@code output}. */
-  public void applyPad(
-      Extent extent, int provider, long slot, int seedBytes, byte[] input, byte[] output) {
-    if (seedBytes == 0) {
-      getPadGenerator(extent).applyPad(provider, slot, input, output, 0);
-    } else {
-      byte[] seed = new byte[seedBytes];
-      getPadGenerator(extent).applyPad(provider, slot, new byte[seedBytes], seed, 0);
-      seededPads.applySeededPad(seed, input, output);
-    }
-  }
-
   /** Returns an array that starts with the share in {@code stored}, which may hold a pad's seed. */
   public byte[] expandShare(byte[] stored, int pageBytes) {
     if (stored.length == pageBytes) {
@@ -151,17 +125,6 @@ public final class ShardKeys {
         new byte[pageBytes],
         pad);
     return pad;
-  }
-
-  /** Forgets the seeds that the directory has erased. */
-  public void forgetSpentSeeds(PageTable pages) {
-    padGenerators
-        .keySet()
-        .removeIf(
-            number -> {
-              Extent extent = pages.findExtent(number);
-              return extent == null || extent.getWrappedSeed() == null;
-            });
   }
 
   /** Forgets the ciphers of the generations that the keyring no longer has. */

@@ -55,6 +55,11 @@ public final class StorageNodes implements ProviderHealth {
   private Consumer<StorageNode> restartListener = _ -> {};
   private long overdueTicket;
 
+  /**
+   * For each provider, the barrier's last ticket when a request was sent that it answers promptly.
+   */
+  private final long[] requestedTickets = new long[Membership.PROVIDER_COUNT];
+
   // Summaries of the nodes' health, recomputed when it changes.
   private List<Integer> unreachableProviders = List.of();
   private boolean writable;
@@ -221,6 +226,10 @@ public final class StorageNodes implements ProviderHealth {
   public void sendRequest(
       StorageNode node, Request request, long timeoutNanos, Consumer<Response> callback) {
     long ticket = context.barrier.getLastTicket();
+    if (request instanceof Request.Get
+        || (request instanceof Request.Put put && put.stream() == Request.Put.Stream.LOG)) {
+      requestedTickets[node.getProvider()] = ticket;
+    }
     long sentNanos = context.nanoTime();
     if (node.outstandingRequests++ == 0) {
       node.awaitedSinceNanos = sentNanos;
@@ -292,8 +301,11 @@ public final class StorageNodes implements ProviderHealth {
 
   @Override
   public void probeProviders() {
-    for (List<StorageNode> providerNodes : nodesByProvider) {
-      providerNodes.stream()
+    for (int provider = 0; provider < requestedTickets.length; provider++) {
+      if (requestedTickets[provider] == context.barrier.getLastTicket()) {
+        continue;
+      }
+      getNodes(provider).stream()
           .sorted(Comparator.comparingInt(StorageNode::getReadPenalty))
           .limit(BARRIER_PROBE_NODES)
           .forEach(node -> sendRequest(node, new Request.Probe(), _ -> {}));

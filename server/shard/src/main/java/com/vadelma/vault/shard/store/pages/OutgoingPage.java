@@ -3,9 +3,8 @@ package com.vadelma.vault.shard.store.pages;
 import com.vadelma.vault.shard.api.PagePlacement;
 import com.vadelma.vault.shard.api.ShardObserver;
 
-/** A page that a round writes. It receives at most one of the two outcome calls. */
+/** A page of a log batch or a flush. It receives at most one of the two outcome calls. */
 public interface OutgoingPage {
-  int getClosingProvider();
 
   byte[] encodePlaintext(int byteCount);
 

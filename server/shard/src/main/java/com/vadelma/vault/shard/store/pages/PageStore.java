@@ -1,5 +1,7 @@
 package com.vadelma.vault.shard.store.pages;
 
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.Snapshot;
 import com.vadelma.vault.protocol.Label;
@@ -27,6 +29,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,13 +57,15 @@ public final class PageStore {
   private final Inventory inventory;
   private final BackupWriter backup;
   private final PadPool padPool;
-  private final ExtentAllocator allocator;
-  private final RoundCommitter committer;
+
+  private final BatchSender sender;
+  private final LogExtents logExtents;
+  private final WriteAheadLog log;
   private final CopyChecker copyChecker;
   private final Repairer repairer;
   private final UnreadPages unreadPages;
   private final PageReader reader;
-  private final PageWriter writer;
+  private final FlushWriter flushWriter;
   private final Sweeper sweeper;
 
   /**
@@ -96,16 +101,18 @@ public final class PageStore {
             inventory,
             proposer);
     padPool = factory.createPadPool(context, inventory);
-    allocator =
+    var allocator =
         new ExtentAllocator(context, nodes, keys, inventory, proposer, environment.secureRandom());
-    committer = new RoundCommitter(context, nodes, inventory, padPool, proposer);
+
     unreadPages = factory.createUnreadPages(context, proposer);
     reader = new PageReader(context, nodes, keys, inventory, factory.getLabelOrder());
-    var shareWriter =
-        new ShareWriter(
-            context, nodes, keys, inventory, padPool, committer, factory.getLabelOrder());
+    sender =
+        new BatchSender(
+            context, environment, nodes, keys, inventory, proposer, factory.getLabelOrder());
     var deleter = new ExtentDeleter(context, nodes, keys, backup);
-    writer = new PageWriter(context, nodes, allocator, deleter, padPool, committer, shareWriter);
+    flushWriter = new FlushWriter(context, nodes, allocator, deleter, padPool, sender, proposer);
+    logExtents = new LogExtents(context, allocator, deleter, sender, proposer);
+    log = new WriteAheadLog(context, logExtents, sender, proposer, backup);
     sweeper =
         new Sweeper(
             context,
@@ -149,8 +156,12 @@ public final class PageStore {
     return reader;
   }
 
-  public PageWriter getWriter() {
-    return writer;
+  public FlushWriter getFlushWriter() {
+    return flushWriter;
+  }
+
+  public WriteAheadLog getLog() {
+    return log;
   }
 
   public Sweeper getSweeper() {
@@ -187,9 +198,11 @@ public final class PageStore {
     context.runPeriodically(Inventory.LISTING_PERIOD_NANOS, inventory::listNodes);
   }
 
-  /** Returns whether rounds can be written and backed up. */
+  /** Returns whether pages can be logged, flushed and backed up. */
   public boolean isReady() {
-    return padPool.getAvailablePages() > 0 && !backup.isInterrupted();
+    return padPool.getAvailablePages() > 0
+        && (nodes.isSpaceLow() || !context.pages.getLogExtents().isEmpty())
+        && !backup.isInterrupted();
   }
 
   public void onLogEntryApplied(LogEntry logEntry) {
@@ -204,36 +217,60 @@ public final class PageStore {
     nodes.probeSilentNodes();
   }
 
-  public void forgetRetiredKeys() {
-    keys.forgetRetiredKeys();
+  public void forgetSecrets() {
+    sender.forgetSecrets();
   }
 
-  /** Handles the rounds that wait for slow nodes, and opens the extents for the next ones. */
+  /** Opens the extents for the next log batches and flushes. */
   public void prepareWrites() {
-    committer.bypassStalledRounds(allocator);
+
     long allowedPages = sweeper.getAllowedPages();
     if (nodes.isSpaceLow()) {
       // Releases extents now: the pages written before the next tick could exceed a node's reserve.
       sweeper.releaseExtents();
     }
     padPool.updateTargetSize(allowedPages);
-    allocator.openExtents(allowedPages);
-    committer.proposePagesOfLateRounds(backup);
+    flushWriter.openExtents(allowedPages);
+    // Leaves the nodes' reserve to relocation, which does not use the log.
+    if (!nodes.isSpaceLow()) {
+      logExtents.openExtents();
+    }
   }
 
-  /** Lists the unchecked nodes, updates the space budget and releases the swept extents. */
+  /** Lists the unchecked nodes, updates the space budget and releases unneeded extents. */
   public void maintainSpace(boolean hasRecentRequest) {
     inventory.listUnverifiedNodes();
     sweeper.updateBudget(hasRecentRequest);
     sweeper.releaseExtents();
+    logExtents.releaseExtents();
   }
 
   /** Starts repairs, and closes the extents that must be swept soon or are badly placed. */
   public void maintainExtents() {
-    keys.forgetSpentSeeds(context.pages);
+
     repairer.startRepairs();
     sweeper.findUrgentExtents();
-    allocator.abandonExtents(sweeper.getLastUrgentExtent());
+    flushWriter.abandonExtents(sweeper.getLastUrgentExtent());
+    logExtents.abandonExtents(sweeper::mustBeReplaced);
+  }
+
+  /**
+   * Returns the last extent whose entries must leave the shuffle pool at once. All must if a log
+   * extent is outdated or would not survive another loss, since any older entry keeps it stored.
+   */
+  public long findLastOverdueExtent() {
+    boolean isLogOverdue =
+        context.pages.getLogExtents().stream()
+            .anyMatch(
+                extent ->
+                    extent.hasRecentlyRetiredPage()
+                        && (sweeper.mustBeReplaced(extent) || isBelowQuorum(extent)));
+    return isLogOverdue ? Long.MAX_VALUE : sweeper.findLastOverdueExtent();
+  }
+
+  private boolean isBelowQuorum(Extent extent) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .anyMatch(provider -> !inventory.hasCompleteQuorum(extent, provider));
   }
 
   /** Returns the leader's status, given the two values that this store cannot know. */

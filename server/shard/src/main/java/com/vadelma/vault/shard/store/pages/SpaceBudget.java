@@ -77,10 +77,10 @@ final class SpaceBudget {
   void updateLimits(long storedSlots, long slotsAhead, long maxPadDelaySlots) {
     long allowedSlots = Math.max(1, getAllowedSlots());
     // Estimates the slots behind the sweep that cannot be released yet: those of the longest pad
-    // delay, those of the entries in the relocation pool, and one extent.
+    // delay, those of the entries in the shuffle pool, and one extent.
     double expectedSlotsBehind =
         maxPadDelaySlots
-            + (double) context.computeRelocationPoolSize()
+            + (double) context.computeMaxPoolDelay()
             + (double) storedSlots / Math.max(1, context.pages.getExtents().size());
     double slotsBehind = Math.max(expectedSlotsBehind, (double) (storedSlots - slotsAhead));
     double storedPerAllowedSlot = 1 + slotsBehind / allowedSlots;

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
  *
  * @param secureRandom the source of pad seeds
  * @param backgroundExecutor serializes the directory for full backups
+ * @param workerExecutor one thread, which seals flushes and log pads
  */
 public record StoreEnvironment(
     int shardCount,
@@ -19,4 +20,5 @@ public record StoreEnvironment(
     Supplier<Keyring> keyring,
     Supplier<Membership> membership,
     StorageTransport transport,
-    Executor backgroundExecutor) {}
+    Executor backgroundExecutor,
+    Executor workerExecutor) {}

@@ -6,6 +6,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Extent.State;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.core.LeaderContext;
@@ -14,13 +15,17 @@ import com.vadelma.vault.shard.store.extents.PadPool;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
 import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes over pages in write order, live or dead, so that the time at which a share is read or
@@ -90,6 +95,7 @@ public final class Sweeper {
   private boolean hasShrunk;
 
   private boolean isIdle;
+  private boolean hasDrainingNode;
   private int uncommittedFences;
   private int uncommittedReleases;
 
@@ -132,9 +138,10 @@ public final class Sweeper {
   }
 
   void updateBudget(boolean hasRecentRequest) {
-    long storedSlots = 0;
+    long storedSlots =
+        context.pages.getLogExtents().stream().mapToLong(Extent::getWrittenSlotCount).sum();
     padSlotsAhead = 0;
-    for (Extent extent : context.pages.getExtents()) {
+    for (Extent extent : context.pages.getDataExtents()) {
       storedSlots += extent.getWrittenSlotCount();
       padSlotsAhead += extent.getNumber() >= cursorExtent ? countPadSlots(extent) : 0;
     }
@@ -160,7 +167,7 @@ public final class Sweeper {
     return getSlotsAhead() - getAllowedPages();
   }
 
-  /** Returns whether the sweep may cause rounds in order to free space. */
+  /** Returns whether the sweep may cause flushes in order to free space. */
   public boolean hasWriteCredit() {
     return padPool.getCommittedSlotCount() < idleSlotLimit;
   }
@@ -182,12 +189,12 @@ public final class Sweeper {
   }
 
   /**
-   * Returns the last extent whose entries must leave the relocation pool at once. Besides urgent
+   * Returns the last extent whose entries must leave the shuffle pool at once. Besides urgent
    * extents, these are the ones far behind the cursor, as after an outage in which pages were read
-   * but not written. The pool's own deadline counts written pages, so it never ends on an idle
+   * but not written. The pool's own deadline counts retired pages, so it never ends on an idle
    * shard.
    */
-  public long findLastOverdueExtent() {
+  long findLastOverdueExtent() {
     return Math.max(
         isUrgent() ? NO_EXTENT : lastUrgentExtent, findLastPinningExtent(getAllowedPages()));
   }
@@ -199,7 +206,7 @@ public final class Sweeper {
   private long findLastPinningExtent(long distancePages) {
     long lastExtent = NO_EXTENT;
     long surplusPages = pagesBehindCursor - distancePages;
-    for (Extent extent : context.pages.getExtents()) {
+    for (Extent extent : context.pages.getDataExtents()) {
       surplusPages -= extent.getPageCount();
       if (surplusPages < 0) {
         break;
@@ -239,36 +246,71 @@ public final class Sweeper {
   }
 
   /**
-   * Returns the next page to read, until it is retired, or {@link Slots#NONE} if the backlog is at
-   * most {@code minBacklog} and no urgent extent is included, or the next extent is not fenced yet.
+   * Advances the cursor while the backlog exceeds {@code minBacklog} or an extent is urgent.
+   * Returns whether it has reached a page that must be read, and a request of {@code requestPages}
+   * can begin there.
    */
-  public long findNextPage(long minBacklog, boolean includeUrgent) {
-    while ((includeUrgent && isUrgent()) || getBacklog() > minBacklog) {
-      Extent extent = context.pages.findExtent(cursorExtent);
-      extent = extent != null ? extent : context.pages.findDataExtentFrom(cursorExtent);
+  public boolean prepareRequest(long minBacklog, int requestPages) {
+    BooleanSupplier isBehind = () -> isUrgent() || getBacklog() > minBacklog;
+    long slot = findNextPage(isBehind);
+    if (slot == Slots.NONE) {
+      if (isBehind.getAsBoolean()) {
+        fenceExtents(context.pages.findDataExtentFrom(cursorExtent));
+      }
+      return false;
+    }
+    // Waits until the request can continue in the next extent. Two providers could pair the labels
+    // of a very small one.
+    Extent next = context.pages.findDataExtentFrom(cursorExtent + 1);
+    if (context.pages.getExtentOf(slot).getUnreadPageCount() < 2 * requestPages
+        && next != null
+        && next.getState() == State.CLOSED) {
+      fenceExtents(next);
+      return false;
+    }
+    return true;
+  }
+
+  /** Retires and returns up to {@code maxPages} pages from the cursor on. */
+  public LongList takePages(int maxPages) {
+    var slots = new LongArrayList(maxPages);
+    BooleanSupplier hasRoom = () -> slots.size() < maxPages;
+    for (long slot = findNextPage(hasRoom); slot != Slots.NONE; slot = findNextPage(hasRoom)) {
+      unreadPages.retirePage(slot);
+      slots.add(slot);
+    }
+    return slots;
+  }
+
+  /**
+   * Advances the cursor to the next page to read, within fenced extents and while {@code condition}
+   * holds.
+   */
+  private long findNextPage(BooleanSupplier condition) {
+    while (condition.getAsBoolean()) {
+      Extent extent = context.pages.findDataExtentFrom(cursorExtent);
       if (extent == null) {
         break;
       }
-      if (extent.getNumber() != cursorExtent) {
-        cursorExtent = extent.getNumber();
-      } else if (extent.getState() != State.FENCED) {
-        fenceExtents(extent);
+      cursorExtent = extent.getNumber();
+      if (extent.getState() != State.FENCED) {
         break;
-      } else if (cursorOffset == extent.getCapacity()) {
+      }
+      if (cursorOffset == extent.getCapacity()) {
         padSlotsAhead -= countPadSlots(extent);
         cursorExtent++;
         cursorOffset = 0;
       } else if (unreadPages.needsSweepRead(Slots.of(cursorExtent, cursorOffset))) {
         return Slots.of(cursorExtent, cursorOffset);
-      } else {
-        pagesBehindCursor += extent.isPage(cursorOffset++) ? 1 : 0;
+      } else if (extent.isPage(cursorOffset++)) {
+        pagesBehindCursor++;
       }
     }
     return Slots.NONE;
   }
 
   /** Fences {@code first} and as many more as the backlog covers, since each commit takes time. */
-  private void fenceExtents(Extent first) {
+  private void fenceExtents(@Nullable Extent first) {
     if (uncommittedFences > 0) {
       return;
     }
@@ -287,7 +329,7 @@ public final class Sweeper {
       remainingPages -= extent.getWrittenSlotCount();
       extent =
           remainingPages > 0 && uncommittedFences < MAX_FENCES_PER_LOG_ENTRY
-              ? context.pages.findExtent(extent.getNumber() + 1)
+              ? context.pages.findDataExtentFrom(extent.getNumber() + 1)
               : null;
     }
   }
@@ -302,7 +344,7 @@ public final class Sweeper {
     }
     long endExtent =
         deferredPages.get().map(this::findOldestExtentOf).reduce(cursorExtent, Math::min);
-    for (Extent extent : context.pages.getExtents()) {
+    for (Extent extent : context.pages.getDataExtents()) {
       if (extent.getNumber() >= endExtent || (extent.isReferenced() && !extent.isPinned())) {
         return;
       }
@@ -337,30 +379,35 @@ public final class Sweeper {
     forgedExtents.add(extent.getNumber());
   }
 
+  /**
+   * Returns whether {@code extent} is too old, has an old key or format, is forged or is with a
+   * leaving operator.
+   */
+  boolean mustBeReplaced(Extent extent) {
+    long ageMillis = context.getClockMillis() - extent.getOpenedAtMillis();
+    return ageMillis > TimeUnit.SECONDS.toMillis(context.settings.erasureDeadlineSeconds()) / 2
+        || extent.getKeyGeneration() < keys.getKeyring().getCurrentGeneration()
+        || extent.getFormat().version() < ExtentFormat.CURRENT_VERSION
+        || forgedExtents.contains(extent.getNumber())
+        || (hasDrainingNode && hasIrreplaceableDrainingNode(extent));
+  }
+
   /** Finds how far the cursor must go before every urgent extent can be released. */
   void findUrgentExtents() {
-    long openedBefore =
-        context.getClockMillis()
-            - TimeUnit.SECONDS.toMillis(context.settings.erasureDeadlineSeconds()) / 2;
-    int keyGeneration = keys.getKeyring().getCurrentGeneration();
-    boolean hasDrainingNode =
-        nodes.getNodes().stream().anyMatch(node -> node.getMember().draining());
+    hasDrainingNode = nodes.getNodes().stream().anyMatch(node -> node.getMember().draining());
     long lastReferencing = NO_EXTENT;
     long lastPinningExtent = hasWriteCredit() ? findLastExtentOnOldPads() : NO_EXTENT;
     lastUrgentExtent = NO_EXTENT;
-    for (Extent extent : context.pages.getExtents()) {
+    for (Extent extent : context.pages.getDataExtents()) {
       // Tracks the references of all earlier extents too, because extents are released in order.
       lastReferencing = Math.max(lastReferencing, extent.getLastReferencingExtent());
-      if (extent.getOpenedAtMillis() < openedBefore
-          || extent.getKeyGeneration() < keyGeneration
-          || forgedExtents.contains(extent.getNumber())
-          || (hasDrainingNode && hasIrreplaceableDrainingNode(extent))) {
+      if (mustBeReplaced(extent)) {
         lastUrgentExtent = lastReferencing;
       }
     }
     lastUrgentExtent = Math.max(lastUrgentExtent, lastPinningExtent);
     urgentPageCount =
-        context.pages.getExtents().stream()
+        context.pages.getDataExtents().stream()
             .takeWhile(extent -> extent.getNumber() <= lastUrgentExtent)
             .mapToLong(Extent::getUnreadPageCount)
             .sum();

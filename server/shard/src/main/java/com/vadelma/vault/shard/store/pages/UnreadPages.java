@@ -11,7 +11,8 @@ import java.util.function.LongPredicate;
 
 /** Tracks the pages that no round has read, and retires each as a round takes it. */
 public class UnreadPages {
-  private static final int RANDOM_ATTEMPTS = 32;
+  /** Most extent numbers belong to log extents, so about one attempt in 30 succeeds. */
+  private static final int RANDOM_ATTEMPTS = 512;
 
   private final LeaderContext context;
   private final Proposer proposer;

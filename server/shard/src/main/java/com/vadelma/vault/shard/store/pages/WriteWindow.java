@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class WriteWindow {
   private static final int MIN_SLOTS = 128;
-  private static final int MAX_SLOTS = 512;
+  private static final int MAX_SLOTS = 1024;
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private int limitSlots = MAX_SLOTS;
@@ -24,6 +24,10 @@ final class WriteWindow {
 
   int getLimitSlots() {
     return limitSlots;
+  }
+
+  boolean isReduced() {
+    return limitSlots < MAX_SLOTS;
   }
 
   void recordSentSlots(int slotCount) {

@@ -50,7 +50,8 @@ class InventoryTest {
     fixture.runFor(Duration.ofMillis(100));
     StorageNode node = nodes.getNodes(0).getFirst();
     Extent extent = inventory.findExtentsOf(node).getFirst();
-    assertThat(inventory.isIntact(extent.getNumber(), 0)).isTrue();
+    assertThat(node.isVerified()).isTrue();
+    assertThat(inventory.isIncomplete(extent.getNumber(), node.getId())).isFalse();
 
     var unansweredPut =
         new Request.Put(

@@ -1,0 +1,321 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.RecordLocation;
+import com.vadelma.vault.directory.RecordTable;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.api.RecordCache;
+import com.vadelma.vault.shard.core.Invariants;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.records.PoolCredit.Source;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the live entries of retired pages, log pages included, and serves them until a flush has
+ * moved them to a new page.
+ *
+ * <p>An entry waits for a uniformly random delay, so that the time of its flush says little about
+ * the time of its store or read. It is then ready, and pages take ready entries by best fit.
+ *
+ * <p>Delays run on a clock whose unit is the longest delay. Retired pages advance it, which bounds
+ * how many a new leader must read again. It also jumps ahead while the waiting entries exceed their
+ * memory, which shortens all delays alike.
+ */
+public class ShufflePool {
+  /** The relative delay of an entry that no client asked for, and that no request time reveals. */
+  static final double UNREQUESTED_DELAY = 0.05;
+
+  /** With the ready entries and those in flushes, the pool then takes about half of its memory. */
+  private static final double WAITING_MEMORY_FRACTION = 0.4;
+
+  /** A flush takes at most the pool's pages divided by this. */
+  private static final int FLUSHES_PER_POOL = 10;
+
+  private static final int MIN_FLUSH_PAGES = 2 * RoundSizes.GROUP_PAGES;
+
+  /** A flush leaves this many pages' worth of ready entries, which gives best fit a choice. */
+  private static final int PACKING_SLACK_PAGES = 32;
+
+  /** How long a ready entry waits for a full flush, on the pool's clock. */
+  private static final double MAX_READY_DELAY = 0.125;
+
+  private final LeaderContext context;
+  private final RecordTable records;
+  private final Proposer proposer;
+  private final RecordCache.Reservation memory;
+  private final PoolCredit credit;
+  private final NavigableMap<EntryKey, PooledEntry> entries = new TreeMap<>();
+  private final NavigableSet<PooledEntry> waiting = new TreeSet<>();
+  private final ReadyEntries<PooledEntry> ready = new ReadyEntries<>();
+  private double clock;
+  private long arrivalCount;
+  private long totalBytes;
+  private long waitingBytes;
+
+  /** The ready entries that block the release of an extent. */
+  private int urgentCount;
+
+  private record EntryKey(RecordTag tag, long version, int fragmentIndex)
+      implements Comparable<EntryKey> {
+    @Override
+    public int compareTo(EntryKey other) {
+      int order = Long.compare(tag.high(), other.tag.high());
+      order = order != 0 ? order : Integer.compare(tag.low(), other.tag.low());
+      order = order != 0 ? order : Long.compare(version, other.version);
+      return order != 0 ? order : Integer.compare(fragmentIndex, other.fragmentIndex);
+    }
+  }
+
+  public ShufflePool(
+      LeaderContext context,
+      RecordTable records,
+      Proposer proposer,
+      RecordCache.Reservation memory) {
+    this.context = context;
+    this.records = records;
+    this.proposer = proposer;
+    this.memory = memory;
+    credit = new PoolCredit(context.pageCapacity);
+  }
+
+  protected long getMaxWaitingBytes() {
+    return Math.max(
+        (long) context.settings.minRelocationPoolSize() * context.pageCapacity / 2,
+        (long) (WAITING_MEMORY_FRACTION * memory.getFairShareBytes()));
+  }
+
+  /** Returns the pages of a full flush. */
+  public int getFlushPages() {
+    long poolPages =
+        Math.min(getMaxWaitingBytes() / context.pageCapacity, context.computeMaxPoolDelay() / 2);
+    return RoundSizes.roundDownToGroups(
+        Math.clamp(poolPages / FLUSHES_PER_POOL, MIN_FLUSH_PAGES, RoundSizes.MAX_FLUSH_SLOTS));
+  }
+
+  /** Returns the ready bytes above which a full flush is due. */
+  protected long getFlushThresholdBytes() {
+    int flushPages = getFlushPages();
+    return (long) (flushPages + Math.min(flushPages, PACKING_SLACK_PAGES)) * context.pageCapacity;
+  }
+
+  public int size() {
+    return entries.size();
+  }
+
+  public PoolCredit getCredit() {
+    return credit;
+  }
+
+  public boolean isFlushDue() {
+    PooledEntry oldest = ready.findOldest();
+    return oldest != null
+        && (urgentCount > 0
+            || clock - oldest.dueTime > MAX_READY_DELAY
+            || ready.getTotalBytes() > getFlushThresholdBytes());
+  }
+
+  @Nullable PageEntry findEntry(RecordTag tag, long version, int fragmentIndex) {
+    PooledEntry pooled = entries.get(new EntryKey(tag, version, fragmentIndex));
+    return pooled == null ? null : pooled.entry;
+  }
+
+  /**
+   * Adds {@code entry} if it is live in the retired page {@code sourceSlot}, and returns whether it
+   * is.
+   *
+   * @param maxDelay from 0 to 1, on the pool's clock
+   */
+  protected boolean addEntry(
+      RecordTag tag, PageEntry entry, long sourceSlot, Source source, double maxDelay) {
+    var pooled =
+        new PooledEntry(
+            new EntryKey(tag, entry.version(), entry.fragmentIndex()),
+            entry,
+            sourceSlot,
+            clock + maxDelay * context.random.nextDouble());
+    if (!pooled.isLive()) {
+      return false;
+    }
+    if (entries.putIfAbsent(pooled.key, pooled) == null) {
+      totalBytes += pooled.size;
+      waitingBytes += pooled.size;
+      waiting.add(pooled);
+      credit.addDebt(source, pooled.size);
+    }
+    return true;
+  }
+
+  /** Frees the waiting entries that a store or delete of {@code tag} has replaced. */
+  void removeDeadEntries(RecordTag tag) {
+    for (PooledEntry pooled :
+        List.copyOf(
+            entries
+                .subMap(
+                    new EntryKey(tag, Long.MIN_VALUE, Integer.MIN_VALUE),
+                    new EntryKey(tag, Long.MAX_VALUE, Integer.MAX_VALUE))
+                .values())) {
+      if (!pooled.isLive() && tryEndWait(pooled)) {
+        removeEntry(pooled);
+      }
+    }
+  }
+
+  public void onPagesRetired(int pageCount) {
+    clock += (double) pageCount / Math.max(1, context.computeMaxPoolDelay());
+  }
+
+  /** Makes the entries ready whose delay has ended, and updates the credit and the cache's size. */
+  public void releaseDueEntries() {
+    long maxWaitingBytes = getMaxWaitingBytes();
+    while (!waiting.isEmpty()
+        && (waiting.first().dueTime <= clock || waitingBytes > maxWaitingBytes)) {
+      PooledEntry pooled = waiting.first();
+      clock = Math.max(clock, pooled.dueTime);
+      tryEndWait(pooled);
+      makeReady(pooled);
+    }
+    credit.settleDebts(Math.max(0, totalBytes - waitingBytes - getFlushThresholdBytes()));
+    memory.setUsedBytes(totalBytes);
+  }
+
+  /** Makes the entries from extents up to {@code lastExtentNumber} leave at once. */
+  public void flushEntriesThrough(long lastExtentNumber) {
+    Predicate<PooledEntry> isOverdue =
+        pooled -> !pooled.isUrgent && Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber;
+    for (PooledEntry pooled : waiting.stream().filter(isOverdue).toList()) {
+      tryEndWait(pooled);
+      makeReady(pooled);
+    }
+    for (PooledEntry pooled : ready.getEntries()) {
+      if (isOverdue.test(pooled)) {
+        pooled.isUrgent = true;
+        urgentCount++;
+      }
+    }
+  }
+
+  /**
+   * Returns a page of the oldest ready entry and the others that fit best, or null if none is
+   * ready.
+   */
+  public @Nullable PageDraft packPage() {
+    var page = new PageDraft(context.pageCapacity);
+    while (true) {
+      PooledEntry pooled =
+          page.isEmpty() ? ready.pollOldest() : ready.pollBestFit(page.getFreeBytes());
+      if (pooled == null) {
+        return page.isEmpty() ? null : page;
+      }
+      urgentCount -= pooled.isUrgent ? 1 : 0;
+      if (pooled.isLive()) {
+        page.addEntry(pooled);
+      } else {
+        removeEntry(pooled);
+      }
+    }
+  }
+
+  /** Returns the pool's memory to the cache. */
+  public void close() {
+    memory.cancel();
+  }
+
+  private boolean tryEndWait(PooledEntry pooled) {
+    boolean wasWaiting = waiting.remove(pooled);
+    waitingBytes -= wasWaiting ? pooled.size : 0;
+    return wasWaiting;
+  }
+
+  private void makeReady(PooledEntry pooled) {
+    urgentCount += pooled.isUrgent ? 1 : 0;
+    ready.addEntry(pooled, pooled.size);
+  }
+
+  private void removeEntry(PooledEntry pooled) {
+    Invariants.checkAtMost("the size of a pooled entry", pooled.size, "totalBytes", totalBytes);
+    entries.remove(pooled.key);
+    totalBytes -= pooled.size;
+  }
+
+  /** Ordered by the end of its delay. */
+  private final class PooledEntry implements OutgoingEntry, Comparable<PooledEntry> {
+    private final EntryKey key;
+    private final PageEntry entry;
+    private final int size;
+    private final long sourceSlot;
+    private final double dueTime;
+    private final long arrivalIndex = arrivalCount++;
+    private boolean isUrgent;
+
+    PooledEntry(EntryKey key, PageEntry entry, long sourceSlot, double dueTime) {
+      this.key = key;
+      this.entry = entry;
+      this.sourceSlot = sourceSlot;
+      this.dueTime = dueTime;
+      size = entry.getEncodedSize();
+    }
+
+    boolean isLive() {
+      return records.findEntrySlot(key.tag(), key.version(), key.fragmentIndex()) == sourceSlot;
+    }
+
+    @Override
+    public int compareTo(PooledEntry other) {
+      int order = Double.compare(dueTime, other.dueTime);
+      return order != 0 ? order : Long.compare(arrivalIndex, other.arrivalIndex);
+    }
+
+    @Override
+    public RecordTag getTag() {
+      return key.tag();
+    }
+
+    @Override
+    public PageEntry getEntry() {
+      return entry;
+    }
+
+    @Override
+    public int getFragmentCount() {
+      RecordLocation location = records.findRecord(key.tag());
+      // A staged record has no location yet, so the observer gets a lower bound.
+      return location != null && location.version() == key.version()
+          ? location.getEntryCount()
+          : key.fragmentIndex() + 2;
+    }
+
+    @Override
+    public boolean isRelocation() {
+      return true;
+    }
+
+    @Override
+    public void onPageDurable(long slot) {
+      proposer.enqueueCommand(
+          new Command.Relocate(key.tag(), key.version(), key.fragmentIndex(), slot),
+          result -> {
+            if (result.status() == Result.Status.REJECTED) {
+              onPageFailed();
+            } else {
+              removeEntry(this);
+            }
+          });
+    }
+
+    @Override
+    public void onPageFailed() {
+      makeReady(this);
+    }
+  }
+}

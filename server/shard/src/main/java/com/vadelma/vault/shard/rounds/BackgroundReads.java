@@ -1,0 +1,117 @@
+package com.vadelma.vault.shard.rounds;
+
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import com.vadelma.vault.shard.api.ShardObserver.BackgroundRequest;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Pacer;
+import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.records.PoolCredit.Source;
+import com.vadelma.vault.shard.records.RecordService;
+import com.vadelma.vault.shard.records.RetiredPages;
+import com.vadelma.vault.shard.records.ShufflePool;
+import com.vadelma.vault.shard.store.pages.PageStore;
+import com.vadelma.vault.shard.store.pages.Sweeper;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+
+/**
+ * Sends the reads of the sweep, the refill and retries. They are no part of a read round and cannot
+ * serve as its cover, because a provider recognizes them by their age or by an earlier read.
+ */
+final class BackgroundReads {
+  /** The sweep tolerates a backlog of the least pad pool divided by this. */
+  private static final int SWEEP_SLACK_DIVISOR = 4;
+
+  private final LeaderContext context;
+  private final PageStore store;
+  private final Sweeper sweeper;
+  private final RetiredPages retiredPages;
+  private final ShufflePool pool;
+  private final Pacer sweepPacer;
+  private final int slackPages;
+  private final int requestPages;
+
+  BackgroundReads(LeaderContext context, PageStore store, RecordService records) {
+    this.context = context;
+    this.store = store;
+    sweeper = store.getSweeper();
+    retiredPages = records.getRetiredPages();
+    pool = records.getPool();
+    sweepPacer = new Pacer(context);
+    slackPages = context.settings.minPadPoolSize() / SWEEP_SLACK_DIVISOR;
+    requestPages = Math.clamp(slackPages, RoundSizes.GROUP_PAGES, RoundSizes.FULL_ROUND_PAGES);
+    pool.getCredit().setPagesInFlight(Source.SWEEP, retiredPages::countBackgroundReads);
+  }
+
+  /**
+   * The refill takes no credit: its entries were in the last leader's pool, and fetches wait for
+   * them.
+   */
+  void sendRereads() {
+    if (retiredPages.isRefillDue() || (retiredPages.hasRereads() && countFreePages() > 0)) {
+      var slots = new LongLinkedOpenHashSet();
+      retiredPages.takeRereads(slots, Math.min(RoundSizes.MAX_ROUND_PAGES, countFreePages()));
+      reportReads(BackgroundRequest.REREAD, slots, Counter.COVER_READS);
+      store.getReader().rereadPages(slots, retiredPages);
+    }
+  }
+
+  /**
+   * Sweeps without delay while the backlog grows, or disk use would be unbounded. An older backlog
+   * and urgent extents are swept at a pace that leaves a busy shard's bandwidth to its clients.
+   */
+  void sendSweepRequests(boolean isQuiet) {
+    while (countFreePages() >= requestPages) {
+      long minBacklog = computeToleratedBacklog();
+      boolean isGrowing =
+          minBacklog != Long.MAX_VALUE
+              && sweeper.getBacklog() > sweeper.updateBacklogLimit(minBacklog);
+      if (!sweeper.prepareRequest(minBacklog, requestPages) || !(isGrowing || sweepPacer.isDue())) {
+        return;
+      }
+      long pagesPerRound =
+          Math.clamp(
+              sweeper.computeUrgentPagesPerRound(),
+              isQuiet ? RoundSizes.FULL_ROUND_PAGES : RoundSizes.GROUP_PAGES,
+              RoundSizes.MAX_ROUND_PAGES);
+      sweepPacer.restartInterval(context.roundDelay.getNanos() * requestPages / pagesPerRound);
+      sendSweepRequest();
+    }
+  }
+
+  /** It is 0 while stores are refused, or an idle shard would refuse them indefinitely. */
+  private long computeToleratedBacklog() {
+    if (!sweeper.hasWriteCredit()) {
+      return Long.MAX_VALUE;
+    }
+    return sweeper.isSpaceLow()
+        ? 0
+        : slackPages + (store.getFlushWriter().isCongested() ? sweeper.getDeferrablePages() : 0);
+  }
+
+  private void sendSweepRequest() {
+    LongList slots = sweeper.takePages(requestPages);
+    reportReads(BackgroundRequest.SWEEP, slots, Counter.SWEEP_READS);
+    retiredPages.onSweepRequestSent(slots);
+    pool.onPagesRetired(slots.size());
+    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+      store.getReader().readShares(provider, slots, retiredPages);
+    }
+  }
+
+  private void reportReads(BackgroundRequest kind, LongCollection slots, Counter counter) {
+    context.observer.onBackgroundRequestStarted(context.shard, kind);
+    slots.forEach(
+        slot ->
+            context.observer.onPageRead(
+                context.shard, slot, List.of(), kind == BackgroundRequest.SWEEP));
+    context.addCount(counter, slots.size());
+  }
+
+  private int countFreePages() {
+    return pool.getCredit().countFreePages(Source.SWEEP);
+  }
+}

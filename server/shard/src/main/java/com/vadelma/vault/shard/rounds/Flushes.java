@@ -1,0 +1,61 @@
+package com.vadelma.vault.shard.rounds;
+
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import com.vadelma.vault.shard.api.ShardObserver.BackgroundRequest;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.records.PageDraft;
+import com.vadelma.vault.shard.records.ShufflePool;
+import com.vadelma.vault.shard.store.pages.FlushWriter;
+import com.vadelma.vault.shard.store.pages.WriteCapacity;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Writes the shuffle pool's ready entries, and replenishes the pad pool. No client waits for it.
+ */
+final class Flushes {
+  private final LeaderContext context;
+  private final RoundPlanner planner;
+  private final FlushWriter writer;
+  private final ShufflePool pool;
+
+  Flushes(LeaderContext context, RoundPlanner planner, FlushWriter writer, ShufflePool pool) {
+    this.context = context;
+    this.planner = planner;
+    this.writer = writer;
+    this.pool = pool;
+  }
+
+  void sendDueFlushes() {
+    while (pool.isFlushDue() || writer.needsPads()) {
+      WriteCapacity capacity =
+          writer.findCapacity(
+              pool.isFlushDue() ? pool.getFlushPages() : RoundSizes.MAX_FLUSH_SLOTS);
+      if (capacity == null) {
+        return;
+      }
+      List<PageDraft> pages = packPages(pool.isFlushDue() ? planner.planFlushPages(capacity) : 0);
+      int slotCount = planner.planFlushSlots(capacity, pages.size(), writer.needsPads());
+      if (slotCount == 0) {
+        return;
+      }
+      context.observer.onBackgroundRequestStarted(context.shard, BackgroundRequest.FLUSH);
+      writer.writeFlush(
+          pages,
+          page -> planner.chooseClosingProvider(page.findFragment(), context.random),
+          slotCount);
+    }
+  }
+
+  private List<PageDraft> packPages(int maxPages) {
+    var pages = new ArrayList<PageDraft>(maxPages);
+    while (pages.size() < maxPages && pool.packPage() instanceof PageDraft page) {
+      context.addCount(Counter.ENTRY_BYTES_WRITTEN, context.pageCapacity - page.getFreeBytes());
+      pages.add(page);
+    }
+    Collections.shuffle(pages, context.random);
+    return pages;
+  }
+}

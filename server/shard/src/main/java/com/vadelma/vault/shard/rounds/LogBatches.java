@@ -1,0 +1,73 @@
+package com.vadelma.vault.shard.rounds;
+
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.ProviderHealth;
+import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.records.OperationTracker;
+import com.vadelma.vault.shard.records.PageDraft;
+import com.vadelma.vault.shard.records.PoolCredit.Source;
+import com.vadelma.vault.shard.records.RecordService;
+import com.vadelma.vault.shard.records.ShufflePool;
+import com.vadelma.vault.shard.records.StorePacker;
+import com.vadelma.vault.shard.records.StoreQueue;
+import com.vadelma.vault.shard.store.pages.PageStore;
+import com.vadelma.vault.shard.store.pages.WriteAheadLog;
+import java.util.List;
+
+/** Carries out the {@link LogPlan} of each log batch. */
+final class LogBatches {
+  private final LeaderContext context;
+  private final RoundPlanner planner;
+  private final ProviderHealth providers;
+  private final WriteAheadLog log;
+  private final OperationTracker tracker;
+  private final StoreQueue stores;
+  private final ShufflePool pool;
+
+  LogBatches(LeaderContext context, RoundPlanner planner, PageStore store, RecordService records) {
+    this.context = context;
+    this.planner = planner;
+    providers = store.getProviders();
+    log = store.getLog();
+    tracker = records.getTracker();
+    stores = records.getStores();
+    pool = records.getPool();
+    pool.getCredit().setPagesInFlight(Source.STORE, log::getPagesInFlight);
+  }
+
+  boolean canSendBatch() {
+    return providers.isWritable()
+        && log.findCapacity() > 0
+        && pool.getCredit().countFreePages(Source.STORE) >= RoundSizes.GROUP_PAGES;
+  }
+
+  /**
+   * Returns whether a store waits, or a stalled or failed batch must be repeated. The repetition
+   * does not depend on whether that batch held a store, so it does not reveal one.
+   */
+  boolean hasWork() {
+    return (stores.size() > 0 || (log.isRepeatDue() && tracker.hasRecentArrival()))
+        && canSendBatch();
+  }
+
+  boolean isFull() {
+    return Math.min(stores.estimatePages(), pool.getCredit().countFreePages(Source.STORE))
+        >= RoundSizes.FULL_ROUND_PAGES;
+  }
+
+  /** Sends a batch, and returns whether its stores alone exceeded the floor. */
+  boolean sendBatch() {
+    LogPlan plan =
+        planner.planLogBatch(
+            new LogPlan.Inputs(
+                log.findCapacity(),
+                pool.getCredit().countFreePages(Source.STORE),
+                stores.estimatePages()));
+    var packer = new StorePacker(context.pageCapacity, plan.maxPages());
+    stores.fillPages(packer, plan.fragmentQuota());
+    List<PageDraft> pages = packer.finishPages(plan.minPages());
+    log.writeBatch(pages);
+    pool.onPagesRetired(pages.size());
+    return pages.size() > plan.minPages();
+  }
+}

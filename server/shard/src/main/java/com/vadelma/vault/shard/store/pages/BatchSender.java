@@ -1,0 +1,204 @@
+package com.vadelma.vault.shard.store.pages;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.shard.api.PagePlacement;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.store.extents.Inventory;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.extents.ShareBatch;
+import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
+import com.vadelma.vault.shard.store.nodes.QuorumWrite;
+import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import com.vadelma.vault.shard.store.pages.ShareSealer.PadSeed;
+import com.vadelma.vault.shard.store.pages.ShareSealer.PlacedPage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Seals batches of slots and puts them. Flushes and log pads are sealed on the worker thread. A log
+ * batch is sealed on the shard thread, because it would wait longer behind a flush than it takes.
+ */
+final class BatchSender {
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final ShardKeys keys;
+  private final Inventory inventory;
+  private final Proposer proposer;
+  private final Executor worker;
+  private final ShareSealer localSealer;
+  private final ShareSealer workerSealer;
+
+  BatchSender(
+      LeaderContext context,
+      StoreEnvironment environment,
+      StorageNodes nodes,
+      ShardKeys keys,
+      Inventory inventory,
+      Proposer proposer,
+      Comparator<Label> labelOrder) {
+    this.context = context;
+    this.nodes = nodes;
+    this.keys = keys;
+    this.inventory = inventory;
+    this.proposer = proposer;
+    worker = environment.workerExecutor();
+    localSealer = new ShareSealer(keys, labelOrder, context.settings.pageBytes());
+    workerSealer =
+        new ShareSealer(
+            new ShardKeys(context.shard, environment.keyring()),
+            labelOrder,
+            context.settings.pageBytes());
+  }
+
+  /** Puts {@code range} to every provider but the one at which a log extent closes. */
+  void sendBulkBatch(SlotRange range, List<PlacedPage> pages, Consumer<SentBatch> onAnswered) {
+    int logProvider = range.extent().getFormat().logProvider();
+    ShareSealer.Job job =
+        createJob(
+            range, pages, streamProviders().filter(provider -> provider != logProvider).toArray());
+    worker.execute(
+        () -> {
+          List<ShareBatch> batches = workerSealer.sealBatches(job);
+          context.execute(() -> new SentBatch(range.extent(), batches, onAnswered).sendPuts());
+        });
+  }
+
+  /** Puts the closing shares of log pages. */
+  SentBatch sendLogBatch(SlotRange range, List<PlacedPage> pages, Consumer<SentBatch> onAnswered) {
+    ShareSealer.Job job =
+        createJob(range, pages, new int[] {range.extent().getFormat().logProvider()});
+    var batch = new SentBatch(range.extent(), localSealer.sealBatches(job), onAnswered);
+    batch.sendPuts();
+    return batch;
+  }
+
+  private ShareSealer.Job createJob(SlotRange range, List<PlacedPage> pages, int[] providers) {
+    var seeds = new Long2ObjectOpenHashMap<PadSeed>();
+    addSeed(seeds, range.getSlot(0));
+    for (int index = 0; index < pages.size(); index++) {
+      for (long shareSlot : pages.get(index).shareSlots()) {
+        addSeed(seeds, shareSlot);
+      }
+      if (!context.observer.equals(ShardObserver.NONE)) {
+        reportPage(range.getSlot(index), pages.get(index));
+      }
+    }
+    return new ShareSealer.Job(range, pages, providers, seeds);
+  }
+
+  private void addSeed(Long2ObjectMap<PadSeed> seeds, long slot) {
+    if (!seeds.containsKey(Slots.getExtentNumber(slot))) {
+      Extent extent = context.pages.getExtentOf(slot);
+      seeds.put(
+          extent.getNumber(),
+          new PadSeed(
+              extent.getKeyGeneration(),
+              Objects.requireNonNull(extent.getWrappedSeed(), "pad seed")));
+    }
+  }
+
+  private void reportPage(long slot, PlacedPage placed) {
+    long[] shareSlots = placed.shareSlots();
+    List<Label> labels =
+        streamProviders()
+            .mapToObj(
+                provider ->
+                    keys.computeShareLabel(
+                        provider,
+                        context.pages.getExtentOf(shareSlots[provider]),
+                        shareSlots[provider]))
+            .toList();
+    boolean isLogPage = context.pages.getExtentOf(slot).getFormat().isLog();
+    placed
+        .page()
+        .reportContents(
+            context.observer,
+            context.shard,
+            new PagePlacement(slot, placed.closingProvider(), labels, isLogPage));
+  }
+
+  /** Forgets retired keys, and the pad seeds that the directory has erased. */
+  void forgetSecrets() {
+    LongSet seededExtents =
+        LongOpenHashSet.toSet(
+            context.pages.getExtents().stream()
+                .filter(extent -> extent.getWrappedSeed() != null)
+                .mapToLong(Extent::getNumber));
+    localSealer.forgetSecrets(seededExtents);
+    worker.execute(() -> workerSealer.forgetSecrets(seededExtents));
+  }
+
+  private static IntStream streamProviders() {
+    return IntStream.range(0, Membership.PROVIDER_COUNT);
+  }
+
+  /** A batch that is answered once all its providers have made it durable, or one has failed. */
+  final class SentBatch {
+    private final Extent extent;
+    private final List<ShareBatch> batches;
+    private final Consumer<SentBatch> onAnswered;
+    private final List<QuorumWrite> writes = new ArrayList<>();
+    private final long sentNanos = context.nanoTime();
+    private int durableCount;
+    private boolean isAnswered;
+
+    private SentBatch(Extent extent, List<ShareBatch> batches, Consumer<SentBatch> onAnswered) {
+      this.extent = extent;
+      this.batches = batches;
+      this.onAnswered = onAnswered;
+    }
+
+    private void sendPuts() {
+      for (ShareBatch batch : batches) {
+        writes.add(
+            batch.send(nodes, inventory, isDurable -> countAnswer(batch.getProvider(), isDurable)));
+      }
+    }
+
+    private void countAnswer(int provider, boolean isDurable) {
+      context.metrics.recordProviderLatency(provider, true, context.nanoTime() - sentNanos);
+      durableCount += isDurable ? 1 : 0;
+      if (!isAnswered && (!isDurable || durableCount == batches.size())) {
+        isAnswered = true;
+        onAnswered.accept(this);
+      }
+    }
+
+    /** Makes new extents avoid the nodes that hold this batch up. */
+    void markStalled() {
+      writes.forEach(write -> write.markStalled(context, sentNanos));
+    }
+
+    /**
+     * Begins to propose the batch, or returns false if it is not durable or its extent is degraded.
+     * The extent's pads are then dropped: its uncommitted shares raise the nodes' share counts,
+     * which could hide a loss of pads.
+     */
+    boolean tryBeginCommit() {
+      if (durableCount == batches.size()
+          && streamProviders()
+              .noneMatch(provider -> inventory.isDegraded(extent.getNumber(), provider))) {
+        ShareBatch.listCommands(batches).forEach(proposer::enqueueCommand);
+        return true;
+      }
+      context.addCount(ShardMetrics.Counter.FAILED_ROUNDS, 1);
+      streamProviders().forEach(provider -> inventory.markDegraded(extent, provider));
+      return false;
+    }
+  }
+}

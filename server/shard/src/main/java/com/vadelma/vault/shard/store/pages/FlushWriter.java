@@ -1,0 +1,191 @@
+package com.vadelma.vault.shard.store.pages;
+
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.ExtentFormat;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.core.ProviderHealth;
+import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.store.extents.ExtentAllocator;
+import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
+import com.vadelma.vault.shard.store.extents.ExtentDeleter;
+import com.vadelma.vault.shard.store.extents.PadPool;
+import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
+import com.vadelma.vault.shard.store.pages.ShareSealer.PlacedPage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes flushes to data extents.
+ *
+ * <p>A page takes a durable pad at three providers and sends its closing share to the fourth. The
+ * other three get a new pad in the same slot, so every provider receives one share per slot and
+ * cannot tell which kind.
+ */
+public final class FlushWriter {
+  private static final int READY_EXTENTS = 3;
+
+  /** An extent takes the shard's allowed pages divided by this, since space is freed by extent. */
+  private static final int EXTENTS_PER_SHARD = 32;
+
+  private static final int MIN_EXTENT_SLOTS = 64;
+
+  private final LeaderContext context;
+  private final ProviderHealth providers;
+  private final ExtentAllocator allocator;
+  private final ExtentDeleter deleter;
+  private final PadPool padPool;
+  private final BatchSender sender;
+  private final Proposer proposer;
+  private final WriteWindow window;
+  private final Queue<OpenExtent> readyExtents = new ArrayDeque<>();
+  private int openingCount;
+  private int slotsInFlight;
+
+  FlushWriter(
+      LeaderContext context,
+      ProviderHealth providers,
+      ExtentAllocator allocator,
+      ExtentDeleter deleter,
+      PadPool padPool,
+      BatchSender sender,
+      Proposer proposer) {
+    this.context = context;
+    this.providers = providers;
+    this.allocator = allocator;
+    this.deleter = deleter;
+    this.padPool = padPool;
+    this.sender = sender;
+    this.proposer = proposer;
+    window = new WriteWindow(context.nanoTime());
+  }
+
+  /** Proposes new extents until enough are ready. */
+  void openExtents(long allowedPages) {
+    int minCapacity =
+        Math.clamp(context.settings.minPadPoolSize() / 4, MIN_EXTENT_SLOTS, Slots.MAX_EXTENT_SLOTS);
+    int capacity =
+        RoundSizes.roundDownToGroups(
+            Math.clamp(allowedPages / EXTENTS_PER_SHARD, minCapacity, Slots.MAX_EXTENT_SLOTS));
+    while (readyExtents.size() + openingCount < READY_EXTENTS
+        && allocator.tryOpenExtent(capacity, ExtentFormat.NO_PROVIDER, this::addExtent)) {
+      openingCount++;
+    }
+  }
+
+  private void addExtent(OpenExtent open) {
+    openingCount--;
+    readyExtents.add(open);
+  }
+
+  void abandonExtents(long lastUrgentExtent) {
+    allocator.abandonExtents(readyExtents, extent -> extent.getNumber() <= lastUrgentExtent);
+  }
+
+  /** Returns whether the pad pool must be replenished even without traffic. */
+  public boolean needsPads() {
+    return padPool.size() + slotsInFlight < padPool.getMinSize() * 3 / 4;
+  }
+
+  /** Returns whether flushes have had to wait for the link. */
+  public boolean isCongested() {
+    return window.isReduced();
+  }
+
+  /**
+   * Returns the limits of a flush of up to {@code maxSlots}, or null if it must wait for an extent,
+   * a deletion or earlier flushes.
+   */
+  public @Nullable WriteCapacity findCapacity(int maxSlots) {
+    OpenExtent target = allocator.findExtent(readyExtents, RoundSizes.GROUP_PAGES);
+    if (target == null || deleter.blocksWrites()) {
+      return null;
+    }
+    // Divides the rest of the extent evenly, so that its last flush is not a small one.
+    int flushCount =
+        Math.ceilDiv(
+            target.getFreeSlots(),
+            Math.min(maxSlots, RoundSizes.roundDownToGroups(window.getLimitSlots())));
+    int slotCount = RoundSizes.roundUpToGroups(target.getFreeSlots() / flushCount);
+    if (!window.admitsSlots(slotCount, slotsInFlight, context.nanoTime())) {
+      return null;
+    }
+    int targetPads = providers.isSpaceLow() ? padPool.getMinSize() : padPool.getTargetSize();
+    return new WriteCapacity(
+        slotCount, padPool.getAvailablePages(), targetPads - (long) padPool.size() - slotsInFlight);
+  }
+
+  /**
+   * Writes {@code pages}, and only pads in the rest of {@code slotCount} slots. Call it directly
+   * after {@link #findCapacity}.
+   */
+  public <P extends OutgoingPage> void writeFlush(
+      List<P> pages, ToIntFunction<P> closingProviders, int slotCount) {
+    OpenExtent target = readyExtents.element();
+    SlotRange range = target.beginBatch(slotCount);
+    var placedPages = new ArrayList<PlacedPage>(pages.size());
+    for (P page : pages) {
+      placedPages.add(
+          takePads(page, closingProviders.applyAsInt(page), range.getSlot(placedPages.size())));
+    }
+    slotsInFlight += slotCount;
+    window.recordSentSlots(slotCount);
+    context.addCount(ShardMetrics.Counter.FLUSHES, 1);
+    context.addCount(ShardMetrics.Counter.PAGES_WRITTEN, slotCount);
+    sender.sendBulkBatch(
+        range,
+        placedPages,
+        batch -> {
+          if (batch.tryBeginCommit()) {
+            proposeSlots(range, placedPages);
+          } else {
+            slotsInFlight -= slotCount;
+            pages.forEach(OutgoingPage::onFailed);
+          }
+          target.endBatch();
+        });
+  }
+
+  private PlacedPage takePads(OutgoingPage page, int closingProvider, long slot) {
+    long[] shareSlots = new long[Slots.SHARE_COUNT];
+    Arrays.setAll(
+        shareSlots,
+        provider -> provider == closingProvider ? slot : padPool.takePad(provider, slot));
+    return new PlacedPage(page, closingProvider, shareSlots);
+  }
+
+  /** Proposes each slot even if its page has a dropped pad, since its new pads are still valid. */
+  private void proposeSlots(SlotRange range, List<PlacedPage> pages) {
+    for (int index = 0; index < range.slotCount(); index++) {
+      long slot = range.getSlot(index);
+      PlacedPage placed = index < pages.size() ? pages.get(index) : null;
+      proposer.enqueueCommand(
+          new Command.AddSlot(slot, placed == null ? null : placed.shareSlots()),
+          _ -> {
+            slotsInFlight--;
+            padPool.onSlotCommitted(range.extent(), Slots.getOffset(slot));
+          });
+      if (placed != null && hasUsablePads(slot, placed.shareSlots())) {
+        placed.page().onDurable(slot);
+      } else if (placed != null) {
+        placed.page().onFailed();
+      }
+    }
+  }
+
+  private boolean hasUsablePads(long slot, long[] shareSlots) {
+    for (int provider = 0; provider < shareSlots.length; provider++) {
+      if (shareSlots[provider] != slot && !padPool.isUsable(shareSlots[provider], provider)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

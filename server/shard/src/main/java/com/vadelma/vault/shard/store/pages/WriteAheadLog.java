@@ -1,0 +1,178 @@
+package com.vadelma.vault.shard.store.pages;
+
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import com.vadelma.vault.shard.core.DirectoryBackup;
+import com.vadelma.vault.shard.core.LatencyThreshold;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
+import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
+import com.vadelma.vault.shard.store.pages.BatchSender.SentBatch;
+import com.vadelma.vault.shard.store.pages.ShareSealer.PlacedPage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes batches of pages durable with one put to three nodes of one provider. The pages' other
+ * shares are pads that {@link LogExtents} wrote ahead.
+ *
+ * <p>A batch is proposed once two of the nodes have synced it and all four providers have replied
+ * to a request sent after it was built. If its put stalls, its pages are sent again in a new batch
+ * to another provider.
+ */
+public final class WriteAheadLog {
+  private static final int STALL_DELAY_MULTIPLE = 2;
+
+  private final LeaderContext context;
+  private final LogExtents extents;
+  private final BatchSender sender;
+  private final Proposer proposer;
+  private final DirectoryBackup backup;
+  private final LatencyThreshold lateThreshold = new LatencyThreshold();
+  private int pagesInFlight;
+  private boolean isRepeatDue;
+
+  WriteAheadLog(
+      LeaderContext context,
+      LogExtents extents,
+      BatchSender sender,
+      Proposer proposer,
+      DirectoryBackup backup) {
+    this.context = context;
+    this.extents = extents;
+    this.sender = sender;
+    this.proposer = proposer;
+    this.backup = backup;
+  }
+
+  /** Returns the pages that have been sent and are neither committed nor failed. */
+  public int getPagesInFlight() {
+    return pagesInFlight;
+  }
+
+  /**
+   * Returns whether a batch stalled or failed and none has followed. This ignores what the batch
+   * held, so that its repetition does not show a store.
+   */
+  public boolean isRepeatDue() {
+    return isRepeatDue;
+  }
+
+  /** Returns the most pages that the next batch can have; 0 until an extent is ready. */
+  public int findCapacity() {
+    OpenExtent target = extents.findExtent();
+    return target == null ? 0 : target.getFreeSlots();
+  }
+
+  /** Writes at most {@link #findCapacity} pages. The caller must then contact all providers. */
+  public void writeBatch(List<? extends OutgoingPage> pages) {
+    isRepeatDue = false;
+    pagesInFlight += pages.size();
+    context.addCount(Counter.LOG_BATCHES, 1);
+    context.addCount(Counter.LOG_PAGES, pages.size());
+    new PendingBatch(Objects.requireNonNull(extents.findExtent(), "log extent"), pages).sendPut();
+  }
+
+  private final class PendingBatch {
+    private final OpenExtent target;
+    private final SlotRange range;
+    private final long startNanos = context.nanoTime();
+
+    /** Empty once the pages have been told to move to another batch. */
+    private List<? extends OutgoingPage> pages;
+
+    private @Nullable SentBatch answer;
+    private boolean hasContactedProviders;
+
+    PendingBatch(OpenExtent target, List<? extends OutgoingPage> pages) {
+      this.target = target;
+      this.pages = pages;
+      range = target.beginBatch(pages.size());
+    }
+
+    void sendPut() {
+      var placedPages = new ArrayList<PlacedPage>(pages.size());
+      for (OutgoingPage page : pages) {
+        long slot = range.getSlot(placedPages.size());
+        placedPages.add(
+            new PlacedPage(
+                page,
+                target.extent.getFormat().logProvider(),
+                new long[] {slot, slot, slot, slot}));
+      }
+      context.barrier.addContactWaiter(
+          () -> {
+            hasContactedProviders = true;
+            proposeIfReady();
+          });
+      SentBatch batch = sender.sendLogBatch(range, placedPages, this::recordAnswer);
+      context.schedule(
+          STALL_DELAY_MULTIPLE * lateThreshold.getNanos(), () -> bypassIfStalled(batch));
+    }
+
+    private void recordAnswer(SentBatch batch) {
+      // Caps the sample, so that the many batches of one stall do not raise the threshold enough to
+      // hide the next stall.
+      lateThreshold.recordLatency(
+          Math.min(context.nanoTime() - startNanos, lateThreshold.getNanos()));
+      answer = batch;
+      proposeIfReady();
+    }
+
+    /** If a bypassed batch still becomes durable, its pages are committed without live entries. */
+    private void bypassIfStalled(SentBatch batch) {
+      if (answer == null) {
+        batch.markStalled();
+        if (extents.tryBypassExtent(target)) {
+          context.addCount(
+              Counter.RESENT_PAGES, pages.stream().filter(page -> !page.isEmpty()).count());
+          failPages();
+        }
+      }
+    }
+
+    /**
+     * Waits for a backup that is far behind. A store's timeout then refuses it, whereas a proposed
+     * store would wait for that backup and end with an unknown outcome.
+     */
+    private void proposeIfReady() {
+      SentBatch batch = answer;
+      if (batch == null || !hasContactedProviders) {
+        return;
+      }
+      if (backup.canAnswerNewStore()) {
+        proposePages(batch);
+      } else {
+        backup.awaitBackup(() -> proposePages(batch));
+      }
+    }
+
+    private void proposePages(SentBatch batch) {
+      if (batch.tryBeginCommit()) {
+        proposer.expediteLogEntry();
+        proposer.enqueueCommand(
+            new Command.AddLogPages(range.getSlot(0), range.slotCount()),
+            _ -> {
+              pagesInFlight -= range.slotCount();
+              context.roundDelay.recordCommitTime(context.nanoTime() - startNanos);
+            });
+        for (int index = 0; index < pages.size(); index++) {
+          pages.get(index).onDurable(range.getSlot(index));
+        }
+      } else {
+        pagesInFlight -= range.slotCount();
+        failPages();
+      }
+      target.endBatch();
+    }
+
+    private void failPages() {
+      isRepeatDue |= !pages.isEmpty();
+      pages.forEach(OutgoingPage::onFailed);
+      pages = List.of();
+    }
+  }
+}
