@@ -8,7 +8,6 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.documents.CredentialCopies.Copy;
-import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,7 +43,7 @@ public final class CredentialBackup {
 
   public CredentialBackup(Keyring keyring, ShardSettings settings, StorageTransport transport) {
     this.keyring = keyring.retainIndexSecretOnly();
-    blockBytes = ShareCode.of(settings.dataPieces()).getPieceBytes(settings.pageBytes());
+    blockBytes = settings.pageBytes();
     period =
         Duration.ofMillis(
             TimeUnit.SECONDS.toMillis(settings.erasureDeadlineSeconds()) / PERIODS_PER_DEADLINE);

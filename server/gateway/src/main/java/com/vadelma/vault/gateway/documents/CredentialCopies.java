@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Credentials.Credential;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.DocumentCipher;
 import com.vadelma.vault.crypto.DocumentCipher.Sealed;
 import com.vadelma.vault.crypto.Keyring;
@@ -141,7 +142,10 @@ final class CredentialCopies {
   private List<ExtentSummary> listExtents() throws IOException {
     var request = new Request.ListExtents(cipher.computeOwner());
     return sendRequest(request, Response.Extents.class).extents().stream()
-        .filter(summary -> summary.shareCount() <= MAX_DOCUMENT_BYTES / blockBytes)
+        .filter(
+            summary ->
+                summary.shareCount()
+                    <= MAX_DOCUMENT_BYTES / blockBytes * ShardSettings.MAX_DATA_PIECES)
         .limit(MAX_COPY_COUNT)
         .toList();
   }
@@ -151,13 +155,19 @@ final class CredentialCopies {
     byte[] name = extent.toBytes();
     var sealed = new ByteArrayOutputStream();
     // Reads up to the first missing block. The node's share count is only an upper bound.
+    // Release 0.1.0 wrote blocks of the size of a piece under the setting data_pieces.
+    int blockCount = 0;
     for (int start = 0;
-        start < summary.shareCount() && sealed.size() == start * blockBytes;
+        start < summary.shareCount() && blockCount == start && sealed.size() <= MAX_DOCUMENT_BYTES;
         start += BLOCKS_PER_REQUEST) {
       List<Label> labels = computeLabels(name, start, summary.shareCount());
-      sendRequest(new Request.Get(labels), Response.Shares.class).shares().stream()
-          .takeWhile(block -> block != null && block.length == blockBytes)
-          .forEach(sealed::writeBytes);
+      for (byte[] block : sendRequest(new Request.Get(labels), Response.Shares.class).shares()) {
+        if (block == null || block.length > blockBytes) {
+          break;
+        }
+        sealed.writeBytes(block);
+        blockCount++;
+      }
     }
     byte[] document = cipher.openDocument(new Sealed(name, sealed.toByteArray()));
     return document == null ? null : Json.fromBytes(document, Copy.class);

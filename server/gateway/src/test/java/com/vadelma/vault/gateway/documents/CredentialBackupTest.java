@@ -13,8 +13,11 @@ import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.shard.MemoryProviders;
+import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -39,9 +42,10 @@ class CredentialBackupTest {
 
   private final MemoryProviders providers = new MemoryProviders(new DirectScheduler());
   private final List<Request> requests = new ArrayList<>();
+  private final Keyring keyring = Keyring.generate(new SecureRandom());
   private final CredentialBackup backup =
       new CredentialBackup(
-          Keyring.generate(new SecureRandom()),
+          keyring,
           new ShardSettings(512, 3, 1000, ERASURE_DEADLINE_SECONDS, 60, 64, 16),
           this::sendRequest);
   private BiFunction<StorageMember, Response, Response> responseEditor = (_, response) -> response;
@@ -85,6 +89,20 @@ class CredentialBackupTest {
     assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(newest);
     responseEditor = (_, response) -> forgeShares(response);
     assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(INITIAL);
+  }
+
+  @Test
+  void copyInTheShorterBlocksOfDataPiecesIsRead() throws IOException {
+    Credentials newest = createCredentials(2, 1000);
+    new CredentialCopies(
+            MEMBERSHIP.nodes().getFirst(),
+            keyring,
+            ShareCode.of(4).getPieceBytes(512),
+            this::sendRequest,
+            Duration.ofSeconds(1))
+        .writeCopy(new CredentialCopies.Copy(0, newest), Duration.ofSeconds(1));
+
+    assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(newest);
   }
 
   @Test
