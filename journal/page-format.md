@@ -7,7 +7,7 @@ per operation therefore decide throughput, and the page size is fixed for the li
 
 ## Format
 
-AES-256-GCM, one key per (kind, shard, epoch), the slot as nonce. Overhead is 35 bytes per page, with
+AES-256-GCM, one key per (kind, shard, epoch), the slot as nonce; later [AES-SIV](synthetic-iv.md). Overhead is 35 bytes per page, with
 the [MAC of its shares](faulty-providers.md) (19 in the runs below), and
 16 bytes plus the id per entry.
 

@@ -1,14 +1,11 @@
 package com.vadelma.vault.crypto;
 
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.SecretKey;
 
 /** HMAC-SHA256 under a key derived for one purpose. Not thread-safe: use one per thread. */
 public final class KeyedHash {
-  private static final String ALGORITHM = "HmacSHA256";
-
   private final Mac mac;
   private final ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
 
@@ -16,17 +13,12 @@ public final class KeyedHash {
    * Derives the key of {@code purpose} from the index secret, so key rotation does not change it.
    */
   public KeyedHash(Keyring keyring, String purpose) {
-    try {
-      mac = Mac.getInstance(ALGORITHM);
-      mac.init(deriveKey(keyring, purpose));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(ALGORITHM + " is unavailable", e);
-    }
+    mac = Ciphers.createHmac(deriveKey(keyring, purpose).getEncoded());
   }
 
   /** Returns the HMAC key of {@code purpose}, which reveals no other key. */
   public static SecretKey deriveKey(Keyring keyring, String purpose) {
-    return keyring.deriveIndexKey("hash/" + purpose, ALGORITHM);
+    return keyring.deriveIndexKey("hash/" + purpose, Ciphers.HMAC_ALGORITHM);
   }
 
   /** Returns the 32-byte hash of {@code parts}, each prefixed with its length. */

@@ -2,7 +2,6 @@ package com.vadelma.vault.crypto;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Collections;
@@ -10,9 +9,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import javax.crypto.KDF;
 import javax.crypto.SecretKey;
-import javax.crypto.spec.HKDFParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
@@ -31,7 +28,7 @@ import javax.crypto.spec.SecretKeySpec;
 public final class Keyring {
   private static final int FORMAT_VERSION = 1;
   private static final int PENDING_FORMAT_VERSION = 2;
-  private static final int SECRET_BYTES = 32;
+  static final int SECRET_BYTES = 32;
 
   private final byte[] indexSecret;
   private final NavigableMap<Integer, byte[]> generations;
@@ -148,26 +145,24 @@ public final class Keyring {
   }
 
   SecretKey deriveIndexKey(String purpose, String algorithm) {
-    return deriveKey(indexSecret, purpose, algorithm);
+    return new SecretKeySpec(deriveBytes(indexSecret, purpose, SECRET_BYTES), algorithm);
   }
 
   SecretKey deriveGenerationKey(int generation, String purpose) {
+    return new SecretKeySpec(deriveGenerationBytes(generation, purpose, SECRET_BYTES), "AES");
+  }
+
+  byte[] deriveGenerationBytes(int generation, String purpose, int length) {
     byte[] secret = generations.get(generation);
     if (secret == null) {
       throw new IllegalStateException("the keyring lacks key generation " + generation);
     }
-    return deriveKey(secret, purpose, "AES");
+    return deriveBytes(secret, purpose, length);
   }
 
-  private static SecretKey deriveKey(byte[] secret, String purpose, String algorithm) {
-    try {
-      byte[] info = ("vadelma/1/" + purpose).getBytes(StandardCharsets.UTF_8);
-      var parameters =
-          HKDFParameterSpec.expandOnly(new SecretKeySpec(secret, "Generic"), info, SECRET_BYTES);
-      return new SecretKeySpec(KDF.getInstance("HKDF-SHA256").deriveData(parameters), algorithm);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("HKDF-SHA256 failed", e);
-    }
+  private static byte[] deriveBytes(byte[] secret, String purpose, int length) {
+    byte[] info = ("vadelma/1/" + purpose).getBytes(StandardCharsets.UTF_8);
+    return Ciphers.expandSecret(secret, info, length);
   }
 
   private static byte[] generateSecret(SecureRandom random) {

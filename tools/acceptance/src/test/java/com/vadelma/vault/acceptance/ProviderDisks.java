@@ -10,10 +10,10 @@ import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
-import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.crypto.ShareAuthenticator;
+import com.vadelma.vault.crypto.SivPageCipher;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.directory.RecordTag;
@@ -112,7 +112,7 @@ final class ProviderDisks {
     ItemId id =
         LabelCipher.forShares(keyring, generation, page.closingProvider())
             .decodeLabel(encodeLabel(page.labels().get(page.closingProvider())));
-    var cipher = new PageCipher(keyring, generation, id.kind(), id.shard(), id.epoch());
+    var cipher = new SivPageCipher(keyring, generation, id.shard(), id.epoch());
     return Optional.ofNullable(cipher.openPage(page.slot(), ciphertext))
         .map(PageCodec::decodeEntries);
   }

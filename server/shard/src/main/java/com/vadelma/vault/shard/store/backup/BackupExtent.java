@@ -81,7 +81,9 @@ final class BackupExtent {
     return durablePageCount;
   }
 
-  /** Returns whether a batch failed. The extent then takes no more, so no nonce is used twice. */
+  /**
+   * Returns whether a batch failed. The extent then takes no more, so no label is written twice.
+   */
   boolean hasFailed() {
     return hasFailed;
   }
@@ -162,7 +164,7 @@ final class BackupExtent {
 
   private List<byte[]> sealNextBatch(byte[] batch) {
     // Stamps the batch with the wall clock, which only appears in the report of a recovery.
-    return format.sealBatch(nextBatchIndex, batch, System.currentTimeMillis());
+    return format.sealBatch(nextBatchIndex, batch, System.currentTimeMillis(), context.random);
   }
 
   private void writeShares(List<SortedMap<Label, byte[]>> shares, BooleanConsumer onComplete) {

@@ -1,8 +1,8 @@
 package com.vadelma.vault.shard.store.backup;
 
+import com.vadelma.vault.crypto.BackupCipher;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.crypto.XorShares;
@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * provider, and each of its pages takes its other three shares from any one slot of fallback pads.
  *
  * <pre>
- * page id (nonce, and share sequence): batch index (32 bits) | page index (16 bits)
+ * page id (the share sequence): batch index (32 bits) | page index (16 bits)
  * page entry: version = wall clock in ms | fragment index = the batch's page count | data
  * batch of a log segment: [length (4) | log entry]...
  * </pre>
@@ -55,7 +56,7 @@ final class BackupFormat {
   private final BackupName name;
   private final int keyGeneration;
   private final int pageBytes;
-  private final PageCipher cipher;
+  private final BackupCipher cipher;
 
   /** One page of a batch. */
   record Page(long timeMillis, int batchPageCount, byte[] data) {}
@@ -65,7 +66,7 @@ final class BackupFormat {
     this.name = name;
     this.keyGeneration = keyGeneration;
     this.pageBytes = pageBytes;
-    cipher = new PageCipher(keyring, keyGeneration, ItemId.KIND_BACKUP, name.shard(), name.epoch());
+    cipher = new BackupCipher(keyring, keyGeneration, name.shard(), name.epoch());
   }
 
   /** Returns the bytes of a batch that one page holds. */
@@ -109,8 +110,8 @@ final class BackupFormat {
     return computeLabel(0, SELECTOR_BIT | pageId).high();
   }
 
-  /** Returns the sealed pages of {@code batch}. Seal each {@code batchIndex} at most once. */
-  List<byte[]> sealBatch(long batchIndex, byte[] batch, long timeMillis) {
+  /** Returns the sealed pages of {@code batch}, with salts from {@code random}. */
+  List<byte[]> sealBatch(long batchIndex, byte[] batch, long timeMillis, RandomGenerator random) {
     int capacity = getPageCapacity(pageBytes);
     int pageCount = countPages(batch.length, pageBytes);
     var pages = new ArrayList<byte[]>(pageCount);
@@ -119,9 +120,9 @@ final class BackupFormat {
           Arrays.copyOfRange(
               batch, index * capacity, Math.min(batch.length, (index + 1) * capacity));
       var entry = new PageEntry(NO_ID, timeMillis, pageCount, data);
-      pages.add(
-          cipher.sealPage(
-              toPageId(batchIndex, index), PageCodec.encodeEntries(List.of(entry), pageBytes)));
+      byte[] plaintext =
+          PageCodec.encodeEntries(List.of(entry), pageBytes - BackupCipher.SALT_BYTES);
+      pages.add(cipher.sealPage(toPageId(batchIndex, index), plaintext, random));
     }
     return pages;
   }

@@ -1,13 +1,18 @@
 package com.vadelma.vault.shard.store.extents;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.GcmPageCipher;
+import com.vadelma.vault.crypto.GmacShareAuthenticator;
+import com.vadelma.vault.crypto.HmacShareAuthenticator;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
 import com.vadelma.vault.crypto.PadGenerator;
 import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.crypto.ShareAuthenticator;
+import com.vadelma.vault.crypto.SivPageCipher;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.protocol.Label;
 import java.util.Arrays;
 import java.util.Collection;
@@ -30,9 +35,9 @@ public final class ShardKeys {
 
   private final PadGenerator seededPads = PadGenerator.forSeededPads();
 
-  private record PageKeyId(int generation, long epoch) {}
+  private record PageKeyId(int formatVersion, int generation, long epoch) {}
 
-  private record MacKeyId(int generation, long epoch, int provider) {}
+  private record MacKeyId(int formatVersion, int generation, long epoch, int provider) {}
 
   public ShardKeys(int shard, Supplier<Keyring> keyringSource) {
     this.shard = shard;
@@ -102,16 +107,29 @@ public final class ShardKeys {
 
   public PageCipher getPageCipher(Extent extent) {
     return pageCiphers.computeIfAbsent(
-        new PageKeyId(extent.getKeyGeneration(), extent.getEpoch()),
-        id -> new PageCipher(getKeyring(), id.generation(), ItemId.KIND_DATA, shard, id.epoch()));
+        new PageKeyId(extent.getFormat().version(), extent.getKeyGeneration(), extent.getEpoch()),
+        this::createPageCipher);
   }
 
   public ShareAuthenticator getAuthenticator(int provider, Extent extent) {
     return authenticators.computeIfAbsent(
-        new MacKeyId(extent.getKeyGeneration(), extent.getEpoch(), provider),
-        id ->
-            new ShareAuthenticator(
-                getKeyring(), id.generation(), shard, id.epoch(), id.provider()));
+        new MacKeyId(
+            extent.getFormat().version(), extent.getKeyGeneration(), extent.getEpoch(), provider),
+        this::createAuthenticator);
+  }
+
+  private PageCipher createPageCipher(PageKeyId id) {
+    return id.formatVersion() == ExtentFormat.FIRST_VERSION
+        ? new GcmPageCipher(getKeyring(), id.generation(), ItemId.KIND_DATA, shard, id.epoch())
+        : new SivPageCipher(getKeyring(), id.generation(), shard, id.epoch());
+  }
+
+  private ShareAuthenticator createAuthenticator(MacKeyId id) {
+    return id.formatVersion() == ExtentFormat.FIRST_VERSION
+        ? new GmacShareAuthenticator(
+            getKeyring(), id.generation(), shard, id.epoch(), id.provider())
+        : new HmacShareAuthenticator(
+            getKeyring(), id.generation(), shard, id.epoch(), id.provider());
   }
 
   /** Returns an array that starts with the share in {@code stored}, which may hold a pad's seed. */

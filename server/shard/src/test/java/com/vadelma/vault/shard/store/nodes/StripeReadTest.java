@@ -3,7 +3,7 @@ package com.vadelma.vault.shard.store.nodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.crypto.ShareAuthenticator;
+import com.vadelma.vault.crypto.HmacShareAuthenticator;
 import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response;
@@ -126,7 +126,8 @@ class StripeReadTest implements ShareRead.Listener {
   /** Reads {@code columns} for three hedge delays. A share's slot and node id equal its column. */
   private void readShares(int width, int shareCount, int... columns) {
     var authenticator =
-        new ShareAuthenticator(fixture.keyring, fixture.keyring.getCurrentGeneration(), 0, 1, 0);
+        new HmacShareAuthenticator(
+            fixture.keyring, fixture.keyring.getCurrentGeneration(), 0, 1, 0);
     List<byte[]> shares = List.of(new byte[shareCount][SHARE_BYTES]);
     for (int slot = 0; slot < shareCount; slot++) {
       random.nextBytes(shares.get(slot));
