@@ -31,7 +31,12 @@ public sealed interface Request {
       /** Bulk writes of the write-ahead log's pads; deleted after seconds. */
       LOG_PADS,
       /** The directory backup. Deletes of records wait for its small batches. */
-      BACKUP
+      BACKUP;
+
+      /** Returns whether the shares are deleted within seconds under load. */
+      public boolean isShortLived() {
+        return this == LOG || this == LOG_PADS;
+      }
     }
 
     /** Creates a put of {@link Stream#DATA}. */

@@ -8,14 +8,14 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Shares on their way into the log. Belongs to the writer thread once it is submitted. */
+/** Shares on their way to disk. Belongs to the thread of its stream once it is submitted. */
 final class Append {
   final Request.Put put;
 
   /** The chunk that compaction read the shares from, or null for new shares. */
   final @Nullable Chunk movedFrom;
 
-  /** Called on the writer thread, with null once all shares are durable, or with the failure. */
+  /** Called on that thread, with null once all shares are durable, or with the failure. */
   final Consumer<@Nullable String> callback;
 
   @Nullable String failure;

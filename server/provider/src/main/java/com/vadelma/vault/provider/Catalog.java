@@ -17,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The durable, live shares of a node, by label and by extent. Any thread may query it, and only the
- * writer thread changes it. The lock is never held during I/O.
+ * The durable, live shares of a node, by label and by extent. Any thread may query it. Each
+ * stream's thread adds shares, and only the writer thread removes them. The lock is never held
+ * during I/O.
  */
 final class Catalog {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
@@ -143,8 +144,7 @@ final class Catalog {
     StoredExtent extent = extents.computeIfAbsent(chunk.extent, _ -> new StoredExtent());
     extent.chunks.add(chunk);
     index.registerChunk(chunk);
-    chunk.segment.chunks.add(chunk);
-    chunk.segment.liveBytes += chunk.getLength();
+    chunk.segment.addChunk(chunk);
     for (int position = 0; position < chunk.getShareCount(); position++) {
       var location = new ShareLocation(chunk, position);
       if (isAccepted.test(location)) {
@@ -217,7 +217,6 @@ final class Catalog {
     if (extent.chunks.isEmpty()) {
       extents.remove(chunk.extent);
     }
-    chunk.segment.liveBytes -= chunk.getLength();
-    chunk.segment.addGarbage(chunk.offset, chunk.offset + chunk.getLength(), clock.getAsLong());
+    chunk.segment.markChunkDead(chunk, clock.getAsLong());
   }
 }

@@ -2,8 +2,10 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request.Put.Stream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,29 +13,33 @@ import org.jspecify.annotations.Nullable;
  * between them. Integers are big-endian and checksums are CRC-32C.
  *
  * <pre>
- * magic "VDLC" (4) | checksum of the rest of the header (4) | version (2) | share count (2)
- * | share bytes (4) | segment sequence (8) | owner (8) | extent (16)
+ * magic "VDLC" (4) | checksum of the rest of the header (4) | stream (1) | version (1)
+ * | share count (2) | share bytes (4) | segment sequence (8) | owner (8) | extent (16)
  * | share count x [label (16) | checksum of the share (4)]
  * | shares
  * </pre>
  *
  * <p>The sequence rises each time a file is taken into use. It tells a recycled file's current
  * chunks from the stale ones behind them.
+ *
+ * <p>Release 0.1.0 reads the stream and the version as one number. So its chunks belong to {@link
+ * Stream#DATA}, and it refuses those of any other stream.
  */
 final class ChunkFormat {
   static final int ALIGNMENT = Long.BYTES;
 
   private static final int MAGIC = 0x56444C43;
-  private static final short VERSION = 1;
+  private static final byte VERSION = 1;
+  private static final List<Stream> STREAMS = List.of(Stream.values());
   private static final int CHECKSUM_OFFSET = 4;
-  private static final int VERSION_OFFSET = 8;
+  private static final int FIELDS_OFFSET = 8;
   private static final int COUNT_OFFSET = 10;
   private static final int FIXED_BYTES = 48;
   private static final int BYTES_PER_SHARE = Label.BYTES + Integer.BYTES;
 
   static final int MAX_HEADER_BYTES = computeHeaderBytes(Chunk.MAX_SHARES);
 
-  record Header(long sequence, Chunk chunk) {}
+  record Header(Stream stream, long sequence, Chunk chunk) {}
 
   private ChunkFormat() {}
 
@@ -61,9 +67,10 @@ final class ChunkFormat {
     buffer.putInt(start + CHECKSUM_OFFSET, computeChecksum(buffer, start, chunk.getShareCount()));
   }
 
-  /** Writes a header from its version on. */
+  /** Writes a header from its stream on. */
   static void writeFields(ByteBuffer buffer, Chunk chunk) {
-    buffer.putShort(VERSION).putShort((short) chunk.getShareCount());
+    buffer.put((byte) STREAMS.indexOf(chunk.segment.stream)).put(VERSION);
+    buffer.putShort((short) chunk.getShareCount());
     buffer.putInt(chunk.shareBytes).putLong(chunk.segment.sequence).putLong(chunk.owner);
     buffer.putLong(chunk.extent.high()).putLong(chunk.extent.low());
     for (int index = 0; index < chunk.getShareCount(); index++) {
@@ -87,7 +94,7 @@ final class ChunkFormat {
         || buffer.getInt(start + CHECKSUM_OFFSET) != computeChecksum(buffer, start, shareCount)) {
       return null;
     }
-    return readFields(buffer.duplicate().position(start + VERSION_OFFSET), segment, offset);
+    return readFields(buffer.duplicate().position(start + FIELDS_OFFSET), segment, offset);
   }
 
   /** Returns whether the segment file holds the header of {@code chunk}, intact. */
@@ -105,11 +112,12 @@ final class ChunkFormat {
 
   /** Reads what {@link #writeFields} wrote. The caller has verified a checksum. */
   static Header readFields(ByteBuffer fields, Segment segment, int offset) {
-    short version = fields.getShort();
-    if (version != VERSION) {
+    int streamIndex = Byte.toUnsignedInt(fields.get());
+    byte version = fields.get();
+    if (version != VERSION || streamIndex >= STREAMS.size()) {
       throw new ConfigException(
-          "segment %d has format version %d, but this release reads %d; use the release that wrote it"
-              .formatted(segment.fileNumber, version, VERSION));
+          "segment %d has format version %d and stream %d, which this release cannot read; use the release that wrote it"
+              .formatted(segment.fileNumber, version, streamIndex));
     }
     int shareCount = fields.getChar();
     int shareBytes = fields.getInt();
@@ -119,7 +127,7 @@ final class ChunkFormat {
     for (int index = 0; index < shareCount; index++) {
       chunk.setShare(index, readLabel(fields), fields.getInt());
     }
-    return new Header(sequence, chunk);
+    return new Header(STREAMS.get(streamIndex), sequence, chunk);
   }
 
   private static Label readLabel(ByteBuffer fields) {
@@ -128,6 +136,6 @@ final class ChunkFormat {
 
   private static int computeChecksum(ByteBuffer buffer, int start, int shareCount) {
     return Chunk.computeChecksum(
-        buffer.slice(start + VERSION_OFFSET, computeHeaderBytes(shareCount) - VERSION_OFFSET));
+        buffer.slice(start + FIELDS_OFFSET, computeHeaderBytes(shareCount) - FIELDS_OFFSET));
   }
 }

@@ -2,6 +2,7 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request.Put.Stream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,10 +31,13 @@ import org.slf4j.LoggerFactory;
  *   <li>At three quarters, a free file is zeroed and unlinked, and the active one is sealed.
  *   <li>The emptiest segment is compacted while space is nearly low or dead bytes exceed live
  *       bytes.
- *   <li>Free files that the load has not needed for a while are zeroed and unlinked. Recycling
- *       takes them in turn, so their age alone would never shrink the pool after a peak.
+ *   <li>The {@link SurplusSegments} are zeroed and unlinked.
  *   <li>A damaged segment is compacted at once.
  * </ul>
+ *
+ * <p>Short-lived shares are not worth copying. Their segments are zeroed in place for erasure, and
+ * compacted for space only once they have outlived {@link #SHORT_LIFETIME_NANOS}. Compaction writes
+ * to {@link Stream#DATA}.
  */
 final class Cleaner {
   private static final Logger LOG = LoggerFactory.getLogger(Cleaner.class);
@@ -43,40 +47,29 @@ final class Cleaner {
   private static final int COMPACTION_STEP_BYTES = 1 << 20;
   private static final double MAX_COMPACTED_UTILIZATION = 0.75;
   private static final int TOLERATED_DEAD_SEGMENTS = 4;
-  private static final long SURPLUS_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  /** Limits the zeroing of surplus files, which has no deadline and slows group commits. */
-  private static final long SURPLUS_BYTES_PER_SECOND = 2 << 20;
-
-  private static final int SPARE_SEGMENTS = 1;
-
-  /**
-   * A node keeps one free file for this many used ones, and recycling erases it. The stored size
-   * varies by several percent with the load, and zeroing and unlinking a file delays the disk's
-   * syncs by tens of milliseconds.
-   */
-  private static final int USED_SEGMENTS_PER_SPARE = 8;
+  private static final long SHORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final StorageEnvironment environment;
   private final Scheduler writer;
   private final Catalog catalog;
   private final SegmentPool pool;
-  private final LogWriter log;
+  private final StreamWriters writers;
+  private final List<SurplusSegments> surpluses;
   private final int segmentBytes;
   private boolean hasCompactionFailed;
-  private int surplusCount;
-  private long windowEndNanos;
-  private long nextUnlinkNanos;
 
-  Cleaner(StorageEnvironment environment, Catalog catalog, SegmentPool pool, LogWriter log) {
+  Cleaner(
+      StorageEnvironment environment, Catalog catalog, SegmentPool pool, StreamWriters writers) {
     this.environment = environment;
     this.writer = environment.writer();
     this.catalog = catalog;
     this.pool = pool;
-    this.log = log;
+    this.writers = writers;
     segmentBytes = environment.settings().segmentBytes();
-    windowEndNanos = writer.nanoTime();
-    nextUnlinkNanos = windowEndNanos;
+    surpluses =
+        environment.settings().listFileSizes().stream()
+            .map(fileBytes -> new SurplusSegments(pool, fileBytes, segmentBytes, writer.nanoTime()))
+            .toList();
   }
 
   /** Starts the next job or waits; either way it is called again. */
@@ -84,14 +77,22 @@ final class Cleaner {
     long quarterNanos = environment.settings().erasureTimeout().toNanos() / 4;
     long sealedCutoff = writer.nanoTime() - 2 * quarterNanos;
     long freeCutoff = sealedCutoff - quarterNanos;
-    pool.sealIfGarbageBefore(freeCutoff);
+    // Seals one call early, because each stream's thread does it asynchronously.
+    writers.sealIfGarbageBefore(freeCutoff + IDLE_DELAY_NANOS);
     pool.refreshSpace();
+    // The lock keeps the streams from recycling a segment between its selection and its job.
+    synchronized (pool) {
+      selectJob(sealedCutoff, freeCutoff);
+    }
+  }
+
+  private void selectJob(long sealedCutoff, long freeCutoff) {
     Optional<Segment> free =
         findSegment(
                 Segment.State.FREE,
                 segment ->
-                    !pool.isRecyclable(segment)
-                        || segment.garbage.isEmpty()
+                    pool.getRecyclableBytes(segment) == 0
+                        || !segment.hasGarbage()
                         || segment.hasGarbageBefore(freeCutoff))
             .or(this::claimSurplusSegment);
     Optional<Segment> due =
@@ -100,13 +101,13 @@ final class Cleaner {
     Optional<Segment> victim =
         hasCompactionFailed
             ? Optional.empty()
-            : due.isPresent() ? due.filter(this::isMostlyDead) : findVictim();
+            : due.isPresent() ? due.filter(Cleaner::isCheaperToCompact) : findVictim();
     hasCompactionFailed = false;
     if (free.isPresent()) {
       eraseGarbage(free.get(), true);
     } else if (victim.isPresent()) {
       victim.get().state = Segment.State.BUSY;
-      moveChunks(victim.get(), new ArrayDeque<>(victim.get().chunks));
+      moveChunks(victim.get(), new ArrayDeque<>(victim.get().listChunks()));
     } else if (due.isPresent()) {
       eraseGarbage(due.get(), false);
     } else {
@@ -115,31 +116,30 @@ final class Cleaner {
   }
 
   private Optional<Segment> findSegment(Segment.State state, Predicate<Segment> condition) {
-    return pool.streamSegments(state).filter(condition).findFirst();
+    return pool.listSegments(state).stream().filter(condition).findFirst();
   }
 
   private Optional<Segment> claimSurplusSegment() {
-    long now = writer.nanoTime();
-    if (now - windowEndNanos >= 0) {
-      windowEndNanos = now + SURPLUS_WINDOW_NANOS;
-      int usedCount = (int) (pool.getUsedBytes() / segmentBytes);
-      surplusCount = pool.takeMinFreeCount() - SPARE_SEGMENTS - usedCount / USED_SEGMENTS_PER_SPARE;
-    }
-    if (surplusCount <= 0 || now - nextUnlinkNanos < 0) {
-      return Optional.empty();
-    }
-    surplusCount--;
-    nextUnlinkNanos = now + TimeUnit.SECONDS.toNanos(segmentBytes) / SURPLUS_BYTES_PER_SECOND;
-    return pool.streamSegments(Segment.State.FREE).skip(SPARE_SEGMENTS).findFirst();
+    return surpluses.stream()
+        .flatMap(surplus -> surplus.claimSegment(writer.nanoTime()).stream())
+        .findFirst();
   }
 
-  private boolean isMostlyDead(Segment segment) {
-    return segment.liveBytes < segment.fileBytes / 2;
+  private static boolean isCheaperToCompact(Segment segment) {
+    return !segment.stream.isShortLived() && segment.getLiveBytes() < segment.fileBytes / 2;
+  }
+
+  private boolean isExpectedToEmpty(Segment segment) {
+    return segment.stream.isShortLived()
+        && writer.nanoTime() - segment.sealedAtNanos < SHORT_LIFETIME_NANOS;
   }
 
   private Optional<Segment> findVictim() {
-    List<Segment> sealed = pool.streamSegments(Segment.State.SEALED).toList();
-    long liveBytes = sealed.stream().mapToLong(segment -> segment.liveBytes).sum();
+    List<Segment> sealed =
+        pool.listSegments(Segment.State.SEALED).stream()
+            .filter(segment -> segment.isDamaged || !isExpectedToEmpty(segment))
+            .toList();
+    long liveBytes = sealed.stream().mapToLong(Segment::getLiveBytes).sum();
     long deadBytes = sealed.stream().mapToLong(segment -> segment.fileBytes).sum() - liveBytes;
     boolean needsSpace =
         pool.needsCompaction()
@@ -157,22 +157,20 @@ final class Cleaner {
    * chunks will get, so that compaction always frees space.
    */
   private static double computeUtilization(Segment segment) {
-    return (double) (segment.liveBytes + LogWriter.BLOCK_BYTES) / segment.fileBytes;
+    return (double) (segment.getLiveBytes() + StreamWriter.BLOCK_BYTES) / segment.fileBytes;
   }
 
   private void eraseGarbage(Segment segment, boolean unlinksFile) {
     segment.state = Segment.State.BUSY;
-    List<Segment.Range> ranges = List.copyOf(segment.garbage);
-    long sinceNanos = segment.garbageSinceNanos;
-    segment.garbage.clear();
-    segment.chunks.removeIf(chunk -> chunk.liveShareCount == 0);
-    List<Chunk> liveChunks = List.copyOf(segment.chunks);
+    Segment.Garbage garbage = segment.takeGarbage();
+    segment.removeDeadChunks();
+    List<Chunk> liveChunks = segment.listChunks();
     environment
         .maintenance()
         .execute(
             () -> {
               try {
-                SegmentSummary.eraseRangesDurably(segment, ranges, liveChunks);
+                SegmentSummary.eraseRangesDurably(segment, garbage.ranges(), liveChunks);
                 if (unlinksFile) {
                   environment.disk().deleteFile(segment.fileNumber);
                   segment.file.close();
@@ -184,8 +182,9 @@ final class Cleaner {
                 writer.schedule(
                     IDLE_DELAY_NANOS,
                     () -> {
-                      ranges.forEach(
-                          range -> segment.addGarbage(range.start(), range.end(), sinceNanos));
+                      for (Segment.Range range : garbage.ranges()) {
+                        segment.addGarbage(range.start(), range.end(), garbage.sinceNanos());
+                      }
                       finishJob(segment);
                     });
               }
@@ -225,8 +224,9 @@ final class Cleaner {
               // Submits the appends from the writer thread, so that they share one commit.
               writer.execute(
                   () -> {
-                    appends.forEach(log::appendDurably);
-                    log.executeAfterAppends(
+                    StreamWriter data = writers.getWriter(Stream.DATA);
+                    appends.forEach(data::appendDurably);
+                    data.runAfterAppends(
                         () ->
                             writer.schedule(
                                 getStepDelayNanos(), () -> moveChunks(segment, remaining)));

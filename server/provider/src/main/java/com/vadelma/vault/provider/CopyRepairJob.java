@@ -46,7 +46,7 @@ final class CopyRepairJob extends RepairJob {
   CopyRepairJob(
       StorageEnvironment environment,
       Catalog catalog,
-      LogWriter log,
+      StreamWriter log,
       Request.Repair request,
       Consumer<RepairJob> onFinished) {
     super(environment, catalog, log, request.extent(), onFinished);

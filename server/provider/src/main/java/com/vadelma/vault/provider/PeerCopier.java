@@ -17,12 +17,12 @@ final class PeerCopier {
 
   private final StorageEnvironment environment;
   private final Catalog catalog;
-  private final LogWriter log;
+  private final StreamWriter log;
 
   /** In order of arrival. The first {@link #MAX_RUNNING_JOBS} are running. */
   private final List<RepairJob> jobs = new ArrayList<>();
 
-  PeerCopier(StorageEnvironment environment, Catalog catalog, LogWriter log) {
+  PeerCopier(StorageEnvironment environment, Catalog catalog, StreamWriter log) {
     this.environment = environment;
     this.catalog = catalog;
     this.log = log;

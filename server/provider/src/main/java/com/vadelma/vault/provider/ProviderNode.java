@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Locale;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -95,7 +96,8 @@ public final class ProviderNode implements Closeable {
                 RANDOM.nextLong(),
                 StorageSettings.fromConfig(config),
                 new FileDisk(directory.getPath()),
-                startThread("writer"),
+                StorageEnvironment.createWriters(
+                    stream -> startThread("writer-" + stream.name().toLowerCase(Locale.ROOT))),
                 startThread("maintenance"),
                 readers,
                 new NettyStorageTransport(network, tls)));

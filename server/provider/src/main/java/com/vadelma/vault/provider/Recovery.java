@@ -1,8 +1,10 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.protocol.Request.Put.Stream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -11,7 +13,7 @@ import java.util.concurrent.Executor;
 /**
  * Rebuilds the catalog from the segment files, without changing them.
  *
- * <p>A segment is synced before the next one is used, so only the newest can be torn, and only its
+ * <p>A stream syncs a segment before it uses the next, so only its newest can be torn, and only its
  * shares are verified. Deletions are not logged: an extent whose bytes had not been overwritten yet
  * is listed again, and its shard's leader deletes it again.
  */
@@ -26,6 +28,7 @@ final class Recovery {
     var pendingScans = new ArrayList<CompletableFuture<Scan>>();
     for (long number : disk.listFiles()) {
       var segment = new Segment(number, disk.openFile(number));
+      segment.sealedAtNanos = nowNanos;
       pendingScans.add(
           CompletableFuture.supplyAsync(
               () -> new Scan(segment, SegmentScanner.scanSegment(segment, nowNanos)), readers));
@@ -35,8 +38,10 @@ final class Recovery {
             .map(Recovery::awaitScan)
             .sorted(Comparator.comparingLong(scan -> scan.segment().sequence))
             .toList();
+    var newestSequences = new EnumMap<Stream, Long>(Stream.class);
+    scans.forEach(scan -> newestSequences.put(scan.segment().stream, scan.segment().sequence));
     for (Scan scan : scans) {
-      boolean isNewest = scan.segment().sequence == scans.getLast().segment().sequence;
+      boolean isNewest = newestSequences.containsValue(scan.segment().sequence);
       if (isNewest) {
         // Syncs the newest segment: after a process crash, its last commit may be only in the page
         // cache.

@@ -20,14 +20,14 @@ abstract sealed class RepairJob permits CopyRepairJob, StripeRepairJob {
   @Nullable String failure;
 
   private final Catalog catalog;
-  private final LogWriter log;
+  private final StreamWriter log;
   private final Label extent;
   private final Consumer<RepairJob> onFinished;
 
   RepairJob(
       StorageEnvironment environment,
       Catalog catalog,
-      LogWriter log,
+      StreamWriter log,
       Label extent,
       Consumer<RepairJob> onFinished) {
     this.environment = environment;

@@ -14,7 +14,7 @@ final class Scrubber {
   private static final long PASS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** What reading a header counts against the rate limit. */
-  private static final int HEADER_COST_BYTES = LogWriter.BLOCK_BYTES;
+  private static final int HEADER_COST_BYTES = StreamWriter.BLOCK_BYTES;
 
   private final StorageEnvironment environment;
   private final Catalog catalog;

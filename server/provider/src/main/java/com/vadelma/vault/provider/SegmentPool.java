@@ -1,21 +1,27 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.protocol.Request.Put.Stream;
+import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Owns the segment files and the space budget. Belongs to the writer thread.
+ * Owns the segment files and the space budget. Thread-safe. The lock is never held during I/O, so
+ * that no stream waits for the disk on behalf of another.
  *
  * <p>A free file is reused before a new one is created, because overwriting existing blocks needs
  * no metadata update, and it erases the deleted shares in them at no extra cost.
+ *
+ * <p>Files have one of two sizes; see {@link StorageSettings#getFileBytes}. A stream takes a free
+ * file of the other size only when there is no space for a new one.
  */
 final class SegmentPool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
@@ -34,22 +40,29 @@ final class SegmentPool implements Closeable {
   /** Compaction starts at this multiple of the reserve, so that dead bytes never make space low. */
   private static final double COMPACTION_RESERVE_FACTOR = 1.25;
 
+  private static final String FULL_MESSAGE = "the disk or capacity_bytes is full; add space";
+
   private final Disk disk;
   private final StorageSettings settings;
   private final List<Segment> segments;
+
+  /** By file size, the lowest number of free files since {@link #takeMinFreeCount}. */
+  private final Int2IntMap minFreeCounts = new Int2IntArrayMap();
+
   private long nextSequence = 1;
   private long availableBytes;
-  private int minFreeCount;
-  private boolean needsCompaction;
+  private long usableBytes;
+
+  /** The space left for new files, once the active ones have their full size. */
+  private long growthBytes;
+
+  /** The total size of the files that are being created. */
+  private long pendingFileBytes;
+
+  private volatile boolean needsCompaction;
   private volatile boolean isLowOnSpace;
   private volatile long usedBytes;
   private volatile long spareBytes;
-
-  private @Nullable Segment active;
-
-  // The active file's bytes from writeOffset on are left from its previous use.
-  private int writeOffset;
-  private long staleSinceNanos;
 
   SegmentPool(Disk disk, StorageSettings settings, List<Segment> recovered) {
     this.disk = disk;
@@ -61,20 +74,16 @@ final class SegmentPool implements Closeable {
     refreshSpace();
   }
 
-  /** Thread-safe. */
   boolean isLowOnSpace() {
     return isLowOnSpace;
   }
 
-  /** Returns the bytes of live chunks. Thread-safe. */
+  /** Returns the bytes of live chunks. */
   long getUsedBytes() {
     return usedBytes;
   }
 
-  /**
-   * Returns the space beyond the reserve. Dead bytes do not count until they are freed.
-   * Thread-safe.
-   */
+  /** Returns the space beyond the reserve. Dead bytes do not count until they are freed. */
   long getSpareBytes() {
     return spareBytes;
   }
@@ -83,117 +92,137 @@ final class SegmentPool implements Closeable {
     return needsCompaction;
   }
 
-  Stream<Segment> streamSegments(Segment.State state) {
-    return segments.stream().filter(segment -> segment.state == state);
+  synchronized List<Segment> listSegments(Segment.State state) {
+    return segments.stream().filter(segment -> segment.state == state).toList();
   }
 
-  @Nullable Segment getActive() {
-    return active;
-  }
-
-  int getWriteOffset() {
-    return writeOffset;
-  }
-
-  /** Returns how many more bytes the active segment takes. */
-  int getRemainingBytes() {
-    return active == null ? 0 : settings.segmentBytes() - writeOffset;
-  }
-
-  void advanceWriteOffset(Segment segment, int byteCount) {
-    writeOffset += byteCount;
-    segment.fileBytes = Math.max(segment.fileBytes, writeOffset);
+  /** Returns the segments in {@code state} that can be reused as files of {@code fileBytes}. */
+  List<Segment> listSegments(Segment.State state, int fileBytes) {
+    return listSegments(state).stream()
+        .filter(segment -> getRecyclableBytes(segment) == fileBytes)
+        .toList();
   }
 
   /**
-   * Seals the active segment and activates another.
+   * Returns a new or recycled segment for {@code stream} to fill.
    *
    * @param isCompaction whether to take even the last segment, which is kept for freeing space
    * @throws IOException if there is no space
    */
-  void activateNextSegment(boolean isCompaction) throws IOException {
-    sealActiveSegment();
+  Segment activateSegment(Stream stream, boolean isCompaction, long nowNanos) throws IOException {
     refreshSpace();
-    if (availableBytes < (isCompaction ? 1L : 2L) * settings.segmentBytes()) {
-      throw new IOException("the disk or capacity_bytes is full; add space");
+    int fileBytes = settings.getFileBytes(stream);
+    long sequence;
+    Segment recycled;
+    synchronized (this) {
+      if (availableBytes < (long) fileBytes + (isCompaction ? 0 : settings.segmentBytes())) {
+        throw new IOException(FULL_MESSAGE);
+      }
+      sequence = nextSequence++;
+      recycled = findFreeSegment(fileBytes, nowNanos).orElse(null);
+      if (recycled != null) {
+        recycled.activate(stream, sequence, getRecyclableBytes(recycled));
+      } else if (growthBytes >= fileBytes) {
+        pendingFileBytes += fileBytes;
+      } else {
+        throw new IOException(FULL_MESSAGE);
+      }
+      updateBudget();
     }
-    long sequence = nextSequence++;
-    Optional<Segment> recycled =
-        streamSegments(Segment.State.FREE)
-            .filter(this::isRecyclable)
-            .min(Comparator.comparingLong(segment -> segment.garbageSinceNanos - staleSinceNanos));
-    Segment segment;
-    if (recycled.isPresent()) {
-      segment = recycled.get();
-      invalidateSummary(segment);
-      staleSinceNanos = segment.garbageSinceNanos;
-      segment.garbage.clear();
-    } else if (computeGrowthBytes() >= settings.segmentBytes()) {
-      segment = new Segment(sequence, disk.createFileDurably(sequence));
-      segments.add(segment);
-    } else {
-      throw new IOException("the disk or capacity_bytes is full; add space");
+    if (recycled == null) {
+      return createSegment(stream, sequence, fileBytes);
     }
-    segment.sequence = sequence;
-    segment.state = Segment.State.ACTIVE;
-    active = segment;
-    writeOffset = 0;
-    refreshSpace();
+    invalidateSummary(recycled, nowNanos);
+    return recycled;
   }
 
-  private static void invalidateSummary(Segment segment) throws IOException {
+  /** Selects the file with the oldest garbage, so that recycling meets the erasure timeout. */
+  private Optional<Segment> findFreeSegment(int fileBytes, long nowNanos) {
+    List<Segment> candidates = listSegments(Segment.State.FREE, fileBytes);
+    if (candidates.isEmpty() && growthBytes < fileBytes) {
+      candidates = listSegments(Segment.State.FREE);
+    }
+    return candidates.stream()
+        .filter(segment -> getRecyclableBytes(segment) > 0)
+        .max(Comparator.comparingLong(segment -> segment.getGarbageAgeNanos(nowNanos)));
+  }
+
+  /** Creates a file for which {@code fileBytes} were added to {@link #pendingFileBytes}. */
+  private Segment createSegment(Stream stream, long sequence, int fileBytes) throws IOException {
+    Segment segment = null;
+    try {
+      segment = new Segment(sequence, disk.createFileDurably(sequence));
+      segment.activate(stream, sequence, fileBytes);
+      return segment;
+    } finally {
+      synchronized (this) {
+        pendingFileBytes -= fileBytes;
+        if (segment != null) {
+          segments.add(segment);
+        }
+      }
+    }
+  }
+
+  private static void invalidateSummary(Segment segment, long nowNanos) throws IOException {
     try {
       SegmentSummary.invalidateDurably(segment);
     } catch (IOException e) {
       segment.isDamaged = true;
+      segment.seal(nowNanos);
       throw e;
     }
     segment.summaryBytes = 0;
   }
 
-  void sealActiveSegment() {
-    if (active != null) {
-      active.addGarbage(writeOffset, active.fileBytes, staleSinceNanos);
-      active.state = Segment.State.SEALED;
-      active = null;
-    }
-  }
-
-  /** Seals the active segment if it holds bytes that died before {@code nanos}. */
-  void sealIfGarbageBefore(long nanos) {
-    if (active != null
-        && (active.isDamaged
-            || active.hasGarbageBefore(nanos)
-            || (writeOffset < active.fileBytes && staleSinceNanos - nanos <= 0))) {
-      sealActiveSegment();
-    }
-  }
-
   /**
-   * Returns whether the file has its full size and no damage. A short one would have to grow again,
-   * and a damaged one may lie on bad sectors.
+   * Returns the size at which the file can be reused, or 0. A file that never reached its full size
+   * would have to grow again, and a damaged one may lie on bad sectors.
    */
-  boolean isRecyclable(Segment segment) {
-    return !segment.isDamaged && segment.fileBytes >= settings.segmentBytes();
+  int getRecyclableBytes(Segment segment) {
+    int fileBytes = Math.min(segment.fileBytes, settings.segmentBytes());
+    boolean hasFullSize =
+        fileBytes == settings.segmentBytes() || fileBytes == settings.getSmallSegmentBytes();
+    return hasFullSize && !segment.isDamaged ? fileBytes : 0;
   }
 
   /** Frees the segments without live chunks and measures the available space again. */
   void refreshSpace() {
+    long measuredBytes = measureUsableBytes();
+    synchronized (this) {
+      usableBytes = measuredBytes;
+      updateBudget();
+    }
+  }
+
+  private void updateBudget() {
     long liveBytes = 0;
-    int freeCount = 0;
+    long totalFileBytes = 0;
+    long unwrittenBytes = pendingFileBytes;
+    long recyclableBytes = 0;
+    var freeCounts = new Int2IntArrayMap();
     for (Segment segment : segments) {
-      if (segment.state == Segment.State.SEALED && segment.liveBytes == 0) {
-        segment.state = Segment.State.FREE;
-        segment.chunks.clear();
-      }
-      liveBytes += segment.liveBytes;
-      if (segment.state == Segment.State.FREE && isRecyclable(segment)) {
-        freeCount++;
+      segment.freeIfEmpty();
+      int fileBytes = segment.fileBytes;
+      liveBytes += segment.getLiveBytes();
+      totalFileBytes += fileBytes;
+      if (segment.state == Segment.State.ACTIVE) {
+        unwrittenBytes += Math.max(0, segment.capacityBytes - fileBytes);
+      } else if (segment.state == Segment.State.FREE) {
+        recyclableBytes += getRecyclableBytes(segment);
+        freeCounts.mergeInt(getRecyclableBytes(segment), 1, Integer::sum);
       }
     }
-    minFreeCount = Math.min(minFreeCount, freeCount);
-    long recyclableBytes = (long) freeCount * settings.segmentBytes();
-    availableBytes = Math.min(computeGrowthBytes(), Long.MAX_VALUE / 2) + recyclableBytes;
+    for (int fileBytes : settings.listFileSizes()) {
+      minFreeCounts.mergeInt(fileBytes, freeCounts.get(fileBytes), Math::min);
+    }
+    long freeBytes = Math.min(settings.capacityBytes() - totalFileBytes, usableBytes);
+    growthBytes = Math.clamp(freeBytes - unwrittenBytes, 0, Long.MAX_VALUE / 2);
+    availableBytes = growthBytes + recyclableBytes;
+    publishSpace(liveBytes);
+  }
+
+  private void publishSpace(long liveBytes) {
     long reserveBytes = computeReserveBytes(liveBytes);
     usedBytes = liveBytes;
     spareBytes = Math.max(0, availableBytes - reserveBytes);
@@ -207,44 +236,39 @@ final class SegmentPool implements Closeable {
     }
   }
 
-  /** Includes the two segments below which writes are rejected. */
+  /** Includes the segment that is kept for compaction, and the next file of each stream. */
   private long computeReserveBytes(long liveBytes) {
     long smallNodeBytes =
         Math.min(
             liveBytes / SMALL_NODE_LIVE_BYTES_PER_RESERVE_BYTE,
             (long) SMALL_NODE_RESERVE_SEGMENTS * settings.segmentBytes());
     long proportionalBytes = Math.max(smallNodeBytes, liveBytes / LIVE_BYTES_PER_RESERVE_BYTE);
-    return Math.max(settings.reserveBytes(), proportionalBytes) + 2L * settings.segmentBytes();
+    long nextFileBytes = Arrays.stream(Stream.values()).mapToLong(settings::getFileBytes).sum();
+    return Math.max(settings.reserveBytes(), proportionalBytes)
+        + settings.segmentBytes()
+        + nextFileBytes;
   }
 
-  /** Returns the lowest number of recyclable free files since the previous call. */
-  int takeMinFreeCount() {
-    int count = minFreeCount;
-    minFreeCount = Integer.MAX_VALUE;
-    refreshSpace();
-    return count;
+  /** Returns the lowest number of free files of {@code fileBytes} since the previous call. */
+  synchronized int takeMinFreeCount(int fileBytes) {
+    return minFreeCounts.put(fileBytes, listSegments(Segment.State.FREE, fileBytes).size());
   }
 
   /** Forgets a segment whose file has been unlinked. */
-  void removeSegment(Segment segment) {
+  synchronized void removeSegment(Segment segment) {
     segments.remove(segment);
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     for (Segment segment : segments) {
       segment.file.close();
     }
   }
 
-  /** Returns the space left for new files, once the active segment has grown to its full size. */
-  private long computeGrowthBytes() {
-    long fileBytes = segments.stream().mapToLong(segment -> segment.fileBytes).sum();
-    long reservedBytes =
-        active == null ? 0 : Math.max(0, settings.segmentBytes() - active.fileBytes);
+  private long measureUsableBytes() {
     try {
-      long freeBytes = Math.min(settings.capacityBytes() - fileBytes, disk.getUsableBytes());
-      return Math.max(0, freeBytes - reservedBytes);
+      return disk.getUsableBytes();
     } catch (IOException e) {
       LOG.warn("Cannot measure the free disk space; check the disk", e);
       return 0;

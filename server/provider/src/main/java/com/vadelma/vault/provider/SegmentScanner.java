@@ -17,7 +17,7 @@ final class SegmentScanner {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentScanner.class);
 
   // Holds the padding of a group commit and the header after it.
-  private static final int WINDOW_BYTES = 3 * LogWriter.BLOCK_BYTES;
+  private static final int WINDOW_BYTES = 3 * StreamWriter.BLOCK_BYTES;
 
   private final Segment segment;
   private final long nowNanos;
@@ -30,7 +30,7 @@ final class SegmentScanner {
     this.nowNanos = nowNanos;
   }
 
-  /** Returns the chunks of {@code segment}, and sets its size, sequence and garbage. */
+  /** Returns the chunks of {@code segment}, and sets its size, stream, sequence and garbage. */
   static List<Chunk> scanSegment(Segment segment, long nowNanos) {
     try {
       segment.fileBytes = Math.toIntExact(segment.file.getSize());
@@ -49,6 +49,7 @@ final class SegmentScanner {
       int start = moveWindow(offset);
       ChunkFormat.Header header = ChunkFormat.parseHeader(window, start, segment, offset);
       if (header != null && (chunks.isEmpty() || header.sequence() == segment.sequence)) {
+        segment.stream = header.stream();
         segment.sequence = header.sequence();
         chunks.add(header.chunk());
         segment.addGarbage(gapStart, gapHasData ? offset : gapStart, nowNanos);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * each chunk. A segment without an intact summary is scanned.
  *
  * <pre>
- * for each chunk: offset (4) | the header of {@link ChunkFormat} from its version on
+ * for each chunk: offset (4) | the header of {@link ChunkFormat} from its stream on
  * footer:         length of the above (4) | its CRC-32C (4) | magic "VDLS" (4)
  * </pre>
  *
@@ -77,7 +77,10 @@ final class SegmentSummary {
     }
   }
 
-  /** Returns the chunks and sets the segment's sequence, or returns null if it must be scanned. */
+  /**
+   * Returns the chunks and sets the segment's stream and sequence, or returns null if it must be
+   * scanned.
+   */
   static @Nullable List<Chunk> readSummary(Segment segment) {
     ByteBuffer headers = readHeaders(segment);
     if (headers == null) {
@@ -90,6 +93,7 @@ final class SegmentSummary {
     while (headers.hasRemaining()) {
       int offset = headers.getInt();
       ChunkFormat.Header header = ChunkFormat.readFields(headers, segment, offset);
+      segment.stream = header.stream();
       segment.sequence = header.sequence();
       chunks.add(header.chunk());
       if (offset >= nextSampleOffset) {

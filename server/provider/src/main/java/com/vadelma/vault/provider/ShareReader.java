@@ -29,10 +29,10 @@ public final class ShareReader implements Closeable {
     return new ShareReader(new FileDisk(dataDirectory));
   }
 
-  /** Returns the shares in the order in which they were written. */
+  /** Returns the shares of each stream in the order in which they were written. */
   public List<StoredShare> listShares() {
     return segments.stream()
-        .flatMap(segment -> segment.chunks.stream())
+        .flatMap(segment -> segment.listChunks().stream())
         .flatMap(chunk -> catalog.listLiveShares(chunk).stream())
         .map(this::describeShare)
         .toList();

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers the requests of one storage node. Has no threads or sockets of its own. Thread-safe.
  *
- * <p>Reads never wait for the writer thread. Deletions and listings take effect after all shares
- * that arrived before them are stored.
+ * <p>Reads never wait for writes, and a put never waits for another stream. Deletions and listings
+ * take effect after all shares that arrived before them are stored.
  */
 public final class StorageService implements Closeable {
   static final int MAX_PENDING_REQUESTS = 8192;
@@ -24,7 +24,7 @@ public final class StorageService implements Closeable {
   private final StorageEnvironment environment;
   private final Catalog catalog;
   private final SegmentPool pool;
-  private final LogWriter log;
+  private final StreamWriters writers;
   private final GetHandler getHandler;
   private final PeerCopier copier;
   private final AtomicInteger pendingCount = new AtomicInteger();
@@ -33,9 +33,9 @@ public final class StorageService implements Closeable {
     this.environment = environment;
     this.catalog = catalog;
     this.pool = pool;
-    log = new LogWriter(environment.writer(), catalog, pool, environment.settings().segmentBytes());
+    writers = new StreamWriters(environment, catalog, pool);
     getHandler = new GetHandler(environment, catalog, this::getState);
-    copier = new PeerCopier(environment, catalog, log);
+    copier = new PeerCopier(environment, catalog, writers.getWriter(Request.Put.Stream.DATA));
   }
 
   /** Recovers the shares on the disk, and schedules the background work. */
@@ -48,7 +48,7 @@ public final class StorageService implements Closeable {
     var service = new StorageService(environment, catalog, pool);
     environment
         .writer()
-        .execute(new Cleaner(environment, catalog, pool, service.log)::startNextJob);
+        .execute(new Cleaner(environment, catalog, pool, service.writers)::startNextJob);
     new Scrubber(environment, catalog).start();
     return service;
   }
@@ -68,7 +68,8 @@ public final class StorageService implements Closeable {
     Consumer<@Nullable String> complete = failure -> reply.accept(createReply(failure));
     switch (request) {
       case Request.Probe _ -> complete.accept(null);
-      case Request.Put put -> log.appendDurably(new Append(put, null, complete));
+      case Request.Put put ->
+          writers.getWriter(put.stream()).appendDurably(new Append(put, null, complete));
       case Request.Get get -> getHandler.handleGet(get, reply);
       case Request.Delete delete -> replyAfterAppends(reply, () -> deleteExtents(delete.extents()));
       case Request.ListExtents list -> replyAfterAppends(reply, () -> listExtents(list.owner()));
@@ -76,9 +77,9 @@ public final class StorageService implements Closeable {
           replyAfterAppends(
               reply, () -> new Response.Labels(getState(), catalog.listLabels(list.extent())));
       case Request.Repair repair ->
-          log.executeAfterAppends(() -> copier.repairExtent(repair, complete));
+          writers.executeAfterAppends(() -> copier.repairExtent(repair, complete));
       case Request.RepairStripes repair ->
-          log.executeAfterAppends(() -> copier.repairStripes(repair, complete));
+          writers.executeAfterAppends(() -> copier.repairStripes(repair, complete));
     }
   }
 
@@ -99,7 +100,7 @@ public final class StorageService implements Closeable {
   }
 
   private void replyAfterAppends(Consumer<Reply> reply, Supplier<Reply> action) {
-    log.executeAfterAppends(() -> reply.accept(action.get()));
+    writers.executeAfterAppends(() -> reply.accept(action.get()));
   }
 
   private Reply listExtents(long owner) {

@@ -1,13 +1,16 @@
 package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.ProviderConfig;
+import com.vadelma.vault.protocol.Request.Put.Stream;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /**
  * The limits of a storage engine.
  *
- * @param segmentBytes the size of a segment file; a multiple of 4,096
+ * @param segmentBytes the size of a segment file of {@link Stream#DATA}; a multiple of 4,096
  * @param capacityBytes the limit on the total size of the segment files
  * @param reserveBytes the least free space below which the node reports low space
  * @param erasureTimeout the time within which a deleted share's bytes are overwritten
@@ -24,15 +27,36 @@ public record StorageSettings(
     long repairBytesPerSecond) {
   private static final int MIN_SEGMENT_BYTES = 256 << 10;
   private static final int MAX_SEGMENT_BYTES = 16 << 20;
+  private static final int SMALL_SEGMENTS_PER_SEGMENT = 4;
   private static final int MIN_SEGMENTS_PER_CAPACITY = 64;
   private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
   private static final long DEFAULT_REPAIR_BYTES_PER_SECOND = 32 << 20;
 
   public StorageSettings {
-    if (segmentBytes <= 0 || segmentBytes % LogWriter.BLOCK_BYTES != 0) {
+    if (segmentBytes <= 0 || segmentBytes % StreamWriter.BLOCK_BYTES != 0) {
       throw new IllegalArgumentException(
           "segmentBytes is " + segmentBytes + ", not a positive multiple of 4096");
     }
+  }
+
+  /**
+   * Returns the size of a new file of {@code stream}. The log and the backup keep few live bytes,
+   * so small files waste less space on them, and are overwritten within the erasure timeout at
+   * lower rates.
+   */
+  int getFileBytes(Stream stream) {
+    return stream == Stream.DATA ? segmentBytes : getSmallSegmentBytes();
+  }
+
+  int getSmallSegmentBytes() {
+    int fractionBytes =
+        ChunkFormat.alignUp(segmentBytes / SMALL_SEGMENTS_PER_SEGMENT, StreamWriter.BLOCK_BYTES);
+    return Math.min(segmentBytes, Math.max(fractionBytes, MIN_SEGMENT_BYTES));
+  }
+
+  /** Returns the distinct results of {@link #getFileBytes}. */
+  List<Integer> listFileSizes() {
+    return Arrays.stream(Stream.values()).map(this::getFileBytes).distinct().toList();
   }
 
   static StorageSettings fromConfig(ProviderConfig config) {

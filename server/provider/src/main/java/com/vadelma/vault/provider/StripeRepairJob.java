@@ -26,7 +26,7 @@ final class StripeRepairJob extends RepairJob {
   StripeRepairJob(
       StorageEnvironment environment,
       Catalog catalog,
-      LogWriter log,
+      StreamWriter log,
       Request.RepairStripes request,
       Consumer<RepairJob> onFinished) {
     super(environment, catalog, log, request.extent(), onFinished);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,12 +29,34 @@ class CrashRecoveryTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void acknowledgedSharesSurviveAndOthersAreErased(int seed) throws IOException {
+    checkRandomHistory(
+        seed, TestNode.SETTINGS, TestNode.SHARE_BYTES, () -> Request.Put.Stream.DATA);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void acknowledgedSharesOfAllStreamsSurviveAndOthersAreErased(int seed) throws IOException {
+    var random = new Random(~seed);
+    Request.Put.Stream[] streams = Request.Put.Stream.values();
+    checkRandomHistory(
+        seed,
+        TestNode.createSettings(512 << 10, Long.MAX_VALUE),
+        3072,
+        () -> streams[random.nextInt(streams.length)]);
+  }
+
+  private static void checkRandomHistory(
+      int seed, StorageSettings settings, int shareBytes, Supplier<Request.Put.Stream> streams)
+      throws IOException {
     var random = new Random(seed);
-    var node = new TestNode(TestNode.SETTINGS);
+    var node = new TestNode(settings);
     var acknowledged = new ArrayList<Request.Put>();
     var discarded = new ArrayList<Request.Put>();
     for (int step = 0; step < 150; step++) {
-      Request.Put put = createPut(random, createLabel(random), 1 + random.nextInt(40));
+      Request.Put put =
+          TestNode.assignStream(
+              createPut(random, createLabel(random), 1 + random.nextInt(40), shareBytes),
+              streams.get());
       if (!acknowledged.isEmpty() && random.nextInt(100) < 45) {
         discarded.add(acknowledged.remove(random.nextInt(acknowledged.size())));
         node.deleteExtent(discarded.getLast().extent());

@@ -1,5 +1,6 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -11,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,8 @@ final class TestNode {
   boolean failsPeerReads;
   long bytesSentToPeers;
   private final StorageSettings settings;
+  private final List<Runnable> stalledTasks = new ArrayList<>();
+  private Request.Put.Stream stalledStream;
   private ManualScheduler scheduler;
   private StorageService service;
 
@@ -61,6 +65,10 @@ final class TestNode {
     return new Request.Put(OWNER, extent, labels, shares);
   }
 
+  static Request.Put assignStream(Request.Put put, Request.Put.Stream stream) {
+    return new Request.Put(put.owner(), put.extent(), put.labels(), put.shares(), stream);
+  }
+
   static byte[] getShare(Request.Put put, int index) {
     int shareBytes = put.shares().length / put.labels().size();
     return Arrays.copyOfRange(put.shares(), index * shareBytes, (index + 1) * shareBytes);
@@ -77,13 +85,24 @@ final class TestNode {
                   0,
                   settings,
                   disk,
-                  scheduler,
+                  StorageEnvironment.createWriters(WriterThread::new),
                   scheduler,
                   Runnable::run,
                   (node, request, _, callback) -> sendToPeer(node.name(), request, callback)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Blocks the thread of {@code stream}, as a sync that does not return would. */
+  void stallWriter(Request.Put.Stream stream) {
+    stalledStream = stream;
+  }
+
+  void resumeWriter() {
+    stalledStream = null;
+    stalledTasks.forEach(scheduler::execute);
+    stalledTasks.clear();
   }
 
   private void sendToPeer(String name, Request request, Consumer<Response> callback) {
@@ -176,5 +195,36 @@ final class TestNode {
     file.read(content, position);
     file.write(content.put(0, (byte) ~content.get(0)).flip(), position);
     file.sync();
+  }
+
+  private final class WriterThread implements Scheduler {
+    private final Request.Put.Stream stream;
+
+    WriterThread(Request.Put.Stream stream) {
+      this.stream = stream;
+    }
+
+    @Override
+    public long nanoTime() {
+      return scheduler.nanoTime();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      schedule(0, task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      scheduler.schedule(
+          delayNanos,
+          () -> {
+            if (stream == stalledStream) {
+              stalledTasks.add(task);
+            } else {
+              task.run();
+            }
+          });
+    }
   }
 }

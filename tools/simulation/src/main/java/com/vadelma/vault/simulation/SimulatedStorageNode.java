@@ -86,7 +86,7 @@ final class SimulatedStorageNode implements SimulatedNode {
                   cluster.random.nextLong(),
                   settings,
                   disk,
-                  new DiskThread(process),
+                  StorageEnvironment.createWriters(_ -> new DiskThread(process)),
                   new DiskThread(process),
                   Runnable::run,
                   cluster.network.createTransport(member.name(), process)));

@@ -2,7 +2,9 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request.Put.Stream;
 import com.vadelma.vault.protocol.WireFormat;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -10,31 +12,42 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends shares with group commit: whatever arrives during one sync shares the next write and
- * sync. A share enters the catalog only once it is durable.
+ * Appends the shares of one stream to its own files, on its own thread, with group commit: whatever
+ * arrives during one sync shares the next write and sync. A share enters the catalog only once it
+ * is durable.
  *
  * <p>Each commit is padded to whole blocks. So the kernel never reads a block in order to update
  * it, and a torn write cannot touch a block that an earlier commit acknowledged.
  */
-final class LogWriter {
+final class StreamWriter {
   static final int BLOCK_BYTES = 4096;
-  static final int MAX_QUEUED_BYTES = 64 << 20;
+  static final int MAX_QUEUED_DATA_BYTES = 64 << 20;
+
+  /** The limit on the queue of each stream other than {@link Stream#DATA}. */
+  static final int MAX_QUEUED_BYTES = 16 << 20;
 
   private static final int MAX_COMMIT_BYTES = 2 << 20;
 
+  private final Stream stream;
   private final Scheduler scheduler;
   private final Catalog catalog;
   private final SegmentPool pool;
 
-  // Guarded by this.
-  private List<Append> queue = new ArrayList<>();
-  private long queuedBytes;
+  private final AppendQueue queue;
+  private final int maxShareBytes;
+  private final AtomicBoolean isSealingScheduled = new AtomicBoolean();
 
-  // The commit being built, on the writer thread.
-  private final ByteBuffer buffer;
+  /** Short-lived files are so few that recovery can read all their headers. */
+  private final boolean writesSummaries;
+
+  private volatile @Nullable Segment active;
+
+  // The commit being built, on the stream's thread.
+  private ByteBuffer buffer = ByteBuffer.allocateDirect(BLOCK_BYTES);
   private final List<StagedChunk> stagedChunks = new ArrayList<>();
   private final List<Append> stagedAppends = new ArrayList<>();
 
@@ -43,17 +56,27 @@ final class LogWriter {
 
   private record StagedChunk(Chunk chunk, Append append) {}
 
-  LogWriter(Scheduler scheduler, Catalog catalog, SegmentPool pool, int segmentBytes) {
-    this.scheduler = scheduler;
+  StreamWriter(Stream stream, StorageEnvironment environment, Catalog catalog, SegmentPool pool) {
+    this.stream = stream;
     this.catalog = catalog;
     this.pool = pool;
-    buffer = ByteBuffer.allocateDirect(Math.min(MAX_COMMIT_BYTES, segmentBytes));
+    scheduler = environment.getWriter(stream);
+    queue =
+        new AppendQueue(
+            scheduler,
+            stream == Stream.DATA ? MAX_QUEUED_DATA_BYTES : MAX_QUEUED_BYTES,
+            this::writeGroup);
+    maxShareBytes =
+        Math.min(
+            WireFormat.MAX_SHARE_BYTES,
+            environment.settings().getSmallSegmentBytes() - BLOCK_BYTES);
+    writesSummaries = !stream.isShortLived();
   }
 
   /** Thread-safe. */
   void appendDurably(Append append) {
     String failure = validateAppend(append);
-    if (failure == null && !enqueueAppend(append)) {
+    if (failure == null && !queue.offerAppend(append)) {
       failure = "the write queue is full; the disk is too slow for this load";
     }
     if (failure != null) {
@@ -62,19 +85,57 @@ final class LogWriter {
     }
   }
 
-  /** Runs {@code task} on the writer thread after all earlier appends. Thread-safe. */
-  void executeAfterAppends(Runnable task) {
-    scheduler.execute(
-        () -> {
-          drainQueue();
-          task.run();
-        });
+  /** Runs {@code task}, on any thread, after all earlier appends. Thread-safe. */
+  void runAfterAppends(Runnable task) {
+    queue.runAfterAppends(task);
+  }
+
+  /**
+   * Schedules the sealing of the active segment if it holds bytes that died before {@code nanos}.
+   * Thread-safe.
+   */
+  void sealIfGarbageBefore(long nanos) {
+    if (needsSealing(nanos) && !isSealingScheduled.getAndSet(true)) {
+      scheduler.execute(
+          () -> {
+            isSealingScheduled.set(false);
+            if (needsSealing(nanos)) {
+              sealActiveSegment();
+            }
+          });
+    }
+  }
+
+  private boolean needsSealing(long nanos) {
+    Segment segment = active;
+    return segment != null && segment.needsSealing(nanos);
+  }
+
+  private void sealActiveSegment() {
+    Segment segment = active;
+    if (segment != null) {
+      active = null;
+      segment.seal(scheduler.nanoTime());
+    }
+  }
+
+  /** Returns how many more bytes the active segment takes. */
+  private int getRemainingBytes() {
+    Segment segment = active;
+    return segment == null ? 0 : segment.capacityBytes - segment.getWriteOffset();
+  }
+
+  private void ensureBufferCapacity(int capacityBytes) {
+    if (capacityBytes > buffer.capacity()) {
+      buffer =
+          ByteBuffer.allocateDirect(HashCommon.nextPowerOfTwo(capacityBytes)).put(buffer.flip());
+    }
   }
 
   private @Nullable String validateAppend(Append append) {
     int labelCount = append.put.labels().size();
     int byteCount = append.put.shares().length;
-    int maxShareBytes = Math.min(WireFormat.MAX_SHARE_BYTES, buffer.capacity() - BLOCK_BYTES);
+
     if (labelCount == 0
         || byteCount == 0
         || byteCount % labelCount != 0
@@ -85,29 +146,7 @@ final class LogWriter {
     return null;
   }
 
-  private boolean enqueueAppend(Append append) {
-    boolean wasEmpty;
-    synchronized (this) {
-      if (queuedBytes >= MAX_QUEUED_BYTES) {
-        return false;
-      }
-      queuedBytes += append.put.shares().length;
-      wasEmpty = queue.isEmpty();
-      queue.add(append);
-    }
-    if (wasEmpty) {
-      scheduler.execute(this::drainQueue);
-    }
-    return true;
-  }
-
-  private void drainQueue() {
-    List<Append> appends;
-    synchronized (this) {
-      appends = queue;
-      queue = new ArrayList<>();
-      queuedBytes = 0;
-    }
+  private void writeGroup(List<Append> appends) {
     for (Append append : appends) {
       try {
         stageAppend(append);
@@ -136,15 +175,16 @@ final class LogWriter {
       } else if (buffer.position() > 0) {
         commitStagedChunks();
       } else {
-        pool.activateNextSegment(append.movedFrom != null);
-        summaryBytes = SegmentSummary.FOOTER_BYTES;
+        sealActiveSegment();
+        active = pool.activateSegment(stream, append.movedFrom != null, scheduler.nanoTime());
+        summaryBytes = writesSummaries ? SegmentSummary.FOOTER_BYTES : 0;
       }
     }
   }
 
   private int countSharesFittingSegment(int stagedBytes, int shareBytes) {
     return SegmentSummary.countFittingShares(
-        pool.getRemainingBytes() - stagedBytes - summaryBytes, shareBytes);
+        getRemainingBytes() - stagedBytes - summaryBytes, shareBytes);
   }
 
   /** Skips shares that are already stored and, for compaction, those that have died since. */
@@ -168,10 +208,11 @@ final class LogWriter {
     int start = buffer.position();
     int shareBytes = append.getShareBytes();
     byte[] shares = append.put.shares();
+    Segment segment = Objects.requireNonNull(active);
     var chunk =
         new Chunk(
-            Objects.requireNonNull(pool.getActive()),
-            pool.getWriteOffset() + start,
+            segment,
+            segment.getWriteOffset() + start,
             append.put.owner(),
             append.put.extent(),
             shareBytes,
@@ -181,17 +222,18 @@ final class LogWriter {
       int checksum = Chunk.computeChecksum(ByteBuffer.wrap(shares, index * shareBytes, shareBytes));
       chunk.setShare(position, append.put.labels().get(index), checksum);
     }
+    ensureBufferCapacity(start + chunk.getLength());
     ChunkFormat.writeHeader(buffer, chunk);
     indexes.forEach(index -> buffer.put(shares, index * shareBytes, shareBytes));
     Zeros.appendZeros(buffer, start + chunk.getLength() - buffer.position());
-    summaryBytes += SegmentSummary.computeHeaderCopyBytes(indexes.size());
+    summaryBytes += writesSummaries ? SegmentSummary.computeHeaderCopyBytes(indexes.size()) : 0;
     stagedChunks.add(new StagedChunk(chunk, append));
   }
 
   private void commitStagedChunks() {
     if (!stagedChunks.isEmpty()) {
       Segment segment = stagedChunks.getFirst().chunk().segment;
-      int offset = pool.getWriteOffset();
+      int offset = segment.getWriteOffset();
       try {
         writeBufferDurably(segment);
         for (StagedChunk staged : stagedChunks) {
@@ -199,9 +241,9 @@ final class LogWriter {
         }
       } catch (IOException e) {
         stagedChunks.forEach(staged -> staged.append().failure = "a write failed: " + e);
-        segment.addGarbage(offset, pool.getWriteOffset(), scheduler.nanoTime());
+        segment.addGarbage(offset, segment.getWriteOffset(), scheduler.nanoTime());
         segment.isDamaged = true;
-        pool.sealActiveSegment();
+        sealActiveSegment();
       }
       stagedChunks.clear();
       buffer.clear();
@@ -211,27 +253,27 @@ final class LogWriter {
   }
 
   /**
-   * Pads to a block boundary, or ends the segment with its summary if no further share would fit.
+   * Pads to a block boundary. If no further share would fit, fills the file instead, which erases
+   * the rest of its stale bytes, and ends it with its summary.
    */
   private void writeBufferDurably(Segment segment) throws IOException {
-    int offset = pool.getWriteOffset();
+    int offset = segment.getWriteOffset();
     int paddedBytes = ChunkFormat.alignUp(buffer.position(), BLOCK_BYTES);
     boolean isLastCommit =
         countSharesFittingSegment(paddedBytes, stagedChunks.getLast().chunk().shareBytes) == 0;
-    ByteBuffer commit = buffer;
     if (isLastCommit) {
-      if (pool.getRemainingBytes() > buffer.capacity()) {
-        commit = ByteBuffer.allocate(pool.getRemainingBytes()).put(buffer.flip());
+      ensureBufferCapacity(getRemainingBytes());
+      Zeros.appendZeros(buffer, getRemainingBytes() - summaryBytes - buffer.position());
+      if (writesSummaries) {
+        var chunks = new ArrayList<>(segment.listChunks());
+        stagedChunks.forEach(staged -> chunks.add(staged.chunk()));
+        buffer.put(SegmentSummary.encodeSummary(chunks));
       }
-      var chunks = new ArrayList<>(segment.chunks);
-      stagedChunks.forEach(staged -> chunks.add(staged.chunk()));
-      Zeros.appendZeros(commit, pool.getRemainingBytes() - summaryBytes - commit.position());
-      commit.put(SegmentSummary.encodeSummary(chunks));
     } else {
-      Zeros.appendZeros(commit, paddedBytes - commit.position());
+      Zeros.appendZeros(buffer, paddedBytes - buffer.position());
     }
-    pool.advanceWriteOffset(segment, commit.position());
-    segment.file.write(commit.flip(), offset);
+    segment.advanceWriteOffset(buffer.position());
+    segment.file.write(buffer.flip(), offset);
     segment.file.sync();
     segment.summaryBytes = isLastCommit ? summaryBytes : 0;
   }
