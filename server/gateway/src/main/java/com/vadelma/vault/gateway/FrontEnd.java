@@ -29,6 +29,7 @@ import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.RoutingEnvironment;
 import com.vadelma.vault.gateway.routing.ShardTable;
 import com.vadelma.vault.network.EventLoops;
+import com.vadelma.vault.protocol.StorageEventLoops;
 import com.vadelma.vault.protocol.StorageTransport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -101,7 +102,8 @@ final class FrontEnd {
             auditLog,
             budget,
             new RequestMetrics(metrics.getRegistry()));
-    StorageTransport probeTransport = resources.addStorageTransport(config, eventLoops, tls);
+    StorageTransport probeTransport =
+        resources.addStorageTransport(config, new StorageEventLoops(eventLoops, eventLoops), tls);
     httpServer =
         resources.add(
             new HttpServer(tls, routers, environment, createRoutes(environment, probeTransport)));

@@ -7,6 +7,7 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.EventLoops;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
+import com.vadelma.vault.protocol.StorageEventLoops;
 import com.vadelma.vault.protocol.StorageTransport;
 import io.netty.channel.EventLoopGroup;
 import java.util.Deque;
@@ -47,13 +48,15 @@ final class Resources implements AutoCloseable {
     return addGroup(EventLoops.createPacedGroup("http", threadCount), QUIET_PERIOD_MILLIS);
   }
 
-  EventLoopGroup addStorageLoops() {
+  StorageEventLoops addStorageLoops() {
     int threadCount = getThreadCount("storage", MAX_DEFAULT_STORAGE_THREADS);
-    return addGroup(EventLoops.createGroup("storage", threadCount), QUIET_PERIOD_MILLIS);
+    return new StorageEventLoops(
+        addGroup(EventLoops.createGroup("storage", threadCount), QUIET_PERIOD_MILLIS),
+        addGroup(EventLoops.createGroup("storage-bulk", threadCount), QUIET_PERIOD_MILLIS));
   }
 
   /** Returns a transport, with connections of its own, to the members of every kind. */
-  StorageTransport addStorageTransport(GatewayConfig config, EventLoopGroup loops, NodeTls tls) {
+  StorageTransport addStorageTransport(GatewayConfig config, StorageEventLoops loops, NodeTls tls) {
     return add(new PostgresqlStorageTransport(config))
         .combineWith(add(new NettyStorageTransport(loops, tls)));
   }

@@ -12,7 +12,7 @@ import com.vadelma.vault.gateway.monitoring.PrometheusShardMetrics;
 import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
-import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.StorageEventLoops;
 import com.vadelma.vault.shard.LeaderWarmUp;
 import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.ShardEnvironment;
@@ -21,7 +21,6 @@ import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.TinyLfuCache;
-import io.netty.channel.EventLoopGroup;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,7 +40,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   private final GatewayConfig config;
   private final Instrumentation instrumentation;
   private final FrontEnd frontEnd;
-  private final EventLoopGroup storageLoops;
+  private final StorageEventLoops storageLoops;
   private final PostgresqlStorageTransport postgresql;
   private final NettyStorageTransport probeTransport;
   private final ProviderMonitor providerMonitor;
@@ -54,7 +53,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
       GatewayConfig config,
       Instrumentation instrumentation,
       FrontEnd frontEnd,
-      EventLoopGroup storageLoops) {
+      StorageEventLoops storageLoops) {
     this.config = config;
     this.instrumentation = instrumentation;
     this.frontEnd = frontEnd;
@@ -67,7 +66,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     probeTransport = new NettyStorageTransport(storageLoops, frontEnd.getTls());
     providerMonitor =
         new ProviderMonitor(
-            new EventLoopScheduler(storageLoops.next()),
+            new EventLoopScheduler(storageLoops.interactive().next()),
             postgresql.combineWith(probeTransport),
             frontEnd.getDocuments().getMembership());
     providerMonitor.start();
@@ -150,7 +149,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
       var node = nodes.get(index);
       scheduler.schedule(
           index * PROBE_SPACING_NANOS,
-          () -> transport.send(node, new Request.Probe(), CONNECT_INTERVAL_NANOS, _ -> {}));
+          () -> transport.openConnections(node, CONNECT_INTERVAL_NANOS));
     }
     scheduler.schedule(CONNECT_INTERVAL_NANOS, () -> maintainConnections(transport, scheduler));
   }

@@ -9,23 +9,27 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
- * Reaches {@code vadelma provider} nodes over mutual TLS, with one pipelined connection per node.
- * Callbacks run on an event loop and must not block.
+ * Reaches {@code vadelma provider} nodes over mutual TLS, with one pipelined connection per node
+ * and {@link TrafficClass}. Callbacks run on an event loop and must not block.
  */
 public final class NettyStorageTransport implements StorageTransport, AutoCloseable {
-  private final EventLoopGroup eventLoops;
+  private final StorageEventLoops eventLoops;
   private final NodeTls tls;
   private final Map<Endpoint, NodeClient> clients = new ConcurrentHashMap<>();
 
-  private record Endpoint(int provider, String name, String host, int port) {}
+  private record Endpoint(
+      int provider, String name, String host, int port, TrafficClass trafficClass) {}
+
+  /** Creates a transport whose traffic classes share {@code eventLoops}. */
+  public NettyStorageTransport(EventLoopGroup eventLoops, NodeTls tls) {
+    this(new StorageEventLoops(eventLoops, eventLoops), tls);
+  }
 
   /**
-   * Creates a transport that connects on first use.
-   *
-   * @param eventLoops from {@code EventLoops.createGroup}; each node is assigned the next loop. The
-   *     caller shuts the group down, after {@link #close}.
+   * Creates a transport that connects on first use. The caller shuts {@code eventLoops} down, after
+   * {@link #close}.
    */
-  public NettyStorageTransport(EventLoopGroup eventLoops, NodeTls tls) {
+  public NettyStorageTransport(StorageEventLoops eventLoops, NodeTls tls) {
     this.eventLoops = eventLoops;
     this.tls = tls;
   }
@@ -33,8 +37,14 @@ public final class NettyStorageTransport implements StorageTransport, AutoClosea
   @Override
   public void send(
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
-    var endpoint = new Endpoint(node.provider(), node.name(), node.host(), node.port());
-    clients.computeIfAbsent(endpoint, this::createClient).send(request, timeoutNanos, callback);
+    getClient(node, TrafficClass.of(request)).send(request, timeoutNanos, callback);
+  }
+
+  /** Probes {@code node} on both connections, so that later requests need no handshake. */
+  public void openConnections(StorageMember node, long timeoutNanos) {
+    for (TrafficClass trafficClass : TrafficClass.values()) {
+      getClient(node, trafficClass).send(new Request.Probe(), timeoutNanos, _ -> {});
+    }
   }
 
   /** Closes the connections. Outstanding requests are answered as unreachable. */
@@ -43,8 +53,20 @@ public final class NettyStorageTransport implements StorageTransport, AutoClosea
     clients.values().forEach(NodeClient::close);
   }
 
+  private NodeClient getClient(StorageMember node, TrafficClass trafficClass) {
+    var endpoint =
+        new Endpoint(node.provider(), node.name(), node.host(), node.port(), trafficClass);
+    return clients.computeIfAbsent(endpoint, this::createClient);
+  }
+
   private NodeClient createClient(Endpoint endpoint) {
     var identity = NodeIdentity.ofProviderNode(endpoint.provider(), endpoint.name());
-    return new NodeClient(eventLoops.next(), tls, identity, endpoint.host(), endpoint.port());
+    return new NodeClient(
+        eventLoops.selectLoop(endpoint.trafficClass()),
+        endpoint.trafficClass(),
+        tls,
+        identity,
+        endpoint.host(),
+        endpoint.port());
   }
 }

@@ -17,6 +17,7 @@ final class NodeClient {
   private static final String CLOSED_REASON = "the transport is closed";
 
   private final EventLoop eventLoop;
+  private final TrafficClass trafficClass;
   private final NodeTls tls;
   private final NodeIdentity identity;
   private final String host;
@@ -25,8 +26,15 @@ final class NodeClient {
   private @Nullable NodeConnection connection;
   private boolean isClosed;
 
-  NodeClient(EventLoop eventLoop, NodeTls tls, NodeIdentity identity, String host, int port) {
+  NodeClient(
+      EventLoop eventLoop,
+      TrafficClass trafficClass,
+      NodeTls tls,
+      NodeIdentity identity,
+      String host,
+      int port) {
     this.eventLoop = eventLoop;
+    this.trafficClass = trafficClass;
     this.tls = tls;
     this.identity = identity;
     this.host = host;
@@ -65,7 +73,7 @@ final class NodeClient {
       context = tls.createClientContext(identity);
     }
     if (connection == null || connection.hasFailedBefore(RECONNECT_DELAY_NANOS)) {
-      connection = new NodeConnection(eventLoop, tls, context, host, port);
+      connection = new NodeConnection(eventLoop, trafficClass, tls, context, host, port);
     }
     return connection;
   }

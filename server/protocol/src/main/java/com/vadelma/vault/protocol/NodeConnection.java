@@ -56,6 +56,7 @@ final class NodeConnection {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final EventLoop eventLoop;
+  private final TrafficClass trafficClass;
   private final Channel channel;
   private final RevocationStore revocations;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -75,9 +76,16 @@ final class NodeConnection {
 
   private record Call(Request request, Consumer<Response> callback, Future<?> timeout) {}
 
-  NodeConnection(EventLoop eventLoop, NodeTls tls, SslContext context, String host, int port) {
+  NodeConnection(
+      EventLoop eventLoop,
+      TrafficClass trafficClass,
+      NodeTls tls,
+      SslContext context,
+      String host,
+      int port) {
     revocations = tls.getRevocations();
     this.eventLoop = eventLoop;
+    this.trafficClass = trafficClass;
     ChannelFuture connect =
         EventLoops.createBootstrap(eventLoop, CONNECT_TIMEOUT_MILLIS)
             .handler(
@@ -179,7 +187,7 @@ final class NodeConnection {
   }
 
   private void finishHandshake(long requestId, ByteBuf frame) {
-    if (requestId != ReleaseHandshake.REQUEST_ID) {
+    if (requestId != ReleaseHandshake.getRequestId(trafficClass)) {
       throw new CorruptedFrameException("the first reply does not answer the release handshake");
     }
     nodeState = ReleaseHandshake.decodeReply(frame);
@@ -249,7 +257,7 @@ final class NodeConnection {
         if (handshake.isSuccess()) {
           startAwaitingReply();
           context
-              .writeAndFlush(ReleaseHandshake.encodeRequest(context.alloc()))
+              .writeAndFlush(ReleaseHandshake.encodeRequest(context.alloc(), trafficClass))
               .addListener(NodeConnection.this::failOnError);
         } else {
           failConnection("TLS handshake failed: " + handshake.cause());

@@ -4,27 +4,43 @@ import com.vadelma.vault.common.Release;
 import com.vadelma.vault.protocol.Response.NodeState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The first exchange on a connection, in which the node reports its release.
+ * The first exchange on a connection, in which the client names the {@link TrafficClass} and the
+ * node reports its release.
  *
  * <p>The request is a probe with a reserved request id, because a node of release 0.1.0 closes the
  * connection on an unknown frame. The reply is {@link Response.Done}, to which every later release
  * appends its version as a string.
  */
 public final class ReleaseHandshake {
-  /** "VDLHELLO". Other request ids count up from a random 64-bit value. */
-  public static final long REQUEST_ID = 0x56444C48454C4C4FL;
+  /** "VDLHELLO", and one more for bulk. Other request ids count up from a random 64-bit value. */
+  private static final long INTERACTIVE_REQUEST_ID = 0x56444C48454C4C4FL;
 
   private ReleaseHandshake() {}
 
-  static ByteBuf encodeRequest(ByteBufAllocator allocator) {
-    return RequestCodec.encode(allocator, REQUEST_ID, new Request.Probe());
+  /** Returns the class that {@code requestId} names, or null if it is not that of a handshake. */
+  public static @Nullable TrafficClass findTrafficClass(long requestId) {
+    if (requestId == getRequestId(TrafficClass.BULK)) {
+      return TrafficClass.BULK;
+    }
+    return requestId == INTERACTIVE_REQUEST_ID ? TrafficClass.INTERACTIVE : null;
+  }
+
+  static long getRequestId(TrafficClass trafficClass) {
+    return INTERACTIVE_REQUEST_ID + (trafficClass == TrafficClass.BULK ? 1 : 0);
+  }
+
+  static ByteBuf encodeRequest(ByteBufAllocator allocator, TrafficClass trafficClass) {
+    return RequestCodec.encode(allocator, getRequestId(trafficClass), new Request.Probe());
   }
 
   /** Returns a whole frame, which the caller must release. */
-  public static ByteBuf encodeReply(ByteBufAllocator allocator, NodeState state) {
-    ByteBuf frame = ReplyCodec.encode(allocator, REQUEST_ID, new Response.Done(state));
+  public static ByteBuf encodeReply(
+      ByteBufAllocator allocator, TrafficClass trafficClass, NodeState state) {
+    ByteBuf frame =
+        ReplyCodec.encode(allocator, getRequestId(trafficClass), new Response.Done(state));
     WireFormat.writeString(frame, Release.VERSION);
     return WireFormat.finishFrame(frame);
   }

@@ -136,8 +136,9 @@ class CodecTest {
 
   @Test
   void handshakeReportsTheRelease() {
-    long id = ReleaseHandshake.REQUEST_ID;
-    ByteBuf current = skipHeader(ReleaseHandshake.encodeReply(ALLOCATOR, STATE), id);
+    long id = ReleaseHandshake.getRequestId(TrafficClass.BULK);
+    ByteBuf current =
+        skipHeader(ReleaseHandshake.encodeReply(ALLOCATOR, TrafficClass.BULK, STATE), id);
     ByteBuf first = skipHeader(ReplyCodec.encode(ALLOCATOR, id, new Response.Done(STATE)), id);
 
     assertThat(ReleaseHandshake.decodeReply(current).release()).isEqualTo(Release.VERSION);

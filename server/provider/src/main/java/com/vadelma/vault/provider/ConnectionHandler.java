@@ -9,13 +9,19 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.RequestCodec;
 import com.vadelma.vault.protocol.Response.Reply;
 import com.vadelma.vault.protocol.RevocationFrame;
+import com.vadelma.vault.protocol.StorageEventLoops;
+import com.vadelma.vault.protocol.TrafficClass;
 import com.vadelma.vault.protocol.WireFormat;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.security.cert.CRLException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,22 +38,30 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private final @Nullable RequestLog requestLog;
   private final RevocationStore revocations;
   private final StartupGate gate;
+  private final StorageEventLoops eventLoops;
+
+  /** The requests that wait for the gate. Reading stops meanwhile, which bounds the queue. */
+  private final Queue<Runnable> delayedRequests = new ArrayDeque<>();
+
   private @Nullable NodeCertificate peerCertificate;
 
   ConnectionHandler(
       StorageService service,
       @Nullable RequestLog requestLog,
       RevocationStore revocations,
-      StartupGate gate) {
+      StartupGate gate,
+      StorageEventLoops eventLoops) {
     this.service = service;
     this.requestLog = requestLog;
     this.revocations = revocations;
     this.gate = gate;
+    this.eventLoops = eventLoops;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
       throws SSLPeerUnverifiedException, CRLException {
+    boolean isFirstFrame = peerCertificate == null;
     if (peerCertificate == null) {
       peerCertificate =
           NodeCertificate.fromSession(
@@ -60,21 +74,39 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     Request request = RequestCodec.decode(frame);
-    if (requestId == ReleaseHandshake.REQUEST_ID && request instanceof Request.Probe) {
-      context.writeAndFlush(ReleaseHandshake.encodeReply(context.alloc(), service.getState()));
+    TrafficClass trafficClass = ReleaseHandshake.findTrafficClass(requestId);
+    if (isFirstFrame && trafficClass != null && request instanceof Request.Probe) {
+      answerHandshake(context.channel(), trafficClass);
       return;
     }
     gate.recordRequest(peer.identity());
-    if (gate.isOpen()) {
+    if (gate.isOpen() && delayedRequests.isEmpty()) {
       serveRequest(context, peer, requestId, request);
     } else {
+      delayedRequests.add(() -> serveRequest(context, peer, requestId, request));
       context.channel().config().setAutoRead(false);
-      gate.runWhenOpen(
+      gate.executeWhenOpen(
+          context.executor(),
           () -> {
             context.channel().config().setAutoRead(true);
-            serveRequest(context, peer, requestId, request);
+            delayedRequests.remove().run();
           });
     }
+  }
+
+  /** Moves {@code channel} to the loop of its class. The peer sends nothing until the reply. */
+  private void answerHandshake(Channel channel, TrafficClass trafficClass) {
+    ChannelFutureListener onRegistered =
+        registration -> {
+          if (registration.isSuccess()) {
+            channel.writeAndFlush(
+                ReleaseHandshake.encodeReply(channel.alloc(), trafficClass, service.getState()));
+          }
+        };
+    channel
+        .deregister()
+        .addListener(
+            _ -> eventLoops.selectLoop(trafficClass).register(channel).addListener(onRegistered));
   }
 
   private void serveRequest(

@@ -8,6 +8,7 @@ import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.EventLoops;
 import com.vadelma.vault.protocol.NettyStorageTransport;
+import com.vadelma.vault.protocol.StorageEventLoops;
 import com.vadelma.vault.protocol.WireFormat;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -41,11 +42,8 @@ import org.slf4j.LoggerFactory;
 public final class ProviderNode implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ProviderNode.class);
 
-  /** The connections share a {@link StartupGate}, which is confined to one thread. */
-  private static final int NETWORK_THREAD_COUNT = 1;
-
   private static final int READER_THREAD_COUNT = 8;
-  private static final int MAX_CONNECTIONS = 4096;
+  private static final int MAX_CONNECTIONS = 8192;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
   private static final WriteBufferWaterMark REPLY_BUFFER_LIMITS =
       new WriteBufferWaterMark(4 << 20, 8 << 20);
@@ -84,8 +82,7 @@ public final class ProviderNode implements Closeable {
     var directory = DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name());
     resources.add(directory::close);
     NodeTls tls = NodeTls.load(config.tlsDirectory(), directory.getPath());
-    EventLoopGroup network = EventLoops.createGroup("network", NETWORK_THREAD_COUNT);
-    resources.addFirst(() -> stopThreads(network));
+    var network = new StorageEventLoops(startEventLoop("network"), startEventLoop("network-bulk"));
     ExecutorService readers =
         Executors.newFixedThreadPool(READER_THREAD_COUNT, new DefaultThreadFactory("reader", true));
     resources.addFirst(readers::close);
@@ -119,13 +116,13 @@ public final class ProviderNode implements Closeable {
 
   private void startListener(
       ProviderConfig config,
-      EventLoopGroup network,
+      StorageEventLoops network,
       NodeTls tls,
       StorageService service,
       @Nullable RequestLog requestLog) {
     SslContext context =
         tls.createServerContext(peer -> peer.isGateway() || peer.provider() == config.provider());
-    ChannelGroup channels = new DefaultChannelGroup(network.next(), true);
+    ChannelGroup channels = new DefaultChannelGroup(network.interactive().next(), true);
     resources.addFirst(() -> channels.close().awaitUninterruptibly());
     var gate = new StartupGate();
     Consumer<Channel> acceptor =
@@ -139,10 +136,12 @@ public final class ProviderNode implements Closeable {
           WireFormat.addFraming(channel);
           channel
               .pipeline()
-              .addLast(new ConnectionHandler(service, requestLog, tls.getRevocations(), gate));
+              .addLast(
+                  new ConnectionHandler(service, requestLog, tls.getRevocations(), gate, network));
         };
+    // TLS handshakes take milliseconds, so connections start on the bulk loop.
     ChannelFuture bind =
-        EventLoops.createServerBootstrap(network, acceptor)
+        EventLoops.createServerBootstrap(network.bulk(), acceptor)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, REPLY_BUFFER_LIMITS)
             .bind(config.host(), config.port())
@@ -153,7 +152,13 @@ public final class ProviderNode implements Closeable {
               .formatted(config.host(), config.port(), bind.cause(), ProviderConfig.FILE_NAME));
     }
     channels.add(bind.channel());
-    gate.startTimeout(new EventLoopScheduler(network.next()));
+    gate.startTimeout(new EventLoopScheduler(network.interactive().next()));
+  }
+
+  private EventLoopGroup startEventLoop(String name) {
+    EventLoopGroup group = EventLoops.createGroup(name, 1);
+    resources.addFirst(() -> stopThreads(group));
+    return group;
   }
 
   private Scheduler startThread(String name) {

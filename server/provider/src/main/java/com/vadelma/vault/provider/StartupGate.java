@@ -2,15 +2,15 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.Scheduler;
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Delays a starting node's requests until two different gateways have sent one, or for at most 1 s.
- * Confined to the network thread.
+ * Thread-safe.
  *
  * <p>The node may have missed a revocation while it was down. A gateway sends its revocation list
  * before its first request, and one stolen key cannot act as two gateways. Each shard's leader
@@ -22,37 +22,27 @@ final class StartupGate {
 
   private static final int REQUIRED_GATEWAY_COUNT = 2;
 
-  private final Set<String> gatewayNames = new HashSet<>();
-  private final Queue<Runnable> delayedRequests = new ArrayDeque<>();
-  private boolean isOpen;
+  private final Set<String> gatewayNames = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Void> opening = new CompletableFuture<>();
 
-  /** Any thread may call this. {@code network} runs on the network thread. */
-  void startTimeout(Scheduler network) {
-    network.schedule(TIMEOUT_NANOS, this::openGate);
+  void startTimeout(Scheduler scheduler) {
+    scheduler.schedule(TIMEOUT_NANOS, () -> opening.complete(null));
   }
 
   void recordRequest(NodeIdentity sender) {
-    if (!isOpen && sender.isGateway()) {
+    if (!isOpen() && sender.isGateway()) {
       gatewayNames.add(sender.name());
-      if (gatewayNames.size() == REQUIRED_GATEWAY_COUNT) {
-        openGate();
+      if (gatewayNames.size() >= REQUIRED_GATEWAY_COUNT) {
+        opening.complete(null);
       }
     }
   }
 
   boolean isOpen() {
-    return isOpen;
+    return opening.isDone();
   }
 
-  /** Queues {@code request}. The caller stops reading from its connection, to bound the queue. */
-  void runWhenOpen(Runnable request) {
-    delayedRequests.add(request);
-  }
-
-  private void openGate() {
-    isOpen = true;
-    while (!delayedRequests.isEmpty()) {
-      delayedRequests.remove().run();
-    }
+  void executeWhenOpen(Executor executor, Runnable task) {
+    var _ = opening.thenRun(() -> executor.execute(task));
   }
 }

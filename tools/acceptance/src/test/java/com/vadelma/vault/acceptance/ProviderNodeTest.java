@@ -146,9 +146,16 @@ class ProviderNodeTest {
     assertThat(responses.getLast().join()).isInstanceOf(Response.Unreachable.class);
     assertThat(responses.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join))
         .contains(new Response.Unreachable("the send queue is full"));
+    var logPut =
+        new Request.Put(
+            put.owner(), put.extent(), put.labels(), put.shares(), Request.Put.Stream.LOG);
+    CompletableFuture<Response> logResponse = gateway.send(node, logPut, TIMEOUT);
     assertThat(gateway.send(node, new Request.Probe(), Duration.ofMillis(50)).join())
         .isInstanceOf(Response.Unreachable.class);
     cluster.resumeNode(name);
+    assertThat(logResponse.join())
+        .as("a log put beside a full bulk queue")
+        .isInstanceOf(Response.Done.class);
     waitUntilReachable(name);
   }
 

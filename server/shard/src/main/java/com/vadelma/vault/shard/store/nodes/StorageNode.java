@@ -2,10 +2,13 @@ package com.vadelma.vault.shard.store.nodes;
 
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader has observed of one storage node. {@link StorageNodes} keeps it up to date. */
@@ -24,8 +27,8 @@ public final class StorageNode {
   /** Whether the node rejected a recent write. It is tried again after a delay. */
   boolean rejectingWrites;
 
-  /** When the first of the puts was sent that have all failed without a reply; null if none. */
-  @Nullable Long putsLostSinceNanos;
+  /** By stream, when the first of the puts was sent that have all failed without a reply. */
+  final Map<Request.Put.Stream, Long> putsLostSinceNanos = new EnumMap<>(Request.Put.Stream.class);
 
   /**
    * Whether puts have been lost for seconds, and the node has not shown since that its write queue

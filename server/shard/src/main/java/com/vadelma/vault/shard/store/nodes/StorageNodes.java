@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -244,8 +243,8 @@ public final class StorageNodes implements ProviderHealth {
             node.reachable = false;
             summarizeHealth();
           }
-          if (request instanceof Request.Put) {
-            recordPutOutcome(node, response instanceof Response.Reply, sentNanos);
+          if (request instanceof Request.Put put) {
+            recordPutOutcome(node, put.stream(), response instanceof Response.Reply, sentNanos);
           }
           callback.accept(response);
         };
@@ -256,10 +255,16 @@ public final class StorageNodes implements ProviderHealth {
         response -> context.execute(() -> handler.accept(response)));
   }
 
-  private void recordPutOutcome(StorageNode node, boolean hasReplied, long sentNanos) {
-    long lostSinceNanos = Objects.requireNonNullElse(node.putsLostSinceNanos, sentNanos);
-    node.putsLostSinceNanos = hasReplied ? null : lostSinceNanos;
-    setHungWrites(node, !hasReplied && context.nanoTime() - lostSinceNanos > HUNG_WRITES_NANOS);
+  /** Each stream has its own queue at the node, so a reply says nothing about the others. */
+  private void recordPutOutcome(
+      StorageNode node, Request.Put.Stream stream, boolean hasReplied, long sentNanos) {
+    if (hasReplied) {
+      node.putsLostSinceNanos.remove(stream);
+      setHungWrites(node, node.hasHungWrites && !node.putsLostSinceNanos.isEmpty());
+    } else if (context.nanoTime() - node.putsLostSinceNanos.computeIfAbsent(stream, _ -> sentNanos)
+        > HUNG_WRITES_NANOS) {
+      setHungWrites(node, true);
+    }
   }
 
   private void setHungWrites(StorageNode node, boolean hasHungWrites) {

@@ -12,6 +12,32 @@ import org.junit.jupiter.api.Test;
 
 class StorageNodesTest {
   @Test
+  void hungStreamSuspendsWritesAlthoughAnotherStreamIsAnswered() throws Exception {
+    var fixture = new ShardFixture(1);
+    var nodes =
+        fixture.createNodes(
+            fixture.createContext(),
+            (_, request, _, callback) ->
+                callback.accept(
+                    request instanceof Request.Put put && put.stream() == Request.Put.Stream.DATA
+                        ? new Response.Unreachable("timeout")
+                        : new Response.Done(new Response.NodeState(1, false))));
+    StorageNode node = nodes.getNodes(0).getFirst();
+
+    // Each put is answered, or lost, when the fixture next runs.
+    for (int second = 0; second < 5; second++) {
+      for (var stream : List.of(Request.Put.Stream.DATA, Request.Put.Stream.LOG)) {
+        nodes.sendRequest(
+            node, new Request.Put(1, new Label(1, 1), List.of(), new byte[0], stream), _ -> {});
+      }
+      fixture.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(node.isReachable()).isTrue();
+    assertThat(node.acceptsWrites()).isFalse();
+  }
+
+  @Test
   void rejectedPutSuspendsWritesToTheNode() throws Exception {
     var fixture = new ShardFixture(1);
     var nodes =

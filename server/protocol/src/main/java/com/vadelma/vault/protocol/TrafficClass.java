@@ -1,0 +1,28 @@
+package com.vadelma.vault.protocol;
+
+/**
+ * Selects one of the two connections to a node. Each has its own event loop at both ends. Requests
+ * of one class arrive in order while its connection lasts; requests of different classes do not.
+ */
+public enum TrafficClass {
+  /** Small requests that clients wait for. */
+  INTERACTIVE,
+  /** Large transfers, and the listings, deletes and repairs that follow them. */
+  BULK;
+
+  /** Larger gets come from a sweep, a refill or a recovery, or carry a large record. */
+  static final int MAX_INTERACTIVE_GET_LABELS = 32;
+
+  static TrafficClass of(Request request) {
+    boolean isInteractive =
+        switch (request) {
+          case Request.Probe _ -> true;
+          case Request.Put put -> put.stream() == Request.Put.Stream.LOG;
+          case Request.Get get ->
+              get.mode() == Request.Get.Mode.IMMEDIATE
+                  && get.labels().size() <= MAX_INTERACTIVE_GET_LABELS;
+          default -> false;
+        };
+    return isInteractive ? INTERACTIVE : BULK;
+  }
+}
