@@ -43,6 +43,7 @@ record BatchLabels(StripedBatch labels, long[] slots) {
                 index ->
                     labeler.computeLabel(
                         ItemId.KIND_PARITY, StripeCode.PARITY_COUNT * firstSlot + index))
+            .sorted()
             .toList();
     return new BatchLabels(
         new StripedBatch(width, sorted.stream().map(LabeledSlot::label).toList(), parityLabels),

@@ -47,7 +47,9 @@ public final class HedgedRead {
       Runnable onAllAnswered) {
     this.context = context;
     this.nodes = nodes;
-    this.shares = shares;
+    // The order of the shares decides that of the gets, which must not show what a client needs.
+    this.shares =
+        shares.stream().sorted(Comparator.comparing(share -> share.label, labelOrder)).toList();
     this.labelOrder = labelOrder;
     this.onAllAnswered = onAllAnswered;
     unansweredCount = shares.size();
