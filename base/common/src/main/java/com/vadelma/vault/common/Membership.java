@@ -101,9 +101,5 @@ public record Membership(long version, List<GatewayMember> gateways, List<Storag
     public int getReplicaCount(int dataPieces) {
       return this == NATIVE ? dataPieces + ShardSettings.PARITY_PIECES : 1;
     }
-
-    public boolean supportsDataPieces(int dataPieces) {
-      return this == NATIVE || dataPieces == 1;
-    }
   }
 }

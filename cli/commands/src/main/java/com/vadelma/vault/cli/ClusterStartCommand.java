@@ -32,7 +32,9 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--nodes-per-provider",
       paramLabel = "N",
-      description = "Nodes in each of the four providers (default: 3, or data_pieces + 2).")
+      description =
+          "Nodes in each of the four providers (default: 6). 3 give three copies, 6 give 4+2"
+              + " stripes and 11 give 8+2.")
   private @Nullable Integer nodesPerProvider;
 
   @Option(

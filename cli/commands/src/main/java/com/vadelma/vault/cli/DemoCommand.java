@@ -20,7 +20,9 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path directory = Files.createTempDirectory("vadelma-demo-");
     LocalCluster cluster =
-        LocalCluster.open(directory, new LocalClusterOptions().setShardCount(3).setCacheMib(16));
+        LocalCluster.open(
+            directory,
+            new LocalClusterOptions().setNodesPerProvider(3).setShardCount(3).setCacheMib(16));
     var cleanup = new Thread(() -> removeCluster(cluster));
     Runtime.getRuntime().addShutdownHook(cleanup);
 

@@ -59,8 +59,7 @@ final class MembershipCommand {
           step.isPresent();
           step = MembershipChange.planStep(current, target)) {
         current = step.get().next();
-        boolean isRetryable =
-            step.get().canSucceedLater(config.replicaCount(), config.shardSettings().dataPieces());
+        boolean isRetryable = step.get().canSucceedLater(config.replicaCount());
         putMembership(observer, current, isRetryable ? waitOption.getTimeout() : Duration.ZERO);
         waitForAddedNodes(observer, step.get());
         deployment.recordMembership(current);

@@ -29,7 +29,7 @@ final class StatusFormat {
             StatusFormat::listShardCells));
     lines.add(
         formatTable(
-            List.of("PROVIDER", "STATE", "NODES UP"),
+            List.of("PROVIDER", "STATE", "NODES UP", "LAYOUT"),
             report.providers(),
             provider -> listProviderCells(provider, report.nodes())));
     lines.add(
@@ -75,7 +75,8 @@ final class StatusFormat {
     return List.of(
         provider.provider(),
         provider.available() ? "available" : "unavailable",
-        nodes.stream().filter(NodeReport::reachable).count() + "/" + nodes.size());
+        nodes.stream().filter(NodeReport::reachable).count() + "/" + nodes.size(),
+        Objects.toString(provider.layout(), "-"));
   }
 
   private static List<Object> listNodeCells(NodeReport node) {

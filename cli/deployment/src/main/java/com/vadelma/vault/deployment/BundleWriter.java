@@ -2,6 +2,7 @@ package com.vadelma.vault.deployment;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
@@ -185,8 +186,10 @@ final class BundleWriter {
         Json.writeFileDurably(directory.resolve(node.name() + ".json"), node.postgresql());
       }
     }
-    Json.writeFileDurably(
-        bundle.resolve(GatewayConfig.FILE_NAME), createGatewayConfig(gateway, wrapping));
+    ObjectNode config = Json.MAPPER.valueToTree(createGatewayConfig(gateway, wrapping));
+    // Without this key, release 0.1.0 would ask for it instead of refusing the format_version.
+    config.withObjectProperty("shard_settings").put(ShardSettings.REMOVED_KEY, 0);
+    Json.writeFileDurably(bundle.resolve(GatewayConfig.FILE_NAME), config);
     if (topology.keyring() == null) {
       // Deletes the copy of the passphrase that release 0.1.0 put into the bundle.
       DurableFiles.deleteRecursively(bundle.resolve(Deployment.PASSPHRASE_FILE));

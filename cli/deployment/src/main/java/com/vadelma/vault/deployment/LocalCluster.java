@@ -27,7 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * audit/NAME}, {@code logs/NAME.log} and {@code run/NAME.pid}.
  */
 public final class LocalCluster implements AutoCloseable {
-  /** Allows for 15 JVMs that start on two busy cores. */
+  /** Allows for 27 JVMs that start on two busy cores. */
   public static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);

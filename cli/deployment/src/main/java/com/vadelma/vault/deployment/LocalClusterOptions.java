@@ -41,7 +41,7 @@ public final class LocalClusterOptions {
     return this;
   }
 
-  /** Default 3. Node N of provider P is named pP-nN. */
+  /** Default 6, the least for 4+2 stripes. Node N of provider P is named pP-nN. */
   public LocalClusterOptions setNodesPerProvider(@Nullable Integer count) {
     nodesPerProvider = count;
     return this;

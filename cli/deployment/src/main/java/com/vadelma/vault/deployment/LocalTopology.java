@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Translates {@link LocalClusterOptions} into a topology. Paths are relative to each bundle. */
 public final class LocalTopology {
   private static final String HOST = "127.0.0.1";
-  private static final int DEFAULT_COUNT = 3;
+  private static final int MIN_COUNT = 3;
+  private static final int DEFAULT_NODES_PER_PROVIDER = 6;
   private static final int MAX_COUNT = 250;
   private static final int PORTS_PER_GATEWAY = 3;
   private static final int POSTGRESQL_PORT = 5432;
@@ -59,11 +60,11 @@ public final class LocalTopology {
 
   static Topology createTopology(LocalClusterOptions options) throws IOException {
     int gatewayCount = checkCount("--gateways", options.gatewayCount);
-    int replicaSetSize =
-        Membership.StorageKind.NATIVE.getReplicaCount(options.settings.toSettings().dataPieces());
+
     int nodesPerProvider =
         checkCount(
-            "--nodes-per-provider", requireNonNullElse(options.nodesPerProvider, replicaSetSize));
+            "--nodes-per-provider",
+            requireNonNullElse(options.nodesPerProvider, DEFAULT_NODES_PER_PROVIDER));
     int portCount = PORTS_PER_GATEWAY * gatewayCount + Membership.PROVIDER_COUNT * nodesPerProvider;
     int basePort = options.basePort == null ? FreePorts.findRange(portCount) : options.basePort;
     var gateways = new ArrayList<Topology.Gateway>();
@@ -155,11 +156,10 @@ public final class LocalTopology {
   }
 
   private static int checkCount(String option, @Nullable Integer requested) {
-    int count = requireNonNullElse(requested, DEFAULT_COUNT);
-    if (count < DEFAULT_COUNT || count > MAX_COUNT) {
+    int count = requireNonNullElse(requested, MIN_COUNT);
+    if (count < MIN_COUNT || count > MAX_COUNT) {
       throw new ConfigException(
-          "%s is %d; give a value from %d to %d"
-              .formatted(option, count, DEFAULT_COUNT, MAX_COUNT));
+          "%s is %d; give a value from %d to %d".formatted(option, count, MIN_COUNT, MAX_COUNT));
     }
     return count;
   }

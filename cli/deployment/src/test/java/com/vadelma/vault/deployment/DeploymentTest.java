@@ -105,9 +105,9 @@ class DeploymentTest {
 
   @Test
   void nodeIdIsNeverGivenToAnotherNode() throws IOException {
-    assertThat(addNode("first").nodes().getLast().id()).isEqualTo(13);
+    assertThat(addNode("first").nodes().getLast().id()).isEqualTo(29);
     Membership membership = addNode("second");
-    assertThat(membership.nodes().getLast().id()).isEqualTo(14);
+    assertThat(membership.nodes().getLast().id()).isEqualTo(30);
     assertThat(membership.nodes().getFirst().id()).isEqualTo(1);
   }
 
@@ -166,9 +166,7 @@ class DeploymentTest {
   @CsvSource({"data_pieces, 4", "pad_seed_bytes, 32"})
   void newClusterRefusesASettingOfTheFirstRelease(String key, BigDecimal value) {
     var options =
-        new LocalClusterOptions()
-            .setNodesPerProvider(3)
-            .overrideSettings(new SettingsOverrides(Map.of(key, value)));
+        new LocalClusterOptions().overrideSettings(new SettingsOverrides(Map.of(key, value)));
     assertThatThrownBy(() -> LocalCluster.open(directory.resolve("new"), options))
         .hasMessageContainingAll("'settings." + key + "'", "a new cluster cannot set it");
     assertThat(directory.resolve("new")).doesNotExist();

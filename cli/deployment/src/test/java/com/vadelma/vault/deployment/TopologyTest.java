@@ -30,7 +30,10 @@ class TopologyTest {
 
     assertThat(explicit.resolveSettings().toSettings()).isEqualTo(ShardSettings.DEFAULT);
     assertThat(explicit.resolveSettings().values())
-        .containsOnlyKeys(SettingsOverrides.of(ShardSettings.DEFAULT).values().keySet());
+        .containsOnlyKeys(
+            SettingsOverrides.of(ShardSettings.DEFAULT).values().keySet().stream()
+                .filter(key -> !key.matches("data_pieces|pad_seed_bytes"))
+                .toList());
     assertThat(explicit.shards()).isEqualTo(implicit.resolveShardCount());
     assertThat(explicit.cacheMib()).isEqualTo(implicit.resolveCacheMib());
     assertThat(explicit.certificateDays()).isEqualTo(implicit.resolveCertificateDays());
@@ -44,7 +47,8 @@ class TopologyTest {
 
   @Test
   void removedSettingInATopologyOrABundleHasNoEffect(@TempDir Path bundle) throws IOException {
-    String text = Files.readString(EXAMPLE_FILE).replace("#data_pieces = 1", "forward_writes = 1");
+    String text =
+        Files.readString(EXAMPLE_FILE).replace("#relocation_floor = 1000", "forward_writes = 1");
     assertThat(text).contains("forward_writes");
     assertThat(readTopology(text).resolveSettings().toSettings()).isEqualTo(ShardSettings.DEFAULT);
 
@@ -78,14 +82,13 @@ class TopologyTest {
           host = "g1.vault.example"|host = "https://g1"|gateways[1].host|without a scheme
           name = "g1"|name = "../g1"|gateways[1].name|lowercase letters
           name = "g1"|name = "g0"|gateways[1].name|taken by gateways[0].name
-          provider = 3|provider = 4|nodes[9].provider|from 0 to 3
-          provider = 3|provider = 2|nodes|provider 3 has 2 nodes
+          provider = 3|provider = 4|nodes[21].provider|from 0 to 3
           '#replicas = 3'|replicas = 5|gateways|list at least 5
           '#cache_mib = 256'|cache_mb = 1|cache_mb|use one of [cache_mib,
           '#space_factor = 3'|space_factor = 1|settings|from 1.5 to
-          '#data_pieces = 1'|data_pieces = 0|settings|from 1 to 4
+          '#relocation_floor = 1000'|data_pieces = 0|settings|from 1 to 4
           '#space_factor = 3'|space = 2|settings|is unknown; use one of
-          '#operator = "provider-0"'|operator = "provider-1"|nodes[3].operator|also runs provider 0
+          '#operator = "provider-0"'|operator = "provider-1"|nodes[7].operator|also runs provider 0
           '#[keyring]'|[keyring]|keyring|set either passphrase_file
           """)
   void mistakeNamesFileKeyAndFix(String original, String replacement, String key, String fix)
@@ -97,6 +100,15 @@ class TopologyTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("topology.toml: key '" + key)
         .hasMessageContaining(fix);
+  }
+
+  @Test
+  void providerNeedsThreeNodes() throws IOException {
+    String text =
+        Files.readString(EXAMPLE_FILE).replaceAll("name = .p3-n[2-6].", "$0\ndraining = true");
+    assertThatThrownBy(() -> readTopology(text))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll("topology.toml: key 'nodes", "provider 3 has 2 nodes");
   }
 
   @Test

@@ -22,7 +22,9 @@ class ErasureTest {
   @Test
   void sharesAndPadSeedsOfDeletedAndReplacedRecordsLeaveEveryDiskOfAnIdleCluster()
       throws Exception {
-    try (var cluster = TestCluster.start(ProviderDisks.createOptions(DEADLINE.toSeconds()))) {
+    try (var cluster =
+        TestCluster.start(
+            ProviderDisks.createOptions(DEADLINE.toSeconds()).setNodesPerProvider(6))) {
       var disks = new ProviderDisks(cluster.nodes);
       Map<String, byte[]> kept = TestCluster.generateRecords("kept", 200, 1000, 1);
       cluster.storeRecords(kept);

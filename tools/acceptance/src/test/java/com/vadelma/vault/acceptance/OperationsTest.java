@@ -46,7 +46,8 @@ class OperationsTest {
     assertThat(cluster.runCli("safe-to-stop", "p1-n1").assertExitCode(7).getText())
         .contains("p1-n0 of the same provider");
 
-    cluster.nodes.killNodes(List.of("g0", "p1-n1", "p1-n2"));
+    cluster.nodes.killNode("g0");
+    cluster.nodes.killNodes(cluster.nodes.getProviderNodeNames(1));
     assertThat(cluster.runCli("status").assertExitCode(5).getText())
         .contains("provider 1 is unavailable", "gateway g0 is unreachable");
     cluster.runCli("safe-to-stop", "g1").assertExitCode(7);

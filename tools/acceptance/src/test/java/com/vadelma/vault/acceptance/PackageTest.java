@@ -176,7 +176,7 @@ class PackageTest {
   void verifyRunsItsOwnCluster() throws IOException {
     String verify =
         "\"$1\" verify faults --scenario no-faults --records 50 --clients 4 --seed 1"
-            + " --output-directory \"$2\"";
+            + " --nodes-per-provider 3 --output-directory \"$2\"";
     assertThat(runScript(verify, directory).assertSuccess().getText()).contains("PASSED");
   }
 

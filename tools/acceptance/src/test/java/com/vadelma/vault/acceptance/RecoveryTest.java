@@ -43,7 +43,7 @@ class RecoveryTest {
 
   @Test
   void storeSurvivesTheLossOfAllGatewayDisksTwice() throws Exception {
-    try (var cluster = TestCluster.start(TestCluster.createOptions().setShardCount(3))) {
+    try (var cluster = TestCluster.start(TestCluster.createStripedOptions().setShardCount(3))) {
       Map<String, byte[]> records = TestCluster.generateRecords("old", 500, 2000, 1);
       records.putAll(TestCluster.generateRecords("large", 2, 300_000, 2));
       cluster.storeRecords(records);

@@ -32,7 +32,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Provider 0 has a spare node; the others have exactly three. Copies are counted at the nodes. */
+/**
+ * Provider 2 has three copies. The others have 4+2 stripes, and provider 0 also a spare node.
+ * Pieces are counted at the nodes.
+ */
 class RepairTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int REPLACEMENT_SECONDS = 3;
@@ -47,13 +50,13 @@ class RepairTest {
         TestCluster.start(
             TestCluster.createOptions()
                 .setShardCount(2)
-                .setNodesPerProvider(4)
+                .setNodesPerProvider(7)
                 .setTopologyEditor(
                     topology ->
                         topology.withMembers(
                             topology.gateways(),
                             topology.nodes().stream()
-                                .filter(node -> !node.name().matches("p[1-3]-n3"))
+                                .filter(node -> !node.name().matches("p[13]-n6|p2-n[3-6]"))
                                 .toList()))
                 .setShardSettings(
                     new ShardSettings(4608, 3, 4000, 86_400, REPLACEMENT_SECONDS, 64, 16)));
@@ -74,13 +77,15 @@ class RepairTest {
   }
 
   @Test
-  void lateNodeCatchesUp() throws IOException {
-    cluster.nodes.killNode("p1-n0");
+  void lateNodesCatchUp() throws IOException {
+    cluster.nodes.killNodes(List.of("p1-n0", "p2-n0"));
     overwriteRecords();
-    assertThat(countCopies(1).values()).contains(2);
+    assertThat(countCopies(2).values()).contains(2);
+    assertThat(hasAllPieces(1)).isFalse();
     waitUntil("status shows a backlog", () -> getRepairBacklog() > 0);
     cluster.restoreNodes();
     waitUntilRedundant(1);
+    waitUntilRedundant(2);
   }
 
   @Test
@@ -92,6 +97,29 @@ class RepairTest {
     }
     cluster.restoreNodes();
     waitUntilRedundant(2);
+  }
+
+  @Test
+  void twoEmptyNodesRebuildTheirPiecesFromTheOtherFour() throws IOException {
+    waitUntilRedundant(1);
+    Map<Label, List<Set<Label>>> originals = listPieces(1);
+    List<String> names = List.of("p1-n0", "p1-n5");
+    cluster.nodes.killNodes(names);
+    for (String name : names) {
+      DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name));
+    }
+
+    cluster.restoreNodes();
+    waitUntilRedundant(1);
+    Map<Label, List<Set<Label>>> rebuilt = listPieces(1);
+    // The sweep may delete an extent meanwhile.
+    originals.keySet().retainAll(rebuilt.keySet());
+    assertThat(originals.values()).anyMatch(labelsByNode -> labelsByNode.size() == 6);
+    originals.forEach(
+        (extent, labelsByNode) ->
+            assertThat(mergeLabels(rebuilt.get(extent)).containsAll(mergeLabels(labelsByNode)))
+                .as("all pieces of extent %s are back", extent)
+                .isTrue());
   }
 
   @Test
@@ -177,13 +205,11 @@ class RepairTest {
     return ((Response.Shares) storage.call(name, new Request.Get(labels))).shares();
   }
 
-  /** Waits until each share is at exactly three running nodes and the backlog is empty. */
+  /** Waits until each extent has all its pieces and the backlog is empty. */
   private static void waitUntilRedundant(int provider) throws IOException {
     waitUntil(
-        "provider " + provider + " has three copies of each share",
-        () ->
-            Set.copyOf(countCopies(provider).values()).equals(Set.of(3))
-                && getRepairBacklog() == 0);
+        "provider " + provider + " has all pieces",
+        () -> hasAllPieces(provider) && getRepairBacklog() == 0);
   }
 
   private static void waitUntil(String description, Polling.Condition condition)
@@ -202,18 +228,50 @@ class RepairTest {
     return backlog;
   }
 
+  /**
+   * Returns whether each extent is on three running nodes with equal labels, or six with disjoint
+   * ones.
+   */
+  private static boolean hasAllPieces(int provider) throws IOException {
+    return listPieces(provider).values().stream()
+        .allMatch(
+            labelsByNode ->
+                switch (labelsByNode.size()) {
+                  case 3 -> Set.copyOf(labelsByNode).size() == 1;
+                  case 6 ->
+                      mergeLabels(labelsByNode).size()
+                          == labelsByNode.stream().mapToInt(Set::size).sum();
+                  default -> false;
+                });
+  }
+
+  private static Set<Label> mergeLabels(List<Set<Label>> labelsByNode) {
+    return labelsByNode.stream().flatMap(Set::stream).collect(Collectors.toSet());
+  }
+
   private static Map<Label, Integer> countCopies(int provider) throws IOException {
+    return listPieces(provider).values().stream()
+        .flatMap(List::stream)
+        .flatMap(Set::stream)
+        .collect(Collectors.toMap(label -> label, _ -> 1, Integer::sum));
+  }
+
+  /** Returns, by extent, the labels of each running node that holds some of it. */
+  private static Map<Label, List<Set<Label>>> listPieces(int provider) throws IOException {
     Set<Long> owners = findOwners(provider);
-    var counts = new HashMap<Label, Integer>();
+    var pieces = new HashMap<Label, List<Set<Label>>>();
     for (String name : cluster.nodes.getProviderNodeNames(provider)) {
       if (cluster.nodes.isRunning(name)) {
         waitUntil(
             name + " replies",
             () -> storage.call(name, new Request.Probe()) instanceof Response.Done);
-        listLabels(name, owners).forEach(label -> counts.merge(label, 1, Integer::sum));
+        listLabels(name, owners)
+            .forEach(
+                (extent, labels) ->
+                    pieces.computeIfAbsent(extent, _ -> new ArrayList<>()).add(labels));
       }
     }
-    return counts;
+    return pieces;
   }
 
   private static Set<Long> findOwners(int provider) throws IOException {
@@ -222,13 +280,13 @@ class RepairTest {
     }
   }
 
-  private static List<Label> listLabels(String name, Set<Long> owners) {
-    var labels = new ArrayList<Label>();
+  private static Map<Label, Set<Label>> listLabels(String name, Set<Long> owners) {
+    var labels = new HashMap<Label, Set<Label>>();
     for (long owner : owners) {
       for (Response.ExtentSummary summary : StorageContract.listExtents(storage, name, owner)) {
         var listing =
             (Response.Labels) storage.call(name, new Request.ListLabels(summary.extent()));
-        labels.addAll(listing.labels());
+        labels.put(summary.extent(), new HashSet<>(listing.labels()));
       }
     }
     return labels;

@@ -38,7 +38,7 @@ final class SharedCluster implements ParameterResolver, AfterEachCallback {
 
   private static TestCluster startCluster() {
     try {
-      return TestCluster.start(TestCluster.createOptions());
+      return TestCluster.start(TestCluster.createStripedOptions());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -54,8 +54,13 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Returns the default topology with a small cache, so that fetches reach the providers. */
-  static LocalClusterOptions createOptions() {
+  static LocalClusterOptions createStripedOptions() {
     return new LocalClusterOptions().setCacheMib(1).setGatewayHeapMib(1024).setProviderHeapMib(256);
+  }
+
+  /** Returns the same with three nodes in each provider, which start sooner. */
+  static LocalClusterOptions createOptions() {
+    return createStripedOptions().setNodesPerProvider(3);
   }
 
   static TestCluster start(LocalClusterOptions options) throws IOException {

@@ -72,8 +72,13 @@ public record ClusterReport(
       long oldExtents,
       long stripedExtents) {}
 
-  /** A provider; it is available if each shard leader reaches one of its nodes. */
-  public record ProviderReport(int provider, boolean available) {}
+  /**
+   * A provider.
+   *
+   * @param available whether each shard leader reaches one of its nodes
+   * @param layout that of new extents, such as "4+2"; null from a gateway of release 0.1.0
+   */
+  public record ProviderReport(int provider, boolean available, @Nullable String layout) {}
 
   /**
    * A storage node.

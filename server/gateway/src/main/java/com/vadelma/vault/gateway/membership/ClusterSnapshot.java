@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.Placement;
@@ -177,7 +178,8 @@ final class ClusterSnapshot {
         provider,
         hasReachableNode
             && streamLeaders()
-                .noneMatch(leader -> leader.status().unreachableProviders().contains(provider)));
+                .noneMatch(leader -> leader.status().unreachableProviders().contains(provider)),
+        Redundancy.forStripes(membership.listActiveNodes(provider)).toString());
   }
 
   private NodeReport describeNode(StorageMember member) {

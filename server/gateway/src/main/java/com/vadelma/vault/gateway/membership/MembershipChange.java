@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import java.util.ArrayList;
@@ -62,30 +63,26 @@ public record MembershipChange(Membership current, Membership next) {
   }
 
   /** Returns whether this step is accepted once all members are in service or drained. */
-  public boolean canSucceedLater(int replicaCount, int dataPieces) {
+  public boolean canSucceedLater(int replicaCount) {
     Predicate<String> isDraining =
         name ->
             current.findGateway(name).filter(GatewayMember::draining).isPresent()
                 || current.findNode(name).filter(StorageMember::draining).isPresent();
-    return listObstacles(isDraining, _ -> true, replicaCount, dataPieces).isEmpty();
+    return listObstacles(isDraining, _ -> true, replicaCount).isEmpty();
   }
 
   /** Returns why this step is malformed or unsafe in the state {@code report}. */
-  List<String> listObstacles(ClusterReport report, int replicaCount, int dataPieces) {
+  List<String> listObstacles(ClusterReport report, int replicaCount) {
     return listObstacles(
         name ->
             report.findGateway(name).filter(GatewayReport::drained).isPresent()
                 || report.findNode(name).filter(NodeReport::drained).isPresent(),
         name -> report.findNode(name).filter(NodeReport::inService).isPresent(),
-        replicaCount,
-        dataPieces);
+        replicaCount);
   }
 
   private List<String> listObstacles(
-      Predicate<String> isDrained,
-      Predicate<String> isInService,
-      int replicaCount,
-      int dataPieces) {
+      Predicate<String> isDrained, Predicate<String> isInService, int replicaCount) {
     var obstacles = new ArrayList<String>();
     checkForm(obstacles);
     if (obstacles.isEmpty()) {
@@ -93,7 +90,7 @@ public record MembershipChange(Membership current, Membership next) {
       checkGateways(isDrained, replicaCount, obstacles);
       checkNodes(isDrained, obstacles);
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-        checkProvider(isInService, provider, dataPieces, obstacles);
+        checkProvider(isInService, provider, obstacles);
       }
     }
     return obstacles;
@@ -173,23 +170,17 @@ public record MembershipChange(Membership current, Membership next) {
   }
 
   /**
-   * Refuses PostgreSQL under erasure coding, and a drain that leaves less than a replica set in
-   * service. Draining nodes take no writes from the start of the drain.
+   * Refuses a drain that leaves less than a replica set in service. Draining nodes take no writes
+   * from the start of the drain.
    */
-  private void checkProvider(
-      Predicate<String> isInService, int provider, int dataPieces, List<String> obstacles) {
+  private void checkProvider(Predicate<String> isInService, int provider, List<String> obstacles) {
     List<StorageMember> active = next.listActiveNodes(provider);
-    if (!active.stream().allMatch(node -> node.kind().supportsDataPieces(dataPieces))) {
-      obstacles.add(
-          "provider %d cannot use a PostgreSQL server, because data_pieces is %d"
-              .formatted(provider, dataPieces));
-    }
     boolean startsDrain =
         !subtractByName(current.listActiveNodes(provider), active, StorageMember::name).isEmpty();
     long servingCount = active.stream().map(StorageMember::name).filter(isInService).count();
     if (startsDrain
         && (active.isEmpty()
-            || servingCount < active.getLast().kind().getReplicaCount(dataPieces))) {
+            || servingCount < Redundancy.forCopies(active.getLast().kind()).nodeCount())) {
       obstacles.add(
           "provider %d would keep only %d nodes in service; add or start nodes first"
               .formatted(provider, servingCount));

@@ -18,7 +18,6 @@ import java.util.List;
 public final class MembershipRoutes {
   private final ReplicatedDocument<Membership> membership;
   private final int replicaCount;
-  private final int dataPieces;
   private final NodeProbe probe;
   private final ClusterInspector inspector;
 
@@ -30,7 +29,6 @@ public final class MembershipRoutes {
       StorageTransport transport) {
     this.membership = membership;
     replicaCount = config.replicaCount();
-    dataPieces = config.shardSettings().dataPieces();
     probe = new NodeProbe(tls, transport);
     inspector = new ClusterInspector(config, membership, caller, probe);
   }
@@ -70,7 +68,7 @@ public final class MembershipRoutes {
   }
 
   private List<String> listObstacles(MembershipChange change, ClusterReport report) {
-    var obstacles = new ArrayList<>(change.listObstacles(report, replicaCount, dataPieces));
+    var obstacles = new ArrayList<>(change.listObstacles(report, replicaCount));
     if (obstacles.isEmpty()) {
       change.listAddedGateways().stream()
           .filter(gateway -> probe.probeGateway(gateway).isEmpty())

@@ -16,8 +16,6 @@ import org.junit.jupiter.api.Test;
 class MembershipChangeTest {
   private final TestCluster cluster = new TestCluster();
 
-  private int dataPieces = 1;
-
   @Test
   void nodeIsRemovedOnlyWhenEveryCurrentLeaderFindsItEmpty() {
     cluster.nodes.add(createNode(0, 3, true));
@@ -78,17 +76,6 @@ class MembershipChangeTest {
   }
 
   @Test
-  void erasureCodingNeedsNativeNodesForEveryPiece() {
-    dataPieces = 2;
-    cluster.nodes.add(createNode(0, 3, false));
-    assertRefused(next -> next.nodes().set(0, createNode(0, 0, true)), "only 3 nodes in service");
-    var server =
-        new Membership.StorageMember(
-            99, "pg", 0, "other", Membership.StorageKind.POSTGRESQL, "pg", "pg", 5432, false);
-    assertRefused(next -> next.nodes().add(server), "data_pieces is 2");
-  }
-
-  @Test
   void malformedChangeIsRefused() {
     assertRefused(next -> next.gateways().add(createGateway(0, false)), "names must be unique");
     assertRefused(next -> next.nodes().add(createNode(4, 9, false)), "from 0 to 3");
@@ -138,11 +125,11 @@ class MembershipChangeTest {
   }
 
   private List<String> listObstacles(Consumer<Membership> edit) {
-    return createChange(edit).listObstacles(cluster.createReport(), 3, dataPieces);
+    return createChange(edit).listObstacles(cluster.createReport(), 3);
   }
 
   private boolean canSucceedLater(Consumer<Membership> edit) {
-    return createChange(edit).canSucceedLater(3, dataPieces);
+    return createChange(edit).canSucceedLater(3);
   }
 
   private MembershipChange createChange(Consumer<Membership> edit) {

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 
 /** The recorded load on one cluster, and the checks on it. Each check throws if it fails. */
 final class RecordedRun implements AutoCloseable {
-  /** Bounds every wait. It allows for 15 JVMs that start on two busy cores. */
+  /** Bounds every wait. It allows for 27 JVMs that start on two busy cores. */
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   /** Enough to reach every shard, and few enough that lost records are not overwritten. */
@@ -109,11 +109,20 @@ final class RecordedRun implements AutoCloseable {
     load.startClients();
   }
 
+  void stopLoad() {
+    load.stopClients();
+  }
+
+  /** Waits until a fetch of every record has succeeded. It overwrites none. */
+  void checkAllRecordsReadable() {
+    checkCompleted(load.fetchAllRecords(TIMEOUT), "fetching every record");
+  }
+
   /** Waits until stores on all shards and a fetch of every record have succeeded. */
   void checkService() {
     int probeCount = Math.min(recordCount, PROBE_RECORD_COUNT);
     checkCompleted(load.storeRecords(probeCount, TIMEOUT), "storing records");
-    checkCompleted(load.fetchAllRecords(TIMEOUT), "fetching every record");
+    checkAllRecordsReadable();
   }
 
   /** Waits until the gateways report every node reachable and nothing left to repair. */

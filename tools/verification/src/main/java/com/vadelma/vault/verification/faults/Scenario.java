@@ -25,6 +25,7 @@ public enum Scenario {
   FULL_GATEWAY_DISKS(ScenarioSteps::fillGatewayDisks),
   CONNECTION_FLOOD(ScenarioSteps::floodGateway),
   CLUSTER_RESTART(ScenarioSteps::killEverything),
+  TWO_WIPED_DISKS(ScenarioSteps::wipeTwoDisksOfEachProvider),
   MIXED(ScenarioSteps::mixFaults),
   ROLLED_BACK_PROVIDER(ScenarioSteps::rollBackProvider),
   HALF_OF_GATEWAYS_DOWN(4, ScenarioSteps::loseHalfOfGateways);

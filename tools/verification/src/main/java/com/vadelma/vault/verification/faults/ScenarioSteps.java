@@ -153,10 +153,30 @@ final class ScenarioSteps {
     cluster.damageDisks(names, damage, random);
   }
 
+  /**
+   * Wipes two nodes of each provider at once, during stores and flushes. The load then stops, so
+   * that no store hides a loss, and the gateways restart, so that no cache or pool does.
+   */
+  void wipeTwoDisksOfEachProvider() throws IOException {
+    List<String> names = new ArrayList<>();
+    for (List<String> providerNames : cluster.getNativeProviders()) {
+      names.add(drawElement(providerNames));
+      names.add(drawElement(listOthers(providerNames, names)));
+    }
+    run.checkRedundancy();
+    cluster.damageDisks(names, DiskDamage.WIPE, random);
+    run.stopLoad();
+    cluster.killNodes(cluster.getGatewayNames());
+    cluster.startNodes(cluster.getAllNames());
+    run.checkAllRecordsReadable();
+    run.startLoad();
+  }
+
   /** Wipes every disk in turn, so that the records survive only if each repair was complete. */
   void wipeEveryDiskInTurn() throws IOException {
-    for (int index = 0; index < cluster.getGatewayNames().size(); index++) {
-      List<String> names = new ArrayList<>(List.of(cluster.getGatewayNames().get(index)));
+    List<String> gateways = cluster.getGatewayNames();
+    for (int index = 0; index < cluster.getNativeProviders().getFirst().size(); index++) {
+      List<String> names = new ArrayList<>(List.of(gateways.get(index % gateways.size())));
       for (List<String> providerNames : cluster.getNativeProviders()) {
         names.add(providerNames.get(index));
       }

@@ -25,7 +25,7 @@ public final class ClusterOverrides {
   @Option(
       names = "--nodes-per-provider",
       paramLabel = "N",
-      description = "Default: data_pieces + 2.")
+      description = "The layout follows from it (default: 6 for faults, 3 for leakage).")
   private @Nullable Integer nodesPerProvider;
 
   @Option(
@@ -52,7 +52,7 @@ public final class ClusterOverrides {
   }
 
   LocalClusterOptions createOptions() {
-    return applyTo(new LocalClusterOptions());
+    return applyTo(new LocalClusterOptions().setNodesPerProvider(3));
   }
 
   /** Changes the options of the one cluster that the calling thread runs at a time. */
@@ -61,9 +61,11 @@ public final class ClusterOverrides {
       basePortsByThread.putIfAbsent(
           Thread.currentThread(), basePort + PORTS_PER_CLUSTER * basePortsByThread.size());
     }
+    if (nodesPerProvider != null) {
+      options.setNodesPerProvider(nodesPerProvider);
+    }
     return options
         .overrideSettings(getSettings())
-        .setNodesPerProvider(nodesPerProvider)
         .setBasePort(basePortsByThread.get(Thread.currentThread()));
   }
 }

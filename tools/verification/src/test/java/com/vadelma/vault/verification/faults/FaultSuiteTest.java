@@ -24,7 +24,8 @@ class FaultSuiteTest {
           Scenario.WIPED_DISKS,
           Scenario.OLD_DISK_ELECTION,
           Scenario.FULL_PROVIDER_DISKS,
-          Scenario.CLUSTER_RESTART);
+          Scenario.CLUSTER_RESTART,
+          Scenario.TWO_WIPED_DISKS);
   static final List<Scenario> PARTITION_SCENARIOS =
       List.of(
           Scenario.GATEWAY_PROVIDER_CUT,
@@ -33,21 +34,22 @@ class FaultSuiteTest {
 
   @Test
   void promisesHoldUnderFaults() {
-    assertScenariosPass(BASIC_SCENARIOS);
+    assertScenariosPass(BASIC_SCENARIOS, 6);
   }
 
   @Test
   void serviceContinuesThroughPartialPartitions() {
-    assertScenariosPass(PARTITION_SCENARIOS);
+    assertScenariosPass(PARTITION_SCENARIOS, 3);
   }
 
-  static void assertScenariosPass(List<Scenario> scenarios) {
+  static void assertScenariosPass(List<Scenario> scenarios, int nodesPerProvider) {
     String names = scenarios.stream().map(Scenario::toString).collect(Collectors.joining(","));
     int exitCode =
         new CommandLine(new FaultsCommand())
             .execute(
                 "--seed=1",
                 "--records=400",
+                "--nodes-per-provider=" + nodesPerProvider,
                 "--output-directory=" + Path.of("target", "faults").toAbsolutePath(),
                 "--scenario=" + names);
     assertThat(exitCode).as("the exit code of verify faults --scenario=%s", names).isZero();

@@ -14,6 +14,6 @@ class RemainingScenariosTest {
     scenarios.removeAll(FaultSuiteTest.BASIC_SCENARIOS);
     scenarios.removeAll(FaultSuiteTest.PARTITION_SCENARIOS);
 
-    FaultSuiteTest.assertScenariosPass(scenarios);
+    FaultSuiteTest.assertScenariosPass(scenarios, 3);
   }
 }
