@@ -37,13 +37,13 @@ public record ShardSettings(
   /** A key that stored topologies and bundles may have. Its value has no effect. */
   public static final String REMOVED_KEY = "forward_writes";
 
-  public static final double DEFAULT_PAD_POOL_FRACTION = 0.16;
+  public static final double DEFAULT_PAD_POOL_FRACTION = 0.25;
   public static final int PAD_SEED_BYTES = 32;
   public static final int MAX_DATA_PIECES = 4;
   public static final int PARITY_PIECES = 2;
 
   public static final ShardSettings DEFAULT =
-      new ShardSettings(4608, 3, 6000, 86_400, 60, 1024, 1000);
+      new ShardSettings(3072, 2, 6000, 86_400, 60, 1024, 1000);
 
   public ShardSettings {
     if (padSeedBytes != 0 && padSeedBytes != PAD_SEED_BYTES) {

@@ -70,7 +70,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--space-factor",
       paramLabel = "FACTOR",
-      description = "Limit of stored pages, as a multiple of live pages (default: 3).")
+      description = "Limit of stored pages, as a multiple of live pages (default: 2).")
   private @Nullable BigDecimal spaceFactor;
 
   @Option(

@@ -85,9 +85,9 @@ class TopologyTest {
           provider = 3|provider = 4|nodes[21].provider|from 0 to 3
           '#replicas = 3'|replicas = 5|gateways|list at least 5
           '#cache_mib = 256'|cache_mb = 1|cache_mb|use one of [cache_mib,
-          '#space_factor = 3'|space_factor = 1|settings|from 1.5 to
+          '#space_factor = 2'|space_factor = 1|settings|from 1.5 to
           '#relocation_floor = 1000'|data_pieces = 0|settings|from 1 to 4
-          '#space_factor = 3'|space = 2|settings|is unknown; use one of
+          '#space_factor = 2'|space = 2|settings|is unknown; use one of
           '#operator = "provider-0"'|operator = "provider-1"|nodes[7].operator|also runs provider 0
           '#[keyring]'|[keyring]|keyring|set either passphrase_file
           """)

@@ -81,7 +81,7 @@ class RepairTest {
     cluster.nodes.killNodes(List.of("p1-n0", "p2-n0"));
     overwriteRecords();
     assertThat(countCopies(2).values()).contains(2);
-    assertThat(hasAllPieces(1)).isFalse();
+    assertThat(listIncompleteExtents(1)).isNotEmpty();
     waitUntil("status shows a backlog", () -> getRepairBacklog() > 0);
     cluster.restoreNodes();
     waitUntilRedundant(1);
@@ -207,9 +207,14 @@ class RepairTest {
 
   /** Waits until each extent has all its pieces and the backlog is empty. */
   private static void waitUntilRedundant(int provider) throws IOException {
-    waitUntil(
-        "provider " + provider + " has all pieces",
-        () -> hasAllPieces(provider) && getRepairBacklog() == 0);
+    assertThat(
+            Polling.waitUntil(
+                TIMEOUT,
+                () -> listIncompleteExtents(provider).isEmpty() && getRepairBacklog() == 0))
+        .as(
+            "provider %d has all pieces; backlog %d, piece counts of incomplete extents %s",
+            provider, getRepairBacklog(), listIncompleteExtents(provider))
+        .isTrue();
   }
 
   private static void waitUntil(String description, Polling.Condition condition)
@@ -228,21 +233,21 @@ class RepairTest {
     return backlog;
   }
 
-  /**
-   * Returns whether each extent is on three running nodes with equal labels, or six with disjoint
-   * ones.
-   */
-  private static boolean hasAllPieces(int provider) throws IOException {
+  /** Returns the piece counts by node of each extent that is not complete. */
+  private static List<List<Integer>> listIncompleteExtents(int provider) throws IOException {
     return listPieces(provider).values().stream()
-        .allMatch(
-            labelsByNode ->
-                switch (labelsByNode.size()) {
-                  case 3 -> Set.copyOf(labelsByNode).size() == 1;
-                  case 6 ->
-                      mergeLabels(labelsByNode).size()
-                          == labelsByNode.stream().mapToInt(Set::size).sum();
-                  default -> false;
-                });
+        .filter(labelsByNode -> !isComplete(labelsByNode))
+        .map(labelsByNode -> labelsByNode.stream().map(Set::size).toList())
+        .toList();
+  }
+
+  /** Returns whether three nodes have equal labels, or six have disjoint ones. */
+  private static boolean isComplete(List<Set<Label>> labelsByNode) {
+    return switch (labelsByNode.size()) {
+      case 3 -> Set.copyOf(labelsByNode).size() == 1;
+      case 6 -> mergeLabels(labelsByNode).size() == labelsByNode.stream().mapToInt(Set::size).sum();
+      default -> false;
+    };
   }
 
   private static Set<Label> mergeLabels(List<Set<Label>> labelsByNode) {
