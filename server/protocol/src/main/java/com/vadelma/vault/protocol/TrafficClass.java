@@ -13,7 +13,7 @@ public enum TrafficClass {
   /** Larger gets come from a sweep, a refill or a recovery, or carry a large record. */
   static final int MAX_INTERACTIVE_GET_LABELS = 32;
 
-  static TrafficClass of(Request request) {
+  public static TrafficClass of(Request request) {
     boolean isInteractive =
         switch (request) {
           case Request.Probe _ -> true;

@@ -147,8 +147,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static void sendReply(ChannelHandlerContext context, long requestId, Reply reply) {
     // Encodes on the event loop, so that the buffer comes from that thread's own pool.
-    context
-        .executor()
-        .execute(() -> context.writeAndFlush(ReplyCodec.encode(context.alloc(), requestId, reply)));
+    if (context.executor().inEventLoop()) {
+      context.writeAndFlush(ReplyCodec.encode(context.alloc(), requestId, reply));
+    } else {
+      context.executor().execute(() -> sendReply(context, requestId, reply));
+    }
   }
 }

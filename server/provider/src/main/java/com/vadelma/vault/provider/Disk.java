@@ -27,6 +27,13 @@ public interface Disk {
     /** Fills {@code buffer} from {@code position}, or less of it at the end of the file. */
     void read(ByteBuffer buffer, long position) throws IOException;
 
+    /**
+     * Fills {@code share} from {@code position} without waiting for the disk.
+     *
+     * @return false if that is not possible, for whatever reason
+     */
+    boolean readIfCached(byte[] share, long position);
+
     /** Writes all of {@code buffer}. On failure, any part of it may have been written. */
     void write(ByteBuffer buffer, long position) throws IOException;
 

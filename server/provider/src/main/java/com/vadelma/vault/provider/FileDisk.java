@@ -48,7 +48,8 @@ final class FileDisk implements Disk {
   @Override
   public File openFile(long number) throws IOException {
     return new ChannelFile(
-        FileChannel.open(getPath(number), StandardOpenOption.READ, StandardOpenOption.WRITE));
+        FileChannel.open(getPath(number), StandardOpenOption.READ, StandardOpenOption.WRITE),
+        new PageCacheReader(getPath(number), fileStore.type().equals("tmpfs")));
   }
 
   @Override
@@ -72,7 +73,7 @@ final class FileDisk implements Disk {
     return fileStore.getUsableSpace();
   }
 
-  private record ChannelFile(FileChannel channel) implements File {
+  private record ChannelFile(FileChannel channel, PageCacheReader cacheReader) implements File {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -85,6 +86,11 @@ final class FileDisk implements Disk {
       while (buffer.hasRemaining() && byteCount >= 0) {
         byteCount = channel.read(buffer, origin + buffer.position());
       }
+    }
+
+    @Override
+    public boolean readIfCached(byte[] share, long position) {
+      return cacheReader.tryRead(share, position);
     }
 
     @Override
@@ -106,6 +112,7 @@ final class FileDisk implements Disk {
 
     @Override
     public void close() throws IOException {
+      cacheReader.close();
       channel.close();
     }
   }

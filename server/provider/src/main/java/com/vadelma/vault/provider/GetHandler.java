@@ -1,8 +1,11 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.TrafficClass;
 import com.vadelma.vault.protocol.WireFormat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -36,12 +39,35 @@ final class GetHandler {
   }
 
   void handleGet(Request.Get get, Consumer<Response.Reply> callback) {
+    List<byte @Nullable []> cachedShares =
+        TrafficClass.of(get) == TrafficClass.INTERACTIVE ? readCachedShares(get) : null;
+    if (cachedShares != null) {
+      callback.accept(new Response.Shares(state.get(), cachedShares));
+      return;
+    }
     Runnable read = () -> callback.accept(readShares(get));
     if (get.mode() == Request.Get.Mode.IMMEDIATE) {
       environment.readers().execute(read);
     } else {
       environment.maintenance().schedule(reserveRepairDelayNanos(countShareBytes(get)), read);
     }
+  }
+
+  /**
+   * Returns all shares of {@code get} from the page cache, or null. Waking a reader thread, and
+   * being woken by it, would cost more than these reads.
+   */
+  private @Nullable List<byte @Nullable []> readCachedShares(Request.Get get) {
+    List<byte @Nullable []> shares = new ArrayList<>(get.labels().size());
+    for (Label label : get.labels()) {
+      ShareLocation location = catalog.findShare(label);
+      byte[] share = location == null ? null : location.readShareIfCached();
+      if (share == null) {
+        return null;
+      }
+      shares.add(share);
+    }
+    return shares;
   }
 
   private long countShareBytes(Request.Get get) {

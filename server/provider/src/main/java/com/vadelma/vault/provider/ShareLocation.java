@@ -1,6 +1,7 @@
 package com.vadelma.vault.provider;
 
 import com.vadelma.vault.protocol.Label;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,15 @@ record ShareLocation(Chunk chunk, int index) {
 
   byte @Nullable [] readShare() {
     return chunk.readShares(index, 1).getFirst();
+  }
+
+  /** Returns the share if it is intact and can be read without waiting for the disk. */
+  byte @Nullable [] readShareIfCached() {
+    byte[] share = new byte[chunk.shareBytes];
+    boolean isIntact =
+        chunk.segment.file.readIfCached(share, chunk.getSharePosition(index))
+            && Chunk.computeChecksum(ByteBuffer.wrap(share)) == chunk.getChecksum(index);
+    return isIntact ? share : null;
   }
 
   /** Like {@link #readShare} for each location, with one disk read for adjacent ones. */
