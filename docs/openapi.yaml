@@ -115,6 +115,40 @@ paths:
         4XX: {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/batch/get:
+    post:
+      operationId: fetchRecords
+      summary: Fetch up to 1,024 records
+      description: >-
+        Each record is authorized, rate-limited, audited and linearizable by itself. A reply holds at
+        most 8 MiB of records before base64. Fetch those with status 413 separately.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              additionalProperties: false
+              properties:
+                ids:
+                  description: Each is 1 to 256 bytes of UTF-8, without percent-encoding.
+                  type: array
+                  maxItems: 1024
+                  items: {type: string}
+      responses:
+        "200":
+          description: One result for each id, in the order of the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                additionalProperties: true
+                properties:
+                  records: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
   /v1/export:
     get:
       operationId: countPartitions
@@ -478,6 +512,19 @@ components:
               oldest_needed_generation: {type: integer}
               obstacles: {type: array, items: {type: string}}
   schemas:
+    BatchResult:
+      description: Has etag, media_type and body_base64 with status 200, and otherwise code and detail.
+      type: object
+      required: [id, status]
+      additionalProperties: true
+      properties:
+        id: {type: string}
+        status: {type: integer, description: "200, 403, 404, 413, 429 or 503."}
+        etag: {type: string}
+        media_type: {type: string}
+        body_base64: {type: string}
+        code: {type: string, description: As in Problem.}
+        detail: {type: string}
     RevocationList:
       type: object
       required: [crl]
@@ -520,4 +567,4 @@ components:
              precondition_failed, body_too_large, idempotency_conflict, rate_limited, internal_error,
              overloaded, no_leader, no_quorum, provider_unavailable, disk_full, page_unreadable,
              recovery_required, audit_unavailable, not_ready, outcome_unknown, digest_mismatch,
-             unsupported_encoding]
+             unsupported_encoding, reply_too_large]

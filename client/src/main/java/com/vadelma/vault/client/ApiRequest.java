@@ -49,7 +49,7 @@ public record ApiRequest(
   }
 
   boolean isReadOnly() {
-    return method.equals("GET") || method.equals("HEAD");
+    return method.equals("GET") || method.equals("HEAD") || path.equals(BatchFetch.PATH);
   }
 
   static void requirePrintable(String name, String value, char lowestCharacter) {

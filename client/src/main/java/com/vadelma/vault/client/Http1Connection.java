@@ -64,7 +64,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     HttpHeaders headers = message.headers();
     headers.add(HttpHeaderNames.HOST, pool.gateway.authority);
     headers.add(HttpHeaderNames.AUTHORIZATION, pool.gateway.authorization);
-    if (!request.isReadOnly()) {
+    if (request.body().length > 0 || !request.isReadOnly()) {
       headers.addInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
     }
     request.headers().forEach(headers::set);

@@ -20,12 +20,24 @@ final class RetryingCall {
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /** Supplies the request of each attempt. */
+  @FunctionalInterface
+  interface Attempts {
+    ApiRequest createRequest();
+
+    /** Returns the response whose status decides whether the call is retried. */
+    default ApiResponse interpretResponse(ApiResponse response) {
+      return response;
+    }
+  }
+
   private final Transport transport;
   private final Router router;
   private final RetryBudget budget;
-  private final ApiRequest request;
+  private final Attempts attempts;
   private final long deadlineNanos;
   private final CompletableFuture<ApiResponse> result = new CompletableFuture<>();
+  private ApiRequest request;
   private long backoffNanos = FIRST_BACKOFF_NANOS;
   private int gatewayIndex = -1;
   private int expectedResponseBytes;
@@ -35,12 +47,13 @@ final class RetryingCall {
       Transport transport,
       Router router,
       RetryBudget budget,
-      ApiRequest request,
+      Attempts attempts,
       long retryTimeoutNanos) {
     this.transport = transport;
     this.router = router;
     this.budget = budget;
-    this.request = request;
+    this.attempts = attempts;
+    request = attempts.createRequest();
     deadlineNanos = System.nanoTime() + retryTimeoutNanos;
   }
 
@@ -65,7 +78,8 @@ final class RetryingCall {
                 expectedResponseBytes = RecordLimits.MAX_BODY_BYTES;
               }
               try {
-                handleAttempt(response, failure);
+                handleAttempt(
+                    response == null ? null : attempts.interpretResponse(response), failure);
               } catch (RuntimeException e) {
                 outcomeUnknown = !request.isReadOnly();
                 failCall(VaultException.NO_RESPONSE, "malformed response: " + e);
@@ -129,6 +143,7 @@ final class RetryingCall {
         || result.isDone()) {
       return false;
     }
+    request = attempts.createRequest();
     backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     // Uses the JDK's timer, because that of the I/O threads drops its tasks when the client is
     // closed.

@@ -9,7 +9,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -62,6 +64,19 @@ public final class VaultClient implements AutoCloseable {
 
   public CompletableFuture<Optional<StoredRecord>> getAsync(String id) {
     return callAsync(ApiRequest.forRecord("GET", id)).thenApply(VaultClient::toRecord);
+  }
+
+  /**
+   * Fetches any number of records with few requests, and returns those that exist, in the order of
+   * {@code ids}. Each fetch is linearizable by itself; together they are not a snapshot. Throws if
+   * any record is still refused after its retries, so an id that the result lacks has no record.
+   */
+  public Map<String, StoredRecord> getAll(Collection<String> ids) {
+    return awaitResult(() -> getAllAsync(ids));
+  }
+
+  public CompletableFuture<Map<String, StoredRecord>> getAllAsync(Collection<String> ids) {
+    return new MultiRecordFetch(ids, this::startCall, this::getAsync).fetchRecords();
   }
 
   /** Fetches a record unless it still has the ETag of {@code known}, which is then returned. */
@@ -130,7 +145,11 @@ public final class VaultClient implements AutoCloseable {
   }
 
   public CompletableFuture<ApiResponse> callAsync(ApiRequest request) {
-    return new RetryingCall(transport, router, retryBudget, request, retryTimeoutNanos).start();
+    return startCall(() -> request);
+  }
+
+  private CompletableFuture<ApiResponse> startCall(RetryingCall.Attempts attempts) {
+    return new RetryingCall(transport, router, retryBudget, attempts, retryTimeoutNanos).start();
   }
 
   /**

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.common.Credentials;
 import java.io.IOException;
 import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,15 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdministrationTest extends FakeClusterTestBase {
-  private HttpRequest.Builder createPost(int gateway, String subpath, String json) {
-    return cluster
-        .createRequest(gateway, "/v1/admin/" + subpath)
-        .POST(BodyPublishers.ofString(json.replace('\'', '"')));
-  }
-
-  private String issueToken(String json) throws IOException {
-    return parseJson(cluster.send(createPost(1, "credentials", json))).get("token").asText();
-  }
 
   private HttpResponse<byte[]> revokeCredential(int gateway, String name) throws IOException {
     return cluster.send(cluster.createRequest(gateway, "/v1/admin/credentials/" + name).DELETE());

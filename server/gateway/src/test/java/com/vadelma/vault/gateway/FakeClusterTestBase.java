@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -46,6 +47,16 @@ abstract class FakeClusterTestBase {
   @AfterAll
   void stopCluster() {
     cluster.close();
+  }
+
+  HttpRequest.Builder createPost(int gateway, String subpath, String json) {
+    return cluster
+        .createRequest(gateway, "/v1/admin/" + subpath)
+        .POST(HttpRequest.BodyPublishers.ofString(json.replace('\'', '"')));
+  }
+
+  String issueToken(String json) throws IOException {
+    return parseJson(cluster.send(createPost(1, "credentials", json))).get("token").asText();
   }
 
   static byte[] createBody(int size) {

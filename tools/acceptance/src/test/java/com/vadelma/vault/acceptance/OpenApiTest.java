@@ -106,6 +106,10 @@ class OpenApiTest {
       assertResponse(
           401, ApiRequest.of(method, RECORD).withHeader("Authorization", "Bearer unknown"));
     }
+    ApiRequest batch = ApiRequest.of("POST", "/v1/batch/get");
+    assertResponse(
+        200, batch.withBody(Json.toBytes(Map.of("ids", List.of("openapi", "openapi-absent")))));
+    assertResponse(400, batch);
     assertResponse(204, ApiRequest.of("DELETE", RECORD));
   }
 

@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditEvent;
+import com.vadelma.vault.shard.api.Operation;
 import io.netty.util.AsciiString;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -44,7 +45,28 @@ abstract class ApiCall {
   /** Audits and counts the answer, before it is sent. */
   abstract void recordReply(Reply reply);
 
-  abstract void addHeaders(BiConsumer<AsciiString, CharSequence> headers);
+  void addHeaders(BiConsumer<AsciiString, CharSequence> headers) {}
+
+  /** Throws {@link ProblemException} if a body of {@code length} bytes is too long. */
+  void checkBodyLength(long length) {
+    if (length > Operation.MAX_BODY_BYTES) {
+      throw new ProblemException(Problem.BODY_TOO_LARGE);
+    }
+  }
+
+  /** Refuses a query, and the headers that only a request for one record supports. */
+  final void refuseUnsupportedOptions() {
+    if (head.target.length() > head.getPath().length() + 1) {
+      throw new ProblemException(
+          Problem.INVALID_ARGUMENT, "This path takes no query parameters. Remove them.");
+    }
+    if (head.ifMatch != null
+        || (!head.isRead() && (head.ifNoneMatch != null || head.idempotencyKey != null))) {
+      throw new ProblemException(
+          Problem.INVALID_HEADER,
+          "If-Match, If-None-Match and Idempotency-Key apply only to /v1/records/. Remove them.");
+    }
+  }
 
   /** Authenticates the request and counts it against its caller's rate limit. */
   final Caller authenticateCaller() {

@@ -6,7 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.util.concurrent.Future;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ final class Exchange {
   private int bodyLength;
   private @Nullable BodyDigests digests;
   private int reservedBytes = NOT_RESERVED;
+  private List<Integer> additionalReservations = List.of();
   private int ageSeconds;
   private int idleSeconds;
   private boolean writePending;
@@ -105,7 +108,7 @@ final class Exchange {
     int requiredBytes = bodyLength + length;
     if (requiredBytes > body.length) {
       try {
-        reserveBody(Math.max(requiredBytes, Math.min(2 * body.length, Operation.MAX_BODY_BYTES)));
+        reserveBody(requiredBytes);
       } catch (ProblemException e) {
         sendReply(e.getReply());
         return;
@@ -118,18 +121,17 @@ final class Exchange {
     bodyLength = requiredBytes;
   }
 
-  private void reserveBody(long capacity) {
-    if (capacity > 0 && !head.allowsBody()) {
+  private void reserveBody(long requiredBytes) {
+    if (requiredBytes > 0 && !head.allowsBody()) {
       throw new ProblemException(UNEXPECTED_BODY);
     }
-    if (capacity > Operation.MAX_BODY_BYTES) {
-      throw new ProblemException(Problem.BODY_TOO_LARGE);
-    }
-    if (!call.isPublic() && !tryReserve((int) capacity)) {
+    call.checkBodyLength(requiredBytes);
+    int capacity = Math.clamp(2L * body.length, (int) requiredBytes, Operation.MAX_BODY_BYTES);
+    if (!call.isPublic() && !tryReserve(capacity)) {
       throw new ProblemException(Problem.OVERLOADED);
     }
     if (capacity > 0) {
-      body = Arrays.copyOf(body, (int) capacity);
+      body = Arrays.copyOf(body, capacity);
     }
   }
 
@@ -141,6 +143,19 @@ final class Exchange {
     }
     releaseReservation();
     reservedBytes = chargedBytes;
+    return true;
+  }
+
+  /** Adds a reservation for one part of the response, which lasts until the response is sent. */
+  boolean tryReserveMore(int bytes) {
+    int chargedBytes = quota.tryReserve(bytes);
+    if (chargedBytes == ConnectionQuota.REFUSED) {
+      return false;
+    }
+    if (additionalReservations.isEmpty()) {
+      additionalReservations = new ArrayList<>();
+    }
+    additionalReservations.add(chargedBytes);
     return true;
   }
 
@@ -210,12 +225,21 @@ final class Exchange {
 
   private void writeReply(Reply reply) {
     byte[] content = head.method.equals("HEAD") ? Reply.NO_BODY : reply.body();
-    if (content.length <= CHUNK_BYTES) {
-      sendHead(reply, Unpooled.wrappedBuffer(content), true).addListener(this::finishResponse);
+    writeReply(reply, Unpooled.wrappedBuffer(content));
+  }
+
+  private void writeReply(Reply reply, ByteBuf content) {
+    if (content.readableBytes() <= CHUNK_BYTES) {
+      sendHead(reply, content, true).addListener(this::finishResponse);
     } else {
       sendHead(reply, Unpooled.EMPTY_BUFFER, false);
-      sendChunks(content, 0);
+      sendChunks(content);
     }
+  }
+
+  /** Answers 200 with {@code content}, which wraps arrays and so needs no release. */
+  void sendBuffer(CharSequence contentType, ByteBuf content) {
+    writeReply(Reply.ofHead(contentType, content.readableBytes()), content);
   }
 
   /** Sends the head of a response whose body follows through {@link #sendStreamed}. */
@@ -266,16 +290,16 @@ final class Exchange {
   }
 
   /** Encrypts a chunk only when the socket took the one before, and lets other work run between. */
-  private void sendChunks(byte[] content, int offset) {
-    int length = Math.min(CHUNK_BYTES, content.length - offset);
-    boolean last = offset + length == content.length;
-    sendContent(Unpooled.wrappedBuffer(content, offset, length), last)
+  private void sendChunks(ByteBuf content) {
+    ByteBuf chunk = content.readRetainedSlice(Math.min(CHUNK_BYTES, content.readableBytes()));
+    boolean last = !content.isReadable();
+    sendContent(chunk, last)
         .addListener(
             result -> {
               if (last || !result.isSuccess()) {
                 finishResponse(result);
               } else {
-                context.getLoop().execute(() -> sendChunks(content, offset + length));
+                context.getLoop().execute(() -> sendChunks(content));
               }
             });
   }
@@ -294,6 +318,8 @@ final class Exchange {
     idleSeconds = 0;
     body = Reply.NO_BODY;
     releaseReservation();
+    additionalReservations.forEach(quota::releaseBytes);
+    additionalReservations = List.of();
     connection.finishRequest(isAnonymous());
     context.getActiveCount().decrement();
   }

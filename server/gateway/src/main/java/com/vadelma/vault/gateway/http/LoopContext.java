@@ -74,8 +74,11 @@ final class LoopContext {
   }
 
   ApiCall createCall(RequestHead head) {
-    return head.target.startsWith(RecordCall.PATH_PREFIX)
-        ? new RecordCall(this, head)
+    if (head.target.startsWith(RecordCall.PATH_PREFIX)) {
+      return new RecordCall(this, head);
+    }
+    return head.getPath().equals(BatchCall.PATH)
+        ? new BatchCall(this, head)
         : new RouteCall(this, head);
   }
 

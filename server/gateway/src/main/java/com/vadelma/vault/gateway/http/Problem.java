@@ -21,6 +21,8 @@ public enum Problem {
   PRECONDITION_FAILED(
       412, "If-Match or If-None-Match does not hold. Fetch the record for its current ETag."),
   BODY_TOO_LARGE(413, "The body exceeds 16 MiB (16777216 bytes). Split it into several records."),
+  REPLY_TOO_LARGE(
+      413, "The batch exceeds 8 MiB of records. Fetch this one with GET /v1/records/{id}."),
   UNSUPPORTED_ENCODING(
       415,
       "Content-Encoding is not supported. Send the body decoded, or remove the header to store its"

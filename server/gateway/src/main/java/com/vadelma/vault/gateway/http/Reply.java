@@ -55,6 +55,11 @@ public record Reply(
     return new Reply(status, contentType, body.length, body, 0, null, null, null);
   }
 
+  /** Returns the head of a 200 response whose body is sent from a buffer. */
+  static Reply ofHead(CharSequence contentType, int contentLength) {
+    return new Reply(200, contentType, contentLength, NO_BODY, 0, null, null, null);
+  }
+
   static Reply ofStream(CharSequence contentType, BodyWriter writer) {
     return new Reply(200, contentType, -1, NO_BODY, 0, null, null, writer);
   }

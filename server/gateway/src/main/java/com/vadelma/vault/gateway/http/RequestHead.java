@@ -69,6 +69,12 @@ final class RequestHead {
     }
   }
 
+  /** Returns the target without its query. */
+  String getPath() {
+    int queryIndex = target.indexOf('?');
+    return queryIndex < 0 ? target : target.substring(0, queryIndex);
+  }
+
   boolean isRead() {
     return method.equals("GET") || method.equals("HEAD");
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestMetrics {
   private final Map<Action, DistributionDataPoint> latencies = new EnumMap<>(Action.class);
   private final Map<Problem, CounterDataPoint> errors = new EnumMap<>(Problem.class);
+  private final DistributionDataPoint batchLatency;
 
   public RequestMetrics(PrometheusRegistry registry) {
     Histogram latency =
@@ -27,6 +28,7 @@ public final class RequestMetrics {
     for (Action action : List.of(Action.FETCH, Action.HEAD, Action.STORE, Action.DELETE)) {
       latencies.put(action, latency.labelValues(action.name().toLowerCase(Locale.ROOT)));
     }
+    batchLatency = latency.labelValues("batch_get");
     Counter errorCount =
         Counter.builder()
             .name("vadelma_request_errors_total")
@@ -55,6 +57,15 @@ public final class RequestMetrics {
     if (latency != null) {
       latency.observe(Unit.nanosToSeconds(nanos));
     }
+    countError(problem);
+  }
+
+  void recordBatch(@Nullable Problem problem, long nanos) {
+    batchLatency.observe(Unit.nanosToSeconds(nanos));
+    countError(problem);
+  }
+
+  void countError(@Nullable Problem problem) {
     CounterDataPoint errorCount = problem == null ? null : errors.get(problem);
     if (errorCount != null) {
       errorCount.inc();

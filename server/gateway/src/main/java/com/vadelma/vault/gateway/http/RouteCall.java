@@ -3,7 +3,6 @@ package com.vadelma.vault.gateway.http;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
-import io.netty.util.AsciiString;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,7 +12,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +28,7 @@ final class RouteCall extends ApiCall {
 
   RouteCall(LoopContext context, RequestHead head) {
     super(context, head);
-    path = head.target.split("\\?", 2)[0];
+    path = head.getPath();
   }
 
   @Override
@@ -49,19 +47,6 @@ final class RouteCall extends ApiCall {
       }
     }
     refuseUnsupportedOptions();
-  }
-
-  private void refuseUnsupportedOptions() {
-    if (head.target.length() > path.length() + 1) {
-      throw new ProblemException(
-          Problem.INVALID_ARGUMENT, "This path takes no query parameters. Remove them.");
-    }
-    if (head.ifMatch != null
-        || (!head.isRead() && (head.ifNoneMatch != null || head.idempotencyKey != null))) {
-      throw new ProblemException(
-          Problem.INVALID_HEADER,
-          "If-Match, If-None-Match and Idempotency-Key apply only to records. Remove them.");
-    }
   }
 
   @Override
@@ -148,9 +133,6 @@ final class RouteCall extends ApiCall {
       appendAuditEvent(Action.INSPECT, null, reply);
     }
   }
-
-  @Override
-  void addHeaders(BiConsumer<AsciiString, CharSequence> headers) {}
 
   /** Blocks each write until the client has taken it. */
   private final class ExchangeStream extends OutputStream {

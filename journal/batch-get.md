@@ -1,0 +1,23 @@
+# Fetching several records in one request
+
+## Problem
+
+A request names up to 1,024 ids, and a record has up to 16 MiB, so 6 KB of request can ask for 16 GiB. The gateway that
+receives it knows no size before the shards answer.
+
+## Choices
+
+None was timed against its alternative; the reasons are arguments.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Reply format | JSON with base64, like an export | `multipart/mixed` saves a quarter of the bytes, but generated clients and `jq` cannot read it |
+| Execution | one ordinary fetch for each id, on the connection's event loop | a batch operation in the shard would repeat the barrier, retries and forwarding, which already coalesce the fetches of one task |
+| Order | gather, then answer in request order | streaming cannot send a length, and a client that stops reading would keep fetches waiting |
+| Bound | 8 MiB of records, 64 fetches in progress, and no new fetch after the first omitted record | asking for all sizes first wastes no read, but adds a barrier to every chart. As it is, at most 64 records are read and omitted. |
+| Memory | one reservation for each record, encoded on arrival | one for the whole reply would charge an 88 KB chart to the pool of large bodies, which uploads can exhaust |
+| An invalid id | 400 for the request | a result for it would have to echo an unbounded or malformed string |
+| Omitted records in the client | GET, eight at a time | another batch would read and omit most of them again |
+
+Jackson's byte parser accepts UTF-16 and overlong UTF-8, so the body is decoded by the JDK first. Its messages quote the input,
+which holds ids, so none is passed on.

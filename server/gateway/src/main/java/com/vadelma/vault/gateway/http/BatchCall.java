@@ -1,0 +1,196 @@
+package com.vadelma.vault.gateway.http;
+
+import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.audit.AuditEvent.Action;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to {@code /v1/batch/get}. Each id is a fetch of its own: it is counted against the rate
+ * limit, authorized, routed and audited like a {@link RecordCall}.
+ */
+final class BatchCall extends ApiCall {
+  static final String PATH = "/v1/batch/get";
+
+  /** Holds the longest ids even if each of their bytes is written as a six-byte escape. */
+  private static final int MAX_REQUEST_BYTES = 2 << 20;
+
+  /** The sum of the record bodies in one reply, before base64. */
+  private static final int MAX_RECORD_BYTES = 8 << 20;
+
+  /** Bounds a request's share of the shards' queues, and the records that are read but omitted. */
+  private static final int MAX_RUNNING_FETCHES = 64;
+
+  /** Reserved for each result besides its id, body and media type. */
+  private static final int RESULT_OVERHEAD_BYTES = 512;
+
+  private static final Reply REQUEST_TOO_LARGE =
+      Reply.ofProblem(
+          Problem.BODY_TOO_LARGE,
+          "The body of a batch request exceeds "
+              + MAX_REQUEST_BYTES
+              + " bytes. Send at most "
+              + BatchIds.MAX_ID_COUNT
+              + " ids.");
+
+  private final long startNanos = System.nanoTime();
+  private @Nullable Caller admittedCaller;
+
+  BatchCall(LoopContext context, RequestHead head) {
+    super(context, head);
+  }
+
+  @Override
+  void admitRequest() {
+    checkAvailability();
+    admittedCaller = authenticateCaller();
+    if (!head.method.equals("POST")) {
+      throw new ProblemException(Reply.ofWrongMethod("POST"));
+    }
+    checkRight(admittedCaller, Right.READ);
+    refuseUnsupportedOptions();
+  }
+
+  @Override
+  void checkBodyLength(long length) {
+    if (length > MAX_REQUEST_BYTES) {
+      throw new ProblemException(REQUEST_TOO_LARGE);
+    }
+  }
+
+  @Override
+  void executeRequest(byte[] body, Exchange exchange) {
+    List<byte[]> ids;
+    try {
+      ids = BatchIds.parseBody(body);
+    } catch (ProblemException e) {
+      exchange.sendReply(e.getReply());
+      return;
+    }
+    if (exchange.tryReserveMore(body.length + ids.size() * RESULT_OVERHEAD_BYTES)) {
+      new Fetches(ids, Objects.requireNonNull(admittedCaller), exchange).startFetchesOrReply();
+    } else {
+      exchange.sendReply(Reply.ofProblem(Problem.OVERLOADED));
+    }
+  }
+
+  @Override
+  void recordReply(Reply reply) {
+    if (reply.problem() != null) {
+      appendAuditEvent(Action.FETCH, null, reply);
+    }
+    context.getEnvironment().metrics().recordBatch(reply.problem(), System.nanoTime() - startNanos);
+  }
+
+  /** The fetches of one request. */
+  private final class Fetches {
+    private final List<byte[]> ids;
+    private final Caller caller;
+    private final Exchange exchange;
+    private final BatchReply reply;
+    private int startedCount;
+    private int finishedCount;
+    private int recordBytes;
+
+    /**
+     * Set once a record has been read and omitted. It answers the fetches that have not started.
+     */
+    private @Nullable Problem omissionCause;
+
+    /** Guards {@link #startFetchesOrReply} against a fetch that finishes while it is started. */
+    private boolean isStarting;
+
+    Fetches(List<byte[]> ids, Caller caller, Exchange exchange) {
+      this.ids = ids;
+      this.caller = caller;
+      this.exchange = exchange;
+      reply = new BatchReply(ids);
+    }
+
+    void startFetchesOrReply() {
+      if (isStarting) {
+        return;
+      }
+      isStarting = true;
+      while (startedCount < ids.size() && startedCount - finishedCount < MAX_RUNNING_FETCHES) {
+        startFetch(startedCount++);
+      }
+      isStarting = false;
+      if (finishedCount == ids.size()) {
+        exchange.sendBuffer(HttpHeaderValues.APPLICATION_JSON, reply.getContent());
+      }
+    }
+
+    private void startFetch(int index) {
+      RecordTag tag = context.getLocator().computeTag(ids.get(index));
+      Problem refusal = findRefusal(index);
+      if (refusal != null) {
+        failFetch(index, tag, refusal);
+      } else {
+        context
+            .getRouter()
+            .routeOperation(
+                new Operation.Fetch(tag, Precondition.NONE, false),
+                outcome -> handleOutcome(index, tag, outcome));
+      }
+    }
+
+    private @Nullable Problem findRefusal(int index) {
+      if (!context.getEnvironment().auditLog().isAvailable()) {
+        return Problem.AUDIT_UNAVAILABLE;
+      }
+      // The admission of the request has counted its first id.
+      if (index > 0 && !caller.tryCountRequest()) {
+        return Problem.RATE_LIMITED;
+      }
+      if (!caller.mayUseId(ids.get(index))) {
+        return Problem.FORBIDDEN;
+      }
+      return omissionCause;
+    }
+
+    private void handleOutcome(int index, RecordTag tag, Outcome outcome) {
+      switch (outcome) {
+        case Outcome.Found record -> addRecord(index, tag, record);
+        case Outcome.NotFound() -> failFetch(index, tag, Problem.RECORD_NOT_FOUND);
+        case Outcome.Refused(var cause) -> failFetch(index, tag, Problem.fromRefusal(cause));
+        default ->
+            throw new IllegalStateException(
+                "an unconditional fetch ended as " + outcome.getClass().getSimpleName());
+      }
+    }
+
+    private void addRecord(int index, RecordTag tag, Outcome.Found record) {
+      if (recordBytes + record.body().length > MAX_RECORD_BYTES) {
+        omissionCause = Problem.REPLY_TOO_LARGE;
+        failFetch(index, tag, omissionCause);
+      } else if (!exchange.tryReserveMore(BatchReply.computeEncodedBytes(record))) {
+        omissionCause = Problem.OVERLOADED;
+        failFetch(index, tag, omissionCause);
+      } else {
+        recordBytes += record.body().length;
+        reply.setRecord(index, record);
+        finishFetch(tag, Reply.ofVersion(200, record.version()));
+      }
+    }
+
+    private void failFetch(int index, RecordTag tag, Problem problem) {
+      reply.setProblem(index, problem);
+      context.getEnvironment().metrics().countError(problem);
+      finishFetch(tag, Reply.ofProblem(problem));
+    }
+
+    private void finishFetch(RecordTag tag, Reply result) {
+      appendAuditEvent(Action.FETCH, tag, result);
+      finishedCount++;
+      startFetchesOrReply();
+    }
+  }
+}
