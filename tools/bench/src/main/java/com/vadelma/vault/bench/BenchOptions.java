@@ -10,6 +10,8 @@ import picocli.CommandLine.Option;
 
 /** The settings of a benchmark, as command-line options. */
 public final class BenchOptions {
+  private static final double MAX_HOT_SHARE_WITH_BURSTS = 0.9;
+
   @Option(
       names = "--workload",
       paramLabel = "NAME",
@@ -136,6 +138,32 @@ public final class BenchOptions {
       description = "Share of all requests that goes to one record (default: 0).")
   double hotShare;
 
+  @Option(
+      names = "--burst-share",
+      paramLabel = "FRACTION",
+      description = "Share of the fetches that are sent in bursts (default: 0).")
+  double burstShare;
+
+  @Option(
+      names = "--burst-size",
+      paramLabel = "N",
+      description = "Fetches in a burst (default: ${DEFAULT-VALUE}).")
+  int burstSize = 32;
+
+  @Option(
+      names = "--cold-bursts",
+      description = "Draw the records of a burst from all records evenly, not like other requests.")
+  boolean coldBursts;
+
+  @Option(names = "--batch", description = "Send each burst as one request to /v1/batch/get.")
+  boolean batch;
+
+  @Option(
+      names = "--growth-share",
+      paramLabel = "FRACTION",
+      description = "Share of all operations that store an additional record (default: 0).")
+  double growthShare;
+
   @Option(names = "--no-conditional", description = "Send no conditional requests.")
   boolean unconditional;
 
@@ -205,6 +233,22 @@ public final class BenchOptions {
       requireRange("--connections", connectionCount, 1, 100_000);
     }
     checkCondition(hotShare >= 0 && hotShare <= 1, "--hot-share is " + hotShare + "; use 0 to 1");
+    requireRange("--burst-size", burstSize, 1, 1024);
+    checkCondition(
+        burstShare >= 0 && burstShare <= 1, "--burst-share is " + burstShare + "; use 0 to 1");
+    checkCondition(
+        burstShare > 0 || !(batch || coldBursts), "--batch and --cold-bursts need --burst-share");
+    checkCondition(
+        burstShare == 0
+            || (burstSize <= getOwnedRecordCount() && hotShare <= MAX_HOT_SHARE_WITH_BURSTS),
+        "a burst needs --burst-size distinct records; raise --records, or lower --hot-share to "
+            + MAX_HOT_SHARE_WITH_BURSTS);
+    checkCondition(
+        growthShare >= 0 && growthShare <= MixedTraffic.MAX_GROWTH_SHARE,
+        "--growth-share is " + growthShare + "; use 0 to " + MixedTraffic.MAX_GROWTH_SHARE);
+    checkCondition(
+        workload != Workload.LOAD || burstShare + growthShare == 0,
+        "the load workload only creates; remove --burst-share and --growth-share");
     checkCondition(!search || clientCounts.isEmpty(), "--search is open loop; remove --clients");
     checkCondition(
         reconnectSeconds.isEmpty() || connectionCount != null,

@@ -56,7 +56,10 @@ public final class Benchmark {
   private final CheckedOperations operations;
   private final SplittableRandom seeds;
   private final Queue<Integer> deletedIndexes = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger createdCount = new AtomicInteger();
+
+  /** The records of this generator, including those that its traffic has added. */
+  private final AtomicInteger datasetSize = new AtomicInteger();
+
   private final List<RunReport> runs = new ArrayList<>();
 
   private Benchmark(
@@ -76,6 +79,10 @@ public final class Benchmark {
     checker = partition.checker();
     operations = new CheckedOperations(RecordClient.wrapClient(client), options, partition);
     seeds = new SplittableRandom(options.seed + options.partitionIndex);
+    datasetSize.set(options.workload == Workload.LOAD ? 0 : options.getOwnedRecordCount());
+    while (options.growthShare > 0 && checker.hasWrites(datasetSize.get())) {
+      datasetSize.incrementAndGet();
+    }
   }
 
   /**
@@ -140,7 +147,7 @@ public final class Benchmark {
   }
 
   private BenchReport runPhases() throws IOException, InterruptedException {
-    boolean createsOnly = options.workload == Workload.LOAD;
+
     if (options.connectionCount != null) {
       client.reopenConnections();
     }
@@ -151,7 +158,7 @@ public final class Benchmark {
     if (!options.loadOnly) {
       measureRuns();
     }
-    int recordCount = createsOnly ? createdCount.get() : options.getOwnedRecordCount();
+    int recordCount = datasetSize.get();
     var expectedRecords = BenchReport.ExpectedRecords.countRecords(checker, recordCount);
     int readBackCount = Math.min(options.readBackCount, recordCount);
     BulkReport readBack =
@@ -238,11 +245,14 @@ public final class Benchmark {
     ClusterCounters countersBefore = ClusterCounters.read(monitoringClient);
     var usageBefore = resources.readUsage();
     long startUnixMillis = System.currentTimeMillis();
+    Measurement warmup = driver.getMeasurement();
     Measurement measurement = driver.beginMeasurement();
     long startNanos = System.nanoTime();
+    var successesBefore = SuccessCounts.readCounts(startNanos, warmup, measurement);
     observeSeconds(
         kind + " at " + load.describeLoad(), measurement, seconds, options.reconnectSeconds);
     long endNanos = System.nanoTime();
+    var successes = SuccessCounts.readCounts(endNanos, warmup, measurement);
     int completedSeconds = measurement.getSeries().size();
     driver.stopAndDrain();
     // Includes the wait for the last answers, so that the backlog of an overloaded cluster does not
@@ -261,6 +271,7 @@ public final class Benchmark {
             completedSeconds,
             startUnixMillis,
             Math.round(measurement.getSuccessCount() / elapsedSeconds),
+            successes.computeGoodput(successesBefore),
             measurement.isWithinLimit(options.limitMillis) && operations.getWrongAnswerCount() == 0,
             counters.isSteadySince(countersBefore),
             measurement.summarizeLatencies(),
@@ -392,17 +403,16 @@ public final class Benchmark {
 
   private Traffic createTraffic(RandomGenerator random) {
     if (options.workload == Workload.LOAD) {
-      return arrival -> operations.storeRecord(arrival, createdCount.getAndIncrement());
+      return arrival -> operations.storeRecord(arrival, datasetSize.getAndIncrement());
     }
     return new MixedTraffic(
-        operations, new KeyChooser(options, random), !options.unconditional, deletedIndexes);
+        operations, new KeyChooser(options, random), options, datasetSize, deletedIndexes);
   }
 
   /** Stores the records of the dataset that {@code filter} selects. */
   private @Nullable BulkReport storeRecords(String phase, IntPredicate filter)
       throws IOException, InterruptedException {
-    int recordCount = options.workload == Workload.LOAD ? 0 : options.getOwnedRecordCount();
-    int[] indexes = IntStream.range(0, recordCount).filter(filter).toArray();
+    int[] indexes = IntStream.range(0, datasetSize.get()).filter(filter).toArray();
     return runBulkPhase(
         phase,
         indexes.length,

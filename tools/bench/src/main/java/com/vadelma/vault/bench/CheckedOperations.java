@@ -6,6 +6,7 @@ import com.vadelma.vault.client.PreconditionFailedException;
 import com.vadelma.vault.client.RefusedException;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.WriteOptions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,15 +51,54 @@ final class CheckedOperations {
 
   CompletableFuture<FetchResult> fetchRecord(Arrival arrival, int recordIndex) {
     int minVersion = checker.getMinVersion(recordIndex);
-    return client
-        .fetchRecord(formatId(recordIndex))
-        .handle(
-            (record, failure) -> {
-              recordResult(arrival, OperationType.FETCH, failure);
-              return failure == null
-                  ? new FetchResult(true, checkFetch(arrival, recordIndex, minVersion, record))
-                  : new FetchResult(false, null);
+    return finishFetch(arrival, recordIndex, minVersion, client.fetchRecord(formatId(recordIndex)));
+  }
+
+  /** Fetches distinct records at once, and also records the latency of the burst as a whole. */
+  CompletableFuture<List<FetchResult>> fetchBurst(Arrival arrival, int[] recordIndexes) {
+    List<CompletableFuture<FetchResult>> fetches =
+        options.batch
+            ? fetchBatch(arrival, recordIndexes)
+            : Arrays.stream(recordIndexes).mapToObj(index -> fetchRecord(arrival, index)).toList();
+    return CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              List<FetchResult> results = fetches.stream().map(CompletableFuture::join).toList();
+              arrival
+                  .measurement()
+                  .recordBurst(
+                      arrival.intendedNanos(), results.stream().allMatch(FetchResult::answered));
+              return results;
             });
+  }
+
+  private List<CompletableFuture<FetchResult>> fetchBatch(Arrival arrival, int[] recordIndexes) {
+    int[] minVersions = Arrays.stream(recordIndexes).map(checker::getMinVersion).toArray();
+    List<String> ids = Arrays.stream(recordIndexes).mapToObj(this::formatId).toList();
+    var batch = client.fetchRecords(ids);
+    return IntStream.range(0, ids.size())
+        .mapToObj(
+            index ->
+                finishFetch(
+                    arrival,
+                    recordIndexes[index],
+                    minVersions[index],
+                    batch.thenApply(records -> Optional.ofNullable(records.get(ids.get(index))))))
+        .toList();
+  }
+
+  private CompletableFuture<FetchResult> finishFetch(
+      Arrival arrival,
+      int recordIndex,
+      int minVersion,
+      CompletableFuture<Optional<StoredRecord>> response) {
+    return response.handle(
+        (record, failure) -> {
+          recordResult(arrival, OperationType.FETCH, failure);
+          return failure == null
+              ? new FetchResult(true, checkFetch(arrival, recordIndex, minVersion, record))
+              : new FetchResult(false, null);
+        });
   }
 
   private @Nullable Observation checkFetch(

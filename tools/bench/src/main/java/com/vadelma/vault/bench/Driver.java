@@ -52,8 +52,10 @@ final class Driver {
       var worker = new Worker(threads.get(index), random, trafficFactory.apply(random));
       if (load.rate() > 0) {
         activeCount.incrementAndGet();
+        double arrivalsPerSecond =
+            load.rate() * worker.traffic.getArrivalsPerOperation() / threads.size();
         worker.thread.execute(
-            () -> worker.sendDueOperations(System.nanoTime(), 1e9 * threads.size() / load.rate()));
+            () -> worker.sendDueOperations(System.nanoTime(), 1e9 / arrivalsPerSecond));
       }
       for (int client = index; client < load.clientCount(); client += threads.size()) {
         activeCount.incrementAndGet();

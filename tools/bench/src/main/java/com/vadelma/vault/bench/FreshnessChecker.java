@@ -161,6 +161,14 @@ final class FreshnessChecker {
     }
   }
 
+  /** Returns whether any write to the record has been sent. */
+  boolean hasWrites(int recordIndex) {
+    Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
+    synchronized (stripe) {
+      return stripe.get(recordIndex, LAST_SENT) > 0;
+    }
+  }
+
   Write beginWrite(int recordIndex, boolean delete) {
     Stripe stripe = stripes[recordIndex % STRIPE_COUNT];
     synchronized (stripe) {

@@ -42,11 +42,16 @@ public final class KeyChooser {
 
   /** Returns a record index. Each rank gets a new record every 10 minutes, at its own phase. */
   public int drawIndex(long nowNanos) {
+    return drawIndex(nowNanos, recordCount);
+  }
+
+  /** Draws from a dataset that has grown to {@code datasetSize}. The working set does not grow. */
+  int drawIndex(long nowNanos, int datasetSize) {
     if (random.nextDouble() < hotShare) {
       return 0;
     }
     if (!hasWorkingSet || random.nextDouble() >= WORKING_SET_TRAFFIC) {
-      return random.nextInt(recordCount);
+      return random.nextInt(datasetSize);
     }
     long rankHash = Bodies.mixBits(Bodies.mixBits(seed) + ranks.sample());
     long generation =

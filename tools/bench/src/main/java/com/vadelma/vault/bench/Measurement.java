@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -30,9 +29,10 @@ final class Measurement {
   final LongAdder conditionalCount = new LongAdder();
   final LongAdder conflictCount = new LongAdder();
   private final Map<OperationType, Histogram> latencies = new EnumMap<>(OperationType.class);
+  private final Histogram burstLatencies = new AtomicHistogram(INFINITE_MICROS, 3);
   private final Histogram sendLag = new AtomicHistogram(INFINITE_MICROS, 2);
   private final Map<String, Long> errorsByStatus = new ConcurrentSkipListMap<>();
-  private final LongAdder successCount = new LongAdder();
+  private final Map<OperationType, LongAdder> successCounts = new EnumMap<>(OperationType.class);
   private final AtomicLong lastSuccessNanos = new AtomicLong(System.nanoTime());
   private final LongAccumulator longestGapNanos = new LongAccumulator(Math::max, 0);
   private final Recorder secondLatencies = new Recorder(INFINITE_MICROS, 2);
@@ -59,6 +59,7 @@ final class Measurement {
 
   Measurement() {
     for (OperationType type : OperationType.values()) {
+      successCounts.put(type, new LongAdder());
       latencies.put(type, new AtomicHistogram(INFINITE_MICROS, 3));
     }
   }
@@ -73,8 +74,14 @@ final class Measurement {
     long micros = toMicros(nowNanos - intendedNanos);
     getHistogram(type).recordValue(micros);
     secondLatencies.recordValue(micros);
-    successCount.increment();
+    Objects.requireNonNull(successCounts.get(type)).increment();
     longestGapNanos.accumulate(nowNanos - lastSuccessNanos.getAndAccumulate(nowNanos, Math::max));
+  }
+
+  /** Records a burst whose last fetch has just ended. Each fetch is also recorded by itself. */
+  void recordBurst(long intendedNanos, boolean succeeded) {
+    burstLatencies.recordValue(
+        succeeded ? toMicros(System.nanoTime() - intendedNanos) : INFINITE_MICROS);
   }
 
   void recordError(OperationType type, Throwable failure) {
@@ -112,7 +119,11 @@ final class Measurement {
   }
 
   long getSuccessCount() {
-    return successCount.sum();
+    return successCounts.values().stream().mapToLong(LongAdder::sum).sum();
+  }
+
+  long getSuccessCount(OperationType type) {
+    return Objects.requireNonNull(successCounts.get(type)).sum();
   }
 
   long getErrorCount() {
@@ -147,23 +158,23 @@ final class Measurement {
   Map<String, Latency> summarizeLatencies() {
     var summaries = new LinkedHashMap<String, Latency>();
     latencies.forEach(
-        (type, histogram) -> {
-          long count = histogram.getTotalCount();
-          if (count > 0) {
-            long slowCount = count - histogram.getCountBetweenValues(0, SLOW_MICROS);
-            summaries.put(
-                type.name().toLowerCase(Locale.ROOT),
-                new Latency(
-                    count,
-                    getMillis(histogram, 50),
-                    getMillis(histogram, 99),
-                    getMillis(histogram, 99.9),
-                    getMillis(histogram, 100),
-                    (double) slowCount / count,
-                    countByMillis(histogram)));
-          }
-        });
+        (type, histogram) -> summaries.put(type.getName(), summarizeLatency(histogram)));
+    summaries.put("burst", summarizeLatency(burstLatencies));
+    summaries.values().removeIf(latency -> latency.count() == 0);
     return summaries;
+  }
+
+  private static Latency summarizeLatency(Histogram histogram) {
+    long count = histogram.getTotalCount();
+    long slowCount = count - histogram.getCountBetweenValues(0, SLOW_MICROS);
+    return new Latency(
+        count,
+        getMillis(histogram, 50),
+        getMillis(histogram, 99),
+        getMillis(histogram, 99.9),
+        getMillis(histogram, 100),
+        (double) slowCount / count,
+        countByMillis(histogram));
   }
 
   private static Map<Long, Long> countByMillis(Histogram histogram) {

@@ -3,8 +3,11 @@ package com.vadelma.vault.bench;
 import com.vadelma.vault.bench.CheckedOperations.Arrival;
 import com.vadelma.vault.bench.CheckedOperations.Observation;
 import com.vadelma.vault.bench.FreshnessChecker.WriteState;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /**
  * The operation mix of the hospital and uniform workloads. A conditional store is the second half
@@ -15,11 +18,15 @@ public final class MixedTraffic implements Traffic {
   public static final double DELETE_SHARE = 0.01;
   public static final double CONDITIONAL_STORE_SHARE = 0.23 / 5;
 
+  /** Growth takes the place of unconditional stores, which are 18.4% of the operations. */
+  static final double MAX_GROWTH_SHARE = 0.17;
+
   private static final int RETAINED_DELETE_INTERVAL = 32;
 
   private final CheckedOperations operations;
   private final KeyChooser keys;
-  private final boolean conditional;
+  private final BenchOptions options;
+  private final AtomicInteger datasetSize;
   private final Queue<Integer> deletedIndexes;
   private final ObservationQueue observations = new ObservationQueue();
 
@@ -31,11 +38,13 @@ public final class MixedTraffic implements Traffic {
   MixedTraffic(
       CheckedOperations operations,
       KeyChooser keys,
-      boolean conditional,
+      BenchOptions options,
+      AtomicInteger datasetSize,
       Queue<Integer> deletedIndexes) {
     this.operations = operations;
     this.keys = keys;
-    this.conditional = conditional;
+    this.options = options;
+    this.datasetSize = datasetSize;
     this.deletedIndexes = deletedIndexes;
   }
 
@@ -48,9 +57,22 @@ public final class MixedTraffic implements Traffic {
   }
 
   @Override
+  public double getArrivalsPerOperation() {
+    return 1 - getBurstOperationShare() * (1 - 1.0 / options.burstSize);
+  }
+
+  private double getBurstOperationShare() {
+    return FETCH_SHARE * options.burstShare;
+  }
+
+  @Override
   public CompletableFuture<?> sendOperation(Arrival arrival) {
-    double draw = arrival.random().nextDouble();
-    int recordIndex = keys.drawIndex(arrival.intendedNanos());
+    // Bursts have the lowest range of the draw, which is shortened by the factor burstSize.
+    double draw = arrival.random().nextDouble(1 - getArrivalsPerOperation(), 1);
+    if (draw < getBurstOperationShare()) {
+      return sendBurst(arrival);
+    }
+    int recordIndex = keys.drawIndex(arrival.intendedNanos(), datasetSize.get());
     if (draw < FETCH_SHARE) {
       var fetch = operations.fetchRecord(arrival, recordIndex);
       return observations.selectFetch()
@@ -67,7 +89,10 @@ public final class MixedTraffic implements Traffic {
                 }
               });
     }
-    if (conditional && draw < FETCH_SHARE + DELETE_SHARE + CONDITIONAL_STORE_SHARE) {
+    if (draw >= 1 - options.growthShare) {
+      return operations.storeRecord(arrival, datasetSize.getAndIncrement());
+    }
+    if (!options.unconditional && draw < FETCH_SHARE + DELETE_SHARE + CONDITIONAL_STORE_SHARE) {
       Observation seen = observations.pollObservation();
       if (seen != null) {
         return operations.replaceRecord(arrival, seen);
@@ -75,5 +100,23 @@ public final class MixedTraffic implements Traffic {
     }
     Integer deletedIndex = deletedIndexes.poll();
     return operations.storeRecord(arrival, deletedIndex != null ? deletedIndex : recordIndex);
+  }
+
+  private CompletableFuture<?> sendBurst(Arrival arrival) {
+    int recordCount = datasetSize.get();
+    IntStream draws =
+        options.coldBursts
+            ? arrival.random().ints(0, recordCount)
+            : IntStream.generate(() -> keys.drawIndex(arrival.intendedNanos(), recordCount));
+    int[] recordIndexes = draws.distinct().limit(options.burstSize).toArray();
+    long selectedCount =
+        Arrays.stream(recordIndexes).filter(_ -> observations.selectFetch()).count();
+    return operations
+        .fetchBurst(arrival, recordIndexes)
+        .thenAccept(
+            results ->
+                results.stream()
+                    .limit(selectedCount)
+                    .forEach(result -> observations.addResult(result.observation())));
   }
 }

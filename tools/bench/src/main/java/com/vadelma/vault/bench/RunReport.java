@@ -15,6 +15,7 @@ record RunReport(
     int seconds,
     long startUnixMs,
     long operationsPerSecond,
+    Map<String, Long> goodput,
     boolean withinLimit,
     boolean steadyState,
     Map<String, Latency> latency,
@@ -56,6 +57,11 @@ record RunReport(
                     times.p999Ms(),
                     times.maxMs(),
                     100 * times.shareOver100Ms())));
-    return text.append("  per operation: ").append(perOperation).toString();
+    return text.append("  goodput per second: ")
+        .append(goodput)
+        .append(System.lineSeparator())
+        .append("  per operation: ")
+        .append(perOperation)
+        .toString();
   }
 }

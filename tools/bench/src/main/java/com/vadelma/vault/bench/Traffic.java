@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
 interface Traffic {
   /** Sends the next operation. Returns null if there is none at the moment. */
   @Nullable CompletableFuture<?> sendOperation(Arrival arrival);
+
+  /** Returns the mean number of arrivals per operation, which bursts make less than 1. */
+  default double getArrivalsPerOperation() {
+    return 1;
+  }
 }

@@ -18,6 +18,7 @@ final class InMemoryRecords implements RecordClient {
   final Map<String, byte[]> bodies = new HashMap<>();
   Predicate<String> isStoreFailing = _ -> false;
   boolean delayingFetches;
+  int batchCount;
   int storeCount;
   int failedStoreCount;
   int conditionalStoreCount;
@@ -37,6 +38,21 @@ final class InMemoryRecords implements RecordClient {
     var result = new CompletableFuture<Optional<StoredRecord>>();
     delayedFetches.add(new DelayedFetch(body.length, () -> result.complete(record)));
     return result;
+  }
+
+  @Override
+  public CompletableFuture<Map<String, StoredRecord>> fetchRecords(List<String> ids) {
+    batchCount++;
+    var records = new HashMap<String, StoredRecord>();
+    return CompletableFuture.allOf(
+            ids.stream()
+                .map(
+                    id ->
+                        fetchRecord(id)
+                            .thenAccept(
+                                found -> found.ifPresent(record -> records.put(id, record))))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> records);
   }
 
   private static String computeEtag(byte[] body) {

@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.vadelma.vault.bench.BenchReport.ExpectedRecords;
 import com.vadelma.vault.bench.CheckedOperations.Arrival;
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MixedTrafficTest {
   private static final int RECORD_COUNT = 10_000;
@@ -17,14 +22,15 @@ class MixedTrafficTest {
   private final FreshnessChecker checker = new FreshnessChecker();
   private final Arrival arrival =
       new Arrival(new Measurement(), System.nanoTime(), new SplittableRandom(1));
+  private final BenchOptions options = new BenchOptions();
+  private final AtomicInteger datasetSize = new AtomicInteger(RECORD_COUNT);
   private final CheckedOperations operations;
   private final MixedTraffic traffic;
 
   MixedTrafficTest() {
-    operations =
-        new CheckedOperations(records, new BenchOptions(), new Partition("", 1, checker, null));
+    operations = new CheckedOperations(records, options, new Partition("", 1, checker, null));
     var keys = new KeyChooser(RECORD_COUNT, false, 0, 1, arrival.random());
-    traffic = new MixedTraffic(operations, keys, true, new ArrayDeque<>());
+    traffic = new MixedTraffic(operations, keys, options, datasetSize, new ArrayDeque<>());
     for (int index = 0; index < RECORD_COUNT; index++) {
       operations.storeRecord(arrival, index);
     }
@@ -64,8 +70,47 @@ class MixedTrafficTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void burstsAndGrowthKeepTheMixOfOperations(boolean batch) {
+    options.burstShare = 0.5;
+    options.growthShare = 0.05;
+    options.batch = batch;
+    var successesBefore = SuccessCounts.readCounts(0, arrival.measurement());
+    sendOperations();
+
+    Map<String, Long> goodput =
+        SuccessCounts.readCounts(1_000_000_000, arrival.measurement())
+            .computeGoodput(successesBefore);
+    assertThat(goodput.get("fetch")).isCloseTo(OPERATION_COUNT * 76L / 100, withinPercentage(4));
+    assertThat(goodput.get("store")).isCloseTo(OPERATION_COUNT * 23L / 100, withinPercentage(4));
+    long burstCount =
+        Objects.requireNonNull(arrival.measurement().summarizeLatencies().get("burst")).count();
+    assertThat(32 * burstCount).isCloseTo(OPERATION_COUNT * 38L / 100, withinPercentage(8));
+    assertThat(records.batchCount).isEqualTo(batch ? burstCount : 0);
+    assertThat(records.bodies.size() - RECORD_COUNT)
+        .isCloseTo(OPERATION_COUNT / 20, withinPercentage(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void burstDetectsCorruptStaleAndLostRecords(boolean batch) {
+    options.batch = batch;
+    byte[] staleBody = records.bodies.get("1");
+    operations.storeRecord(arrival, 1);
+    records.bodies.put("1", staleBody);
+    Objects.requireNonNull(records.bodies.get("2"))[19] ^= 1;
+    records.bodies.remove("3");
+
+    operations.fetchBurst(arrival, new int[] {0, 1, 2, 3, 4}).join();
+
+    assertThat(operations.getWrongAnswerExamples())
+        .map(example -> example.substring(0, 1))
+        .containsExactly("1", "2", "3");
+  }
+
   private void sendOperations() {
-    for (int count = 1; count <= OPERATION_COUNT; count++) {
+    for (int count = 1; count <= OPERATION_COUNT * traffic.getArrivalsPerOperation(); count++) {
       traffic.sendOperation(arrival);
       if (count % 20 == 0) {
         records.completeFetchesByAscendingLength();
