@@ -1,5 +1,7 @@
 # Three copies or erasure coding
 
+This is the code of release 0.1.0. [Stripes](stripes.md) replaced it for new extents.
+
 Bytes limit the system, and three copies triple them. With `data_pieces = k` a provider stores k + 2
 Reed-Solomon pieces. Three copies are the case k = 1, with a quorum of k + 1, so reads, the search for
 forged shares, repair and recovery each have one implementation, over `ShareCode`.

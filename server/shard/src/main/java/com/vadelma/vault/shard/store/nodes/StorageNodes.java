@@ -171,13 +171,7 @@ public final class StorageNodes implements ProviderHealth {
     return !hasFastQuorum(layout) && hasFastQuorum(chooseLayout(provider, layout.isStriped()));
   }
 
-  /** Returns whether the membership gives {@code provider} more nodes than a new extent takes. */
-  public boolean hasSpareNode(int provider) {
-    return getNodes(provider).stream().filter(node -> !node.member.draining()).count()
-        > redundancies.get(provider).nodeCount();
-  }
-
-  public boolean hasFastQuorum(Layout layout) {
+  private boolean hasFastQuorum(Layout layout) {
     return findNodes(layout.nodeIds()).stream()
             .filter(node -> node.acceptsWrites() && !node.isSlow())
             .count()
