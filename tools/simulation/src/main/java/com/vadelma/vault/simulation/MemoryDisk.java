@@ -15,8 +15,8 @@ import java.util.random.RandomGenerator;
 /** A disk with injectable faults, for simulations and tests. For use by one thread. */
 public final class MemoryDisk implements Disk {
   private static final int SECTOR_BYTES = 512;
-private static final int BLOCK_BYTES = 4096;
-private static final int BLOCKS_PER_UNCACHED_BLOCK = 4;
+  private static final int BLOCK_BYTES = 4096;
+  private static final int BLOCKS_PER_UNCACHED_BLOCK = 4;
 
   private final TreeMap<Long, MemoryFile> files = new TreeMap<>();
   private long capacityBytes = Long.MAX_VALUE;
@@ -134,11 +134,18 @@ private static final int BLOCKS_PER_UNCACHED_BLOCK = 4;
     }
 
     /** Every fourth block of 4 KiB counts as uncached, so that both read paths are exercised. */
-@Override public boolean readIfCached(byte[] share, long position) {
- if (position / BLOCK_BYTES % BLOCKS_PER_UNCACHED_BLOCK == 1) { return false; }
- var buffer = ByteBuffer.wrap(share); read(buffer, position); return !buffer.hasRemaining(); }
+    @Override
+    public boolean readIfCached(byte[] share, long position) {
+      if (position / BLOCK_BYTES % BLOCKS_PER_UNCACHED_BLOCK == 1) {
+        return false;
+      }
+      var buffer = ByteBuffer.wrap(share);
+      read(buffer, position);
+      return !buffer.hasRemaining();
+    }
 
-@Override public void write(ByteBuffer buffer, long position) throws IOException {
+    @Override
+    public void write(ByteBuffer buffer, long position) throws IOException {
       int start = Math.toIntExact(position);
       int end = start + buffer.remaining();
       if (end - size > getUsableBytes()) {

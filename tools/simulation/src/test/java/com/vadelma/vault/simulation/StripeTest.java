@@ -5,9 +5,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +74,48 @@ class StripeTest {
   }
 
   @Test
+  void providerWithASpareServesWithTwoDataNodesDown() {
+    startCluster(7);
+    cluster.getProviderNodes(0).subList(0, 2).forEach(SimulatedStorageNode::crash);
+    load.runLoad(1000);
+
+    assertThat(load.takeAnswers()).noneMatch(Answer::isFailure);
+    assertAllRecordsAreReadable();
+  }
+
+  @Test
+  void piecesOfAnotherColumnDoNotHideALoss() {
+    startCluster(6);
+    cluster.events.runFor(SECONDS.toNanos(5));
+    Extent extent =
+        streamDataExtents()
+            .filter(each -> each.getState() == Extent.State.CLOSED)
+            .toList()
+            .getLast();
+    Label extentLabel =
+        cluster.names.computeExtentLabel(
+            0,
+            new ItemId(
+                ItemId.KIND_DATA, SimulatedGateway.SHARD, extent.getEpoch(), extent.getNumber()));
+    int nodeId = extent.getReplicas(0)[0];
+    List<Label> expectedLabels = listLabels(nodeId, extentLabel);
+    List<Label> otherLabels = listLabels(extent.getReplicas(0)[1], extentLabel);
+    assertThat(otherLabels).isNotEmpty().hasSameSizeAs(expectedLabels);
+    long owner = new ShardKeys(SimulatedGateway.SHARD, cluster::getKeyring).getOwner(0);
+
+    SimulatedStorageNode node = cluster.storageNodes.get(nodeId - 1);
+    node.handleRequest(new Request.Delete(List.of(extentLabel)), true, _ -> {});
+    node.handleRequest(
+        new Request.Put(owner, extentLabel, otherLabels, new byte[otherLabels.size()]),
+        true,
+        _ -> {});
+    assertThat(listLabels(nodeId, extentLabel)).hasSameElementsAs(otherLabels);
+    cluster.events.runFor(SECONDS.toNanos(5));
+
+    assertThat(listLabels(nodeId, extentLabel)).containsAll(expectedLabels);
+  }
+
+  @Test
   void addedNodesWidenNewExtents() {
     startCluster(3);
     for (int count = 0; count < 3; count++) {
@@ -103,6 +152,16 @@ class StripeTest {
   private Stream<Extent> streamDataExtents() {
     return cluster.getCommittedDirectory().getPages().getExtents().stream()
         .filter(extent -> !extent.getFormat().isLog());
+  }
+
+  private List<Label> listLabels(int nodeId, Label extent) {
+    var responses = new ArrayList<Response>();
+    cluster
+        .storageNodes
+        .get(nodeId - 1)
+        .handleRequest(new Request.ListLabels(extent), true, responses::add);
+    cluster.events.runUntil(SECONDS.toNanos(1), () -> !responses.isEmpty());
+    return ((Response.Labels) responses.getFirst()).labels();
   }
 
   private void replaceDisks(int... indexes) {
