@@ -147,14 +147,14 @@ final class Leader {
     }
   }
 
-  void submit(Operation operation, Consumer<Outcome> callback) {
+  void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
     RefusalCause cause = findRefusalCause(operation);
     if (cause != null) {
       callback.accept(new Outcome.Refused(cause));
     } else if (phase == Phase.SERVING) {
-      records.dispatchOperation(tracker.trackOperation(operation, callback));
+      records.dispatchOperation(tracker.trackOperation(operation, callback, submissionNanos));
     } else {
-      earlyOperations.add(tracker.trackOperation(operation, callback));
+      earlyOperations.add(tracker.trackOperation(operation, callback, submissionNanos));
     }
   }
 

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard;
 
+import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.directory.Directory;
@@ -43,7 +44,7 @@ public final class ShardReplica implements Shard {
   /** Counts changes of leadership, so that a delayed restart can tell that it is outdated. */
   private long leadershipChanges;
 
-  private record Submission(Operation operation, Consumer<Outcome> callback) {}
+  private record Submission(Operation operation, Consumer<Outcome> callback, long nanos) {}
 
   public ShardReplica(ShardEnvironment environment) {
     this.environment = environment;
@@ -57,7 +58,7 @@ public final class ShardReplica implements Shard {
 
   @Override
   public void submit(Operation operation, Consumer<Outcome> callback) {
-    submissions.add(new Submission(operation, callback));
+    submissions.add(new Submission(operation, callback, environment.scheduler().nanoTime()));
     scheduleDrain();
   }
 
@@ -78,7 +79,9 @@ public final class ShardReplica implements Shard {
       current.runEvent(
           () ->
               takeSubmissions(
-                  submission -> current.submit(submission.operation(), submission.callback())));
+                  submission ->
+                      current.submit(
+                          submission.operation(), submission.callback(), submission.nanos())));
     }
   }
 

@@ -2,7 +2,10 @@ package com.vadelma.vault.gateway.monitoring;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.gateway.http.RequestMetrics;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.OperationTrace;
 import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -18,8 +21,10 @@ public final class PrometheusShardMetrics implements ShardMetrics {
   private final List<DistributionDataPoint> readLatencies = new ArrayList<>();
   private final List<DistributionDataPoint> writeLatencies = new ArrayList<>();
   private final io.prometheus.metrics.core.metrics.Counter badShares;
+  private final StageMetrics stages;
 
   public PrometheusShardMetrics(PrometheusRegistry registry, Membership membership) {
+    stages = new StageMetrics(registry);
     for (Counter counter : Counter.values()) {
       String subject = counter.name().toLowerCase(Locale.ROOT).replace('_', ' ');
       counters.add(
@@ -43,7 +48,7 @@ public final class PrometheusShardMetrics implements ShardMetrics {
     }
   }
 
-  private static io.prometheus.metrics.core.metrics.Counter.Builder createCounter(
+  static io.prometheus.metrics.core.metrics.Counter.Builder createCounter(
       String name, String help) {
     return io.prometheus.metrics.core.metrics.Counter.builder()
         .name("vadelma_" + name + "_total")
@@ -59,6 +64,11 @@ public final class PrometheusShardMetrics implements ShardMetrics {
   @Override
   public void recordProviderLatency(int provider, boolean write, long nanos) {
     (write ? writeLatencies : readLatencies).get(provider).observe(Unit.nanosToSeconds(nanos));
+  }
+
+  @Override
+  public void recordTrace(Operation operation, OperationTrace trace) {
+    stages.recordTrace(operation, trace);
   }
 
   @Override

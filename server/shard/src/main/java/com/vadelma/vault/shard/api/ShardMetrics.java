@@ -48,6 +48,9 @@ public interface ShardMetrics {
    */
   default void recordProviderLatency(int provider, boolean write, long nanos) {}
 
+  /** Records the stages of an operation that has been answered. */
+  default void recordTrace(Operation operation, OperationTrace trace) {}
+
   /** Counts a share that a node forged, or lacked although others held it. */
   default void recordBadShare(String nodeName) {}
 }

@@ -4,8 +4,9 @@ import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.shard.api.Operation;
-import com.vadelma.vault.shard.core.Barrier;
+import com.vadelma.vault.shard.api.OperationTrace.Stage;
 import com.vadelma.vault.shard.core.DirectoryBackup;
+import com.vadelma.vault.shard.core.LeaderContext;
 
 /**
  * Proposes and answers deletes. A delete writes no page. It waits for the barrier, which shows that
@@ -13,19 +14,19 @@ import com.vadelma.vault.shard.core.DirectoryBackup;
  * recovery cannot undo it.
  */
 final class DeleteProposer {
-  private final Barrier barrier;
+  private final LeaderContext context;
   private final OperationTracker tracker;
   private final WriteProposer writes;
   private final FetchTable fetches;
   private final DirectoryBackup backup;
 
   DeleteProposer(
-      Barrier barrier,
+      LeaderContext context,
       OperationTracker tracker,
       WriteProposer writes,
       FetchTable fetches,
       DirectoryBackup backup) {
-    this.barrier = barrier;
+    this.context = context;
     this.tracker = tracker;
     this.writes = writes;
     this.fetches = fetches;
@@ -33,7 +34,8 @@ final class DeleteProposer {
   }
 
   void addDelete(PendingOperation pending, Operation.Delete delete) {
-    barrier.addWaiter(() -> backup.admitDelete(() -> proposeDelete(pending, delete)));
+    pending.trace.enterStage(Stage.PROVIDERS, context.nanoTime());
+    context.barrier.addWaiter(() -> backup.admitDelete(() -> proposeDelete(pending, delete)));
   }
 
   private void proposeDelete(PendingOperation pending, Operation.Delete delete) {
@@ -54,6 +56,7 @@ final class DeleteProposer {
     if (!result.repeated()) {
       fetches.onRecordChanged(delete.tag(), null);
     }
+    pending.trace.enterStage(Stage.BACKUP, context.nanoTime());
     backup.awaitBackup(() -> tracker.finishOperation(pending, result));
   }
 }

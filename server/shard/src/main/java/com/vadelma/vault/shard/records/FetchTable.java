@@ -5,6 +5,7 @@ import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.OperationTrace.Stage;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.Found;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
@@ -83,6 +84,7 @@ public final class FetchTable {
           pending.passedBarrier = true;
           answerIfReady(pending);
         });
+    pending.trace.enterStage(Stage.COMMIT, context.nanoTime());
     RecordLocation location = records.findRecord(fetch.tag());
     if (location == null) {
       pending.outcome = new Outcome.NotFound();
@@ -156,6 +158,7 @@ public final class FetchTable {
         continue;
       }
       served.add(read);
+      read.enterStage(Stage.PROVIDERS);
       read.skipAvailableEntries();
       for (int count = 0; count < fragmentQuota && read.hasUnrequestedEntries(); count++) {
         requester.requestPage(
@@ -232,6 +235,7 @@ public final class FetchTable {
     private final RecordLocation location;
     private final List<PendingOperation> waiters = new ArrayList<>(1);
     private final RecordAssembler assembler;
+    private Stage stage = Stage.ROUND;
     private int abandonedCount;
     private int nextIndex;
     private boolean finished;
@@ -254,12 +258,19 @@ public final class FetchTable {
 
     void addWaiter(PendingOperation pending) {
       waiters.add(pending);
+      pending.trace.enterStage(stage, context.nanoTime());
       pending.onAbandoned =
           () -> {
             if (++abandonedCount == waiters.size()) {
               finishRead();
             }
           };
+    }
+
+    void enterStage(Stage next) {
+      stage = next;
+      long now = context.nanoTime();
+      waiters.forEach(waiter -> waiter.trace.enterStage(next, now));
     }
 
     void refuseWaiters(RefusalCause cause) {
@@ -312,6 +323,7 @@ public final class FetchTable {
 
     void answerWaiters(@Nullable Found record) {
       finishRead();
+      enterStage(Stage.COMMIT);
       for (PendingOperation waiter : waiters) {
         Outcome outcome =
             record == null

@@ -33,8 +33,9 @@ public class OperationTracker {
     return context.nanoTime() - lastArrivalNanos < TIMEOUT_NANOS;
   }
 
-  public PendingOperation trackOperation(Operation operation, Consumer<Outcome> callback) {
-    var tracked = new PendingOperation(operation, callback, context.nanoTime());
+  public PendingOperation trackOperation(
+      Operation operation, Consumer<Outcome> callback, long submissionNanos) {
+    var tracked = new PendingOperation(operation, callback, submissionNanos, context.nanoTime());
     pending.add(tracked);
     lastArrivalNanos = tracked.arrivalNanos;
     return tracked;
@@ -44,6 +45,8 @@ public class OperationTracker {
     if (!operation.isFinished()) {
       pending.remove(operation);
       operation.sendAnswer(outcome);
+      operation.trace.endStage(context.nanoTime());
+      context.metrics.recordTrace(operation.operation, operation.trace);
     }
   }
 

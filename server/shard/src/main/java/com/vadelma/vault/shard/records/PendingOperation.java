@@ -1,6 +1,8 @@
 package com.vadelma.vault.shard.records;
 
 import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.OperationTrace;
+import com.vadelma.vault.shard.api.OperationTrace.Stage;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.core.Invariants;
 import java.util.function.Consumer;
@@ -29,6 +31,7 @@ public final class PendingOperation {
   }
 
   final Operation operation;
+  final OperationTrace trace;
   final long arrivalNanos;
   long lastProgressNanos;
 
@@ -43,7 +46,10 @@ public final class PendingOperation {
   private final Consumer<Outcome> callback;
   private State state = State.ACCEPTED;
 
-  PendingOperation(Operation operation, Consumer<Outcome> callback, long nowNanos) {
+  PendingOperation(
+      Operation operation, Consumer<Outcome> callback, long submissionNanos, long nowNanos) {
+    trace = new OperationTrace(submissionNanos);
+    trace.enterStage(Stage.ROUND, nowNanos);
     this.operation = operation;
     this.callback = callback;
     arrivalNanos = nowNanos;
@@ -59,6 +65,7 @@ public final class PendingOperation {
   }
 
   void markProposed(long nowNanos) {
+    trace.enterStage(Stage.COMMIT, nowNanos);
     state = Invariants.checkTransition("an operation", state, State.PROPOSED);
     lastProgressNanos = nowNanos;
   }

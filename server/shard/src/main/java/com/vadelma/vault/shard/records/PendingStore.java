@@ -8,6 +8,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Result.Status;
 import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.OperationTrace.Stage;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.core.DirectoryBackup;
@@ -170,6 +171,7 @@ final class PendingStore implements LargeTransfers.Transfer {
     }
     if (addedCount > 0) {
       enterState(StoreState.WRITING);
+      pending.trace.enterStage(Stage.PROVIDERS, leader.context().nanoTime());
     }
     return addedCount;
   }
@@ -293,6 +295,7 @@ final class PendingStore implements LargeTransfers.Transfer {
               request.tag(),
               new Outcome.Found(version, request.id(), request.body(), request.mediaType()));
     }
+    pending.trace.enterStage(Stage.BACKUP, leader.context().nanoTime());
     leader.backup().awaitRecentBackup(() -> leader.tracker().finishOperation(pending, result));
   }
 

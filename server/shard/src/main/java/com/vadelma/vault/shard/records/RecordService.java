@@ -51,7 +51,7 @@ public final class RecordService {
         new StoreQueue(
             new PendingStore.Dependencies(
                 context, tracker, proposer, writes, fetches, pool, backup));
-    deletes = new DeleteProposer(context.barrier, tracker, writes, fetches, backup);
+    deletes = new DeleteProposer(context, tracker, writes, fetches, backup);
     retiredPages = new RetiredPages(context, locator, proposer, pool, fetches);
   }
 

@@ -51,7 +51,11 @@ final class Flushes {
 
   private List<PageDraft> packPages(int maxPages) {
     var pages = new ArrayList<PageDraft>(maxPages);
-    while (pages.size() < maxPages && pool.packPage() instanceof PageDraft page) {
+    while (pages.size() < maxPages) {
+      PageDraft page = pool.packPage();
+      if (page == null) {
+        break;
+      }
       context.addCount(Counter.ENTRY_BYTES_WRITTEN, context.pageCapacity - page.getFreeBytes());
       pages.add(page);
     }

@@ -22,7 +22,7 @@ class InvariantsTest {
   private final List<Outcome> answers = new ArrayList<>();
   private final PendingOperation pending =
       new PendingOperation(
-          new Operation.Delete(new RecordTag(1, 2), Precondition.NONE, null), answers::add, 0);
+          new Operation.Delete(new RecordTag(1, 2), Precondition.NONE, null), answers::add, 0, 0);
 
   @Test
   void proposedWriteCannotBeRefused() {

@@ -45,7 +45,8 @@ final class EagerDeletion extends OperationTracker {
   }
 
   @Override
-  public PendingOperation trackOperation(Operation operation, Consumer<Outcome> callback) {
+  public PendingOperation trackOperation(
+      Operation operation, Consumer<Outcome> callback, long submissionNanos) {
     RecordLocation location = records.findRecord(operation.tag());
     return super.trackOperation(
         operation,
@@ -57,7 +58,8 @@ final class EagerDeletion extends OperationTracker {
             deletePage(location.address());
           }
           callback.accept(outcome);
-        });
+        },
+        submissionNanos);
   }
 
   private void deletePage(long slot) {
