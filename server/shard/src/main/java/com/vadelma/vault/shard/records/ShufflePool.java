@@ -13,11 +13,9 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.records.PoolCredit.Source;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,27 +53,18 @@ public class ShufflePool {
   private final Proposer proposer;
   private final RecordCache.Reservation memory;
   private final PoolCredit credit;
-  private final NavigableMap<EntryKey, PooledEntry> entries = new TreeMap<>();
-  private final NavigableSet<PooledEntry> waiting = new TreeSet<>();
+  private final Map<RecordTag, Map<EntryKey, PooledEntry>> entriesByTag = new HashMap<>();
+  private final TimingWheel<PooledEntry> waiting = new TimingWheel<>();
   private final ReadyEntries<PooledEntry> ready = new ReadyEntries<>();
   private double clock;
-  private long arrivalCount;
+  private int entryCount;
   private long totalBytes;
   private long waitingBytes;
 
   /** The ready entries that block the release of an extent. */
   private int urgentCount;
 
-  private record EntryKey(RecordTag tag, long version, int fragmentIndex)
-      implements Comparable<EntryKey> {
-    @Override
-    public int compareTo(EntryKey other) {
-      int order = Long.compare(tag.high(), other.tag.high());
-      order = order != 0 ? order : Integer.compare(tag.low(), other.tag.low());
-      order = order != 0 ? order : Long.compare(version, other.version);
-      return order != 0 ? order : Integer.compare(fragmentIndex, other.fragmentIndex);
-    }
-  }
+  private record EntryKey(RecordTag tag, long version, int fragmentIndex) {}
 
   public ShufflePool(
       LeaderContext context,
@@ -110,7 +99,7 @@ public class ShufflePool {
   }
 
   public int size() {
-    return entries.size();
+    return entryCount;
   }
 
   public PoolCredit getCredit() {
@@ -126,7 +115,8 @@ public class ShufflePool {
   }
 
   @Nullable PageEntry findEntry(RecordTag tag, long version, int fragmentIndex) {
-    PooledEntry pooled = entries.get(new EntryKey(tag, version, fragmentIndex));
+    PooledEntry pooled =
+        entriesByTag.getOrDefault(tag, Map.of()).get(new EntryKey(tag, version, fragmentIndex));
     return pooled == null ? null : pooled.entry;
   }
 
@@ -147,10 +137,14 @@ public class ShufflePool {
     if (!pooled.isLive()) {
       return false;
     }
-    if (entries.putIfAbsent(pooled.key, pooled) == null) {
+    if (entriesByTag
+            .computeIfAbsent(tag, _ -> HashMap.newHashMap(1))
+            .putIfAbsent(pooled.key, pooled)
+        == null) {
+      entryCount++;
       totalBytes += pooled.size;
       waitingBytes += pooled.size;
-      waiting.add(pooled);
+      pooled.dueTick = waiting.addElement(pooled, pooled.dueTime);
       credit.addDebt(source, pooled.size);
     }
     return true;
@@ -158,13 +152,7 @@ public class ShufflePool {
 
   /** Frees the waiting entries that a store or delete of {@code tag} has replaced. */
   void removeDeadEntries(RecordTag tag) {
-    for (PooledEntry pooled :
-        List.copyOf(
-            entries
-                .subMap(
-                    new EntryKey(tag, Long.MIN_VALUE, Integer.MIN_VALUE),
-                    new EntryKey(tag, Long.MAX_VALUE, Integer.MAX_VALUE))
-                .values())) {
+    for (PooledEntry pooled : List.copyOf(entriesByTag.getOrDefault(tag, Map.of()).values())) {
       if (!pooled.isLive() && tryEndWait(pooled)) {
         removeEntry(pooled);
       }
@@ -178,9 +166,11 @@ public class ShufflePool {
   /** Makes the entries ready whose delay has ended, and updates the credit and the cache's size. */
   public void releaseDueEntries() {
     long maxWaitingBytes = getMaxWaitingBytes();
-    while (!waiting.isEmpty()
-        && (waiting.first().dueTime <= clock || waitingBytes > maxWaitingBytes)) {
-      PooledEntry pooled = waiting.first();
+    while (true) {
+      PooledEntry pooled = waiting.findFirst(waitingBytes > maxWaitingBytes ? clock + 1 : clock);
+      if (pooled == null) {
+        break;
+      }
       clock = Math.max(clock, pooled.dueTime);
       tryEndWait(pooled);
       makeReady(pooled);
@@ -193,7 +183,7 @@ public class ShufflePool {
   public void flushEntriesThrough(long lastExtentNumber) {
     Predicate<PooledEntry> isOverdue =
         pooled -> !pooled.isUrgent && Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber;
-    for (PooledEntry pooled : waiting.stream().filter(isOverdue).toList()) {
+    for (PooledEntry pooled : waiting.streamElements().filter(isOverdue).toList()) {
       tryEndWait(pooled);
       makeReady(pooled);
     }
@@ -232,7 +222,7 @@ public class ShufflePool {
   }
 
   private boolean tryEndWait(PooledEntry pooled) {
-    boolean wasWaiting = waiting.remove(pooled);
+    boolean wasWaiting = waiting.removeElement(pooled, pooled.dueTick);
     waitingBytes -= wasWaiting ? pooled.size : 0;
     return wasWaiting;
   }
@@ -244,18 +234,23 @@ public class ShufflePool {
 
   private void removeEntry(PooledEntry pooled) {
     Invariants.checkAtMost("the size of a pooled entry", pooled.size, "totalBytes", totalBytes);
-    entries.remove(pooled.key);
+    entriesByTag.computeIfPresent(
+        pooled.key.tag(),
+        (_, entries) -> {
+          entries.remove(pooled.key);
+          return entries.isEmpty() ? null : entries;
+        });
+    entryCount--;
     totalBytes -= pooled.size;
   }
 
-  /** Ordered by the end of its delay. */
-  private final class PooledEntry implements OutgoingEntry, Comparable<PooledEntry> {
+  private final class PooledEntry implements OutgoingEntry {
     private final EntryKey key;
     private final PageEntry entry;
     private final int size;
     private final long sourceSlot;
     private final double dueTime;
-    private final long arrivalIndex = arrivalCount++;
+    private long dueTick;
     private boolean isUrgent;
 
     PooledEntry(EntryKey key, PageEntry entry, long sourceSlot, double dueTime) {
@@ -268,12 +263,6 @@ public class ShufflePool {
 
     boolean isLive() {
       return records.findEntrySlot(key.tag(), key.version(), key.fragmentIndex()) == sourceSlot;
-    }
-
-    @Override
-    public int compareTo(PooledEntry other) {
-      int order = Double.compare(dueTime, other.dueTime);
-      return order != 0 ? order : Long.compare(arrivalIndex, other.arrivalIndex);
     }
 
     @Override
