@@ -72,7 +72,9 @@ public final class RoundScheduler {
     if (context.barrier.needsRound() && (hasSentRound || probePacer.isDue())) {
       providers.probeProviders();
       context.barrier.onRoundSent();
-      probePacer.recordEvent(context.roundDelay.getHalfNanos());
+      // After a round, waits a little longer, since the next one usually makes probes needless.
+if (hasSentRound && !RoundPlanner.isQuiet(meanRecordsPerRound)) { probePacer.restartInterval(context.roundDelay.getNanos() * 5 / 8); }
+else { probePacer.recordEvent(context.roundDelay.getHalfNanos()); }
     }
     if (isReachable) {
       backgroundReads.sendRereads();

@@ -1,5 +1,9 @@
 package com.vadelma.vault.shard.store.extents;
 
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import com.vadelma.vault.shard.store.nodes.StorageNode;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Request;
@@ -15,7 +19,8 @@ public final class ExtentDeleter {
   private final StorageNodes nodes;
   private final ShardKeys keys;
   private final DirectoryBackup backup;
-  private int pendingCount;
+  private final List<Extent> dueExtents = new ArrayList<>();
+private int pendingCount;
 
   public ExtentDeleter(
       LeaderContext context, StorageNodes nodes, ShardKeys keys, DirectoryBackup backup) {
@@ -28,7 +33,9 @@ public final class ExtentDeleter {
   public void onExtentReleased(Extent extent) {
     context.addCount(ShardMetrics.Counter.EXTENTS_DELETED, 1);
     pendingCount++;
-    backup.awaitBackup(() -> deleteExtent(extent));
+    backup.awaitBackup(() -> {
+if (dueExtents.isEmpty()) { context.execute(this::deleteDueExtents); }
+dueExtents.add(extent); });
   }
 
   /**
@@ -39,14 +46,15 @@ public final class ExtentDeleter {
     return pendingCount > 0 && nodes.isSpaceLow();
   }
 
-  /** Sends the deletion once. {@link OrphanCollector} later deletes any copy that this misses. */
-  private void deleteExtent(Extent extent) {
-    pendingCount--;
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      var delete = new Request.Delete(List.of(keys.computeExtentLabel(provider, extent)));
-      nodes
-          .findNodes(extent.getReplicas(provider))
-          .forEach(node -> nodes.sendRequest(node, delete, _ -> {}));
-    }
-  }
+  /** Sends each node one deletion. {@link OrphanCollector} later deletes any copy that this misses. */
+  private void deleteDueExtents() {
+var labelsByNode = new LinkedHashMap<StorageNode, List<Label>>();
+for (Extent extent : dueExtents) {
+ for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+  Label label = keys.computeExtentLabel(provider, extent);
+  nodes.findNodes(extent.getReplicas(provider)).forEach(node -> labelsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(label));
+ } }
+pendingCount -= dueExtents.size();
+dueExtents.clear();
+labelsByNode.forEach((node, labels) -> nodes.sendRequest(node, new Request.Delete(labels), _ -> {})); }
 }

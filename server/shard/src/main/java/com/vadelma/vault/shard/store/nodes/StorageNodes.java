@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,7 +34,8 @@ public final class StorageNodes implements ProviderHealth {
   private static final long REJECTION_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
   private static final long HUNG_WRITES_NANOS = MILLISECONDS.toNanos(3000);
   private static final int MAX_IDLE_PROBES_PER_TICK = 2;
-  private static final int BARRIER_PROBE_NODES = 2;
+  private static final int HEDGED_PROBE_NODES = 2;
+private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
 
   /** Tests a node's write queue: unlike a probe, a listing is answered only after earlier puts. */
   private static final Request WRITE_QUEUE_PROBE = new Request.ListLabels(new Label(0, 0));
@@ -300,16 +302,18 @@ public final class StorageNodes implements ProviderHealth {
 
   @Override
   public void probeProviders() {
-    for (int provider = 0; provider < requestedTickets.length; provider++) {
-      if (requestedTickets[provider] == context.barrier.getLastTicket()) {
-        continue;
-      }
-      getNodes(provider).stream()
-          .sorted(Comparator.comparingInt(StorageNode::getReadPenalty))
-          .limit(BARRIER_PROBE_NODES)
-          .forEach(node -> sendRequest(node, new Request.Probe(), _ -> {}));
-    }
-  }
+long ticket = context.barrier.getLastTicket();
+probeBestNodes(provider -> requestedTickets[provider] < ticket, 1);
+// Hedges only the last probes. On a busy shard, later ones avoid a node that has not replied.
+context.schedule(PROBE_HEDGE_NANOS, () -> {
+ if (context.barrier.getRoundTicket() == ticket) { probeBestNodes(provider -> !context.barrier.hasContacted(provider, ticket), HEDGED_PROBE_NODES); } });
+}
+
+private void probeBestNodes(IntPredicate needsProbe, int nodeCount) {
+for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+ if (needsProbe.test(provider)) {
+  getNodes(provider).stream().sorted(Comparator.comparingInt(StorageNode::getReadPenalty)).limit(nodeCount).forEach(node -> sendRequest(node, new Request.Probe(), _ -> {}));
+ } } }
 
   /** Probes idle and unreachable nodes, and all nodes of a provider that holds up the barrier. */
   public void probeSilentNodes() {

@@ -237,18 +237,19 @@ public final class PageStore {
     }
   }
 
-  /** Lists the unchecked nodes, updates the space budget and releases unneeded extents. */
+  /** Lists the unchecked nodes, updates the space budget and releases the swept extents. */
   public void maintainSpace(boolean hasRecentRequest) {
     inventory.listUnverifiedNodes();
     sweeper.updateBudget(hasRecentRequest);
     sweeper.releaseExtents();
-    logExtents.releaseExtents();
+    
   }
 
-  /** Starts repairs, and closes the extents that must be swept soon or are badly placed. */
+  /** Releases log extents, starts repairs, and closes the extents that must be swept soon or are badly placed. */
   public void maintainExtents() {
 
-    repairer.startRepairs();
+    logExtents.releaseExtents();
+repairer.startRepairs();
     sweeper.findUrgentExtents();
     flushWriter.abandonExtents(sweeper.getLastUrgentExtent());
     logExtents.abandonExtents(sweeper::mustBeReplaced);
