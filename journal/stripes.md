@@ -49,6 +49,7 @@ The first row ran before the write-ahead log replaced the rounds' writes, and th
 | Check | Result |
 | --- | --- |
 | Simulation seeds 0 to 3,199, on 3 to 11 nodes per provider, with added nodes and drains | none failed |
+| Simulation seeds 0 to 599 | none failed |
 | Commit a stripe at k pieces | 16 of 40 seeds fail `SHARES_DURABLE_BEFORE_PROPOSAL` |
 | Read each striped share a second time | 4 of 60 seeds fail `LABEL_READ_ONCE`, which only seeds without faults check |
 | 10,000 records stored by 0.1.0 with `data_pieces = 4`. Two nodes of each provider wiped before the upgrade, two others after it, and then two with all gateway disks | The export equalled the input after each step, and redundancy returned |
