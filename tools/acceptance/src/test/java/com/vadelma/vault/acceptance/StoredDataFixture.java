@@ -87,11 +87,11 @@ final class StoredDataFixture {
   }
 
   /** Returns the directory of a cluster with new certificates and ports, and the archive's data. */
-  static Path extractCluster(Path archive) throws IOException {
+  static Path extractCluster(Path archive, LocalClusterOptions options) throws IOException {
     Path directory = TestCluster.createDirectory();
     long nodeCount =
         runTar(directory, "--list --wildcards 'data/p0-*/lock'", archive).lines().count();
-    LocalCluster.open(directory, createOptions().setNodesPerProvider((int) nodeCount));
+    LocalCluster.open(directory, options.setNodesPerProvider((int) nodeCount));
     runTar(directory, "--extract --no-same-owner", archive);
     ObjectNode state = readState(directory);
     state.put(CLUSTER_ID_KEY, Files.readString(directory.resolve(CLUSTER_ID_FILE)));
@@ -106,7 +106,7 @@ final class StoredDataFixture {
     return readOptionalFile(directory.resolve(ETAGS_FILE));
   }
 
-  static void writeEtags(Path directory, Map<String, String> etags) throws IOException {
+  static void writeEtags(Path directory, ObjectNode etags) throws IOException {
     Json.writeFileDurably(directory.resolve(ETAGS_FILE), etags);
   }
 

@@ -1,32 +1,110 @@
 package com.vadelma.vault.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.Release;
+import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.deployment.Topology;
+import com.vadelma.vault.gateway.GatewayMain;
+import com.vadelma.vault.gateway.Instrumentation;
+import com.vadelma.vault.gateway.membership.ClusterReport;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.api.ShardObserver;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /**
  * Archives this build's stored data for {@link StoredDataTest}. It runs only on request, once for
- * each release: {@code ./vadelma test -Dtest=StoredDataFixtureWriter -Dvadelma.release=VERSION}.
+ * each release: {@code ./vadelma test -Dtest=StoredDataFixtureWriter}.
  */
 class StoredDataFixtureWriter {
+  /** Release 0.1.0 wrote it with data_pieces = 4 and pad_seed_bytes = 32, and was then killed. */
+  private static final Path BASE_ARCHIVE =
+      StoredDataFixture.DIRECTORY.resolve("0.1.0-coded-seeded.tar.xz");
+
+  /** A gateway whose reads fail, so that its sweep cannot convert the old extents. */
+  public static final class WriteOnlyGatewayMain {
+    private WriteOnlyGatewayMain() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+      UnaryOperator<StorageTransport> failReads =
+          transport ->
+              (node, request, timeoutNanos, callback) -> {
+                if (request instanceof Request.Get) {
+                  CompletableFuture.delayedExecutor(timeoutNanos, TimeUnit.NANOSECONDS)
+                      .execute(() -> callback.accept(new Response.Unreachable("timeout")));
+                } else {
+                  transport.send(node, request, timeoutNanos, callback);
+                }
+              };
+      GatewayMain.runGateway(
+          GatewayConfig.load(Path.of(arguments[0])),
+          new Instrumentation(ShardObserver.NONE, UnaryOperator.identity(), failReads));
+    }
+  }
+
+  /**
+   * Leaves a third of the records in the base archive's extents, a third in flushed pages and a
+   * third only in the write-ahead log, and kills the cluster. New extents have three copies at
+   * provider 3, and stripes at the others.
+   */
   @Test
   void writeFixture() throws IOException {
-    String release = System.getProperty("vadelma.release", "unreleased");
-    Path directory = TestCluster.createDirectory();
-    try (var cluster = TestCluster.start(directory, StoredDataFixture.createOptions())) {
-      cluster.storeRecords(TestCluster.generateRecords("Patient", 8, 100, 3));
-      cluster.storeRecords(TestCluster.generateRecords("Binary", 2, 1000, 4));
-      // The archive then holds records under two key generations.
-      KeyRotationTest.rotateKeys(cluster);
-      cluster.storeRecords(StoredDataFixture.generateRecords());
-      cluster.client.delete(StoredDataFixture.DELETED_ID);
+
+    LocalClusterOptions options =
+        StoredDataFixture.createOptions()
+            .setTopologyEditor(StoredDataFixtureWriter::putLastProviderOnThreeMachines)
+            .setGatewayMainClass(WriteOnlyGatewayMain.class.getName());
+    Path directory = StoredDataFixture.extractCluster(BASE_ARCHIVE, options);
+    ObjectNode etags = StoredDataFixture.readEtags(directory);
+    try (var cluster = TestCluster.start(directory, options)) {
+      storeEveryThirdRecord(cluster, 0, etags);
+      cluster.client.put(StoredDataFixture.FALLBACK_DELETE_ID, new byte[100]);
+      // Exceeds the longest delay in the shuffle pool.
+      cluster.storeRecords(TestCluster.generateRecords("filler", 200, 300, 3));
+      storeEveryThirdRecord(cluster, 1, etags);
+      ClusterReport report =
+          Json.fromBytes(
+              cluster.client.call(ApiRequest.of("GET", "/v1/cluster")).getBody(),
+              ClusterReport.class);
       deleteThroughFallbackBatch(cluster);
-      cluster.nodes.stopAll();
+      cluster.nodes.killAll();
+
+      assertThat(report.providers())
+          .extracting(ClusterReport.ProviderReport::layout)
+          .containsExactly("4+2", "4+2", "4+2", "3 copies");
+      assertThat(report.shards())
+          .allMatch(shard -> shard.oldExtents() > 0 && shard.stripedExtents() > 0);
+      StoredDataFixture.writeEtags(directory, etags);
       StoredDataFixture.writeArchive(
-          directory, StoredDataFixture.DIRECTORY.resolve(release + ".tar.xz"));
+          directory, StoredDataFixture.DIRECTORY.resolve(Release.VERSION + "-mixed.tar.xz"));
     }
+  }
+
+  private static void storeEveryThirdRecord(TestCluster cluster, int firstIndex, ObjectNode etags) {
+    var records = List.copyOf(StoredDataFixture.generateRecords().entrySet());
+    for (int index = firstIndex; index < records.size(); index += 3) {
+      String id = records.get(index).getKey();
+      etags.put(id, cluster.client.put(id, records.get(index).getValue()).etag());
+    }
+  }
+
+  private static Topology putLastProviderOnThreeMachines(Topology topology) {
+    String json = Json.toText(topology).replaceAll("(\"machine\":\"p3-n)[3-5]", "$12");
+    return Json.fromBytes(json.getBytes(StandardCharsets.UTF_8), Topology.class);
   }
 
   /** One node answers the barrier for provider 0, but is no quorum for the log batch. */

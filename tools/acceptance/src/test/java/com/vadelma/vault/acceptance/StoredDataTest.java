@@ -22,13 +22,13 @@ class StoredDataTest {
   @ParameterizedTest
   @MethodSource("listArchives")
   void archivedClusterServesEveryRecordAndAcceptsNewOnes(Path archive) throws IOException {
-    checkCluster(StoredDataFixture.extractCluster(archive));
+    checkCluster(StoredDataFixture.extractCluster(archive, StoredDataFixture.createOptions()));
   }
 
   @ParameterizedTest
   @MethodSource("listArchives")
   void archivedBackupRestoresEveryRecordAndDelete(Path archive) throws IOException {
-    Path directory = StoredDataFixture.extractCluster(archive);
+    Path directory = StoredDataFixture.extractCluster(archive, StoredDataFixture.createOptions());
     try (var nodes = LocalCluster.open(directory, StoredDataFixture.createOptions())) {
       for (String name : nodes.getGatewayNames()) {
         DurableFiles.deleteRecursively(nodes.getDataDirectory(name));
