@@ -24,13 +24,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
 /**
- * A gateway that logs which labels form each page, and holds back the shares for one provider while
- * {@link #HOLD_FILE} exists. Both files are in its bundle directory.
+ * A gateway that logs which labels form each page, and holds back the closing shares of log pages
+ * while {@link #HOLD_FILE} exists. Both files are in its bundle directory.
  */
 public final class ObservedGatewayMain {
   static final String PAGE_LOG_FILE = "pages.ndjson";
   static final String HOLD_FILE = "hold-shares";
-  static final int HELD_PROVIDER = 2;
 
   /** A page that holds entries of the records {@code tags}, with one label for each provider. */
   record Page(long slot, int closingProvider, List<Label> labels, List<RecordTag> tags) {}
@@ -72,7 +71,7 @@ public final class ObservedGatewayMain {
         for (Runnable held = heldRequests.poll(); held != null; held = heldRequests.poll()) {
           held.run();
         }
-      } else if (node.provider() == HELD_PROVIDER && request instanceof Request.Put) {
+      } else if (request instanceof Request.Put put && put.stream() == Request.Put.Stream.LOG) {
         heldRequests.add(() -> transport.send(node, request, timeoutNanos, _ -> {}));
         CompletableFuture.delayedExecutor(timeoutNanos, TimeUnit.NANOSECONDS)
             .execute(() -> callback.accept(new Response.Unreachable("held back by the test")));

@@ -43,6 +43,10 @@ final class ProviderDisks {
     keyring = Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
   }
 
+  Keyring getKeyring() {
+    return keyring;
+  }
+
   /** Returns the options of a cluster with one shard and small pools. */
   static LocalClusterOptions createOptions(long erasureDeadlineSeconds) {
     ShardSettings defaults = ShardSettings.DEFAULT;

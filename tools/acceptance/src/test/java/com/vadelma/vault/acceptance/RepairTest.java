@@ -7,12 +7,16 @@ import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.LabelCipher;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.provider.ShareReader;
 import com.vadelma.vault.provider.ShareReader.StoredShare;
+import com.vadelma.vault.shard.store.backup.BackupName;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -42,6 +46,7 @@ class RepairTest {
 
   private static TestCluster cluster;
   private static StorageClient storage;
+  private static Keyring keyring;
   private static Map<String, byte[]> records;
 
   @BeforeAll
@@ -61,6 +66,7 @@ class RepairTest {
                 .setShardSettings(
                     new ShardSettings(4608, 3, 4000, 86_400, REPLACEMENT_SECONDS, 64, 16)));
     storage = new StorageClient(cluster.nodes, "g0");
+    keyring = new ProviderDisks(cluster.nodes).getKeyring();
     overwriteRecords();
   }
 
@@ -289,12 +295,24 @@ class RepairTest {
     var labels = new HashMap<Label, Set<Label>>();
     for (long owner : owners) {
       for (Response.ExtentSummary summary : StorageContract.listExtents(storage, name, owner)) {
+        if (isFallbackBatch(name, summary.extent())) {
+          continue;
+        }
         var listing =
             (Response.Labels) storage.call(name, new Request.ListLabels(summary.extent()));
         labels.put(summary.extent(), new HashSet<>(listing.labels()));
       }
     }
     return labels;
+  }
+
+  /** A fallback batch is never repaired, because the log segment repeats its content. */
+  private static boolean isFallbackBatch(String name, Label extent) {
+    ItemId id =
+        LabelCipher.forExtents(keyring, cluster.nodes.getNode(name).provider())
+            .decodeLabel(extent.toBytes());
+    return id.kind() == ItemId.KIND_BACKUP
+        && BackupName.fromItemId(id).kind() == BackupName.Kind.FALLBACK_BATCH;
   }
 
   private static void copyFiles(Path source, Path target) throws IOException {

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -87,10 +86,9 @@ class SharesTest {
   @Test
   @Order(3)
   void storeWithAShareHeldBackLeavesTheOldVersion() throws IOException {
-    Map<String, byte[]> expected = new ConcurrentHashMap<>(generateVersion(100));
+    Map<String, byte[]> expected = generateVersion(100);
     cluster.storeRecords(expected);
     Map<String, byte[]> newer = generateVersion(101);
-    var refusedCount = new AtomicInteger();
 
     List<Path> holdFiles =
         cluster.nodes.getGatewayNames().stream()
@@ -112,24 +110,13 @@ class SharesTest {
               cluster
                   .client
                   .sendAsync(0, ApiRequest.forRecord("PUT", id).withBody(newer.get(id)))
-                  .thenAccept(
-                      response -> {
-                        // A page whose share at the held provider is a pad written earlier can
-                        // commit.
-                        assertThat(response.getStatus()).isIn(200, 503);
-                        if (response.getStatus() == 200) {
-                          expected.put(id, newer.get(id));
-                        } else {
-                          refusedCount.incrementAndGet();
-                        }
-                      }));
+                  .thenAccept(response -> assertThat(response.getStatus()).isEqualTo(503)));
     } finally {
       for (Path file : holdFiles) {
         Files.deleteIfExists(file);
       }
     }
 
-    assertThat(refusedCount).hasPositiveValue();
     cluster.assertRecords(expected);
   }
 

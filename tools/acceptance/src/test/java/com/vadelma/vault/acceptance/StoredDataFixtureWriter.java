@@ -57,9 +57,9 @@ class StoredDataFixtureWriter {
   }
 
   /**
-   * Leaves a third of the records in the base archive's extents, a third in flushed pages and a
-   * third only in the write-ahead log, and kills the cluster. New extents have three copies at
-   * provider 3, and stripes at the others.
+   * Leaves a third of the records in the base archive's extents, stores the others again and kills
+   * the cluster, so that the last ones are only in the write-ahead log. New extents have three
+   * copies at provider 3, and stripes at the others.
    */
   @Test
   void writeFixture() throws IOException {
@@ -73,13 +73,13 @@ class StoredDataFixtureWriter {
     try (var cluster = TestCluster.start(directory, options)) {
       storeEveryThirdRecord(cluster, 0, etags);
       cluster.client.put(StoredDataFixture.FALLBACK_DELETE_ID, new byte[100]);
-      // Exceeds the longest delay in the shuffle pool.
-      cluster.storeRecords(TestCluster.generateRecords("filler", 200, 300, 3));
+
       storeEveryThirdRecord(cluster, 1, etags);
       ClusterReport report =
           Json.fromBytes(
               cluster.client.call(ApiRequest.of("GET", "/v1/cluster")).getBody(),
               ClusterReport.class);
+      assertThat(cluster.sumMetric("vadelma_flushes_total")).isPositive();
       deleteThroughFallbackBatch(cluster);
       cluster.nodes.killAll();
 
