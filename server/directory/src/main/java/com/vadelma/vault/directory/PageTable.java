@@ -186,7 +186,8 @@ public final class PageTable {
         return false;
       }
       removeExtent(extent);
-    } else if (state == State.FENCED) {
+    } else if (state == State.FENCED || extent.getFormat().isLog()) {
+      // No page can use the pads of a closed log extent, so its seed is erased at once.
       extent.clearAllPads(Extent.PAD_FLAGS);
     }
     extent.state = state;

@@ -197,6 +197,10 @@ final class Leader {
     earlyOperations.removeIf(PendingOperation::isFinished);
     if (phase == Phase.SERVING && outage == null) {
       store.maintainSpace(tracker.hasRecentArrival());
+      // A release would make the refill skip pages, and so show that they are dead.
+      if (!records.getRetiredPages().isRefilling()) {
+        store.releaseExtents();
+      }
       records.getRetiredPages().refuseBlockedFetches();
     }
   }

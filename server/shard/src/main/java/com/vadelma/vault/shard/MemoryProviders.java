@@ -60,10 +60,13 @@ public final class MemoryProviders implements StorageTransport {
             putShares(extents.computeIfAbsent(put.extent(), _ -> new StoredExtent()), put);
         case Request.Delete delete ->
             delete.extents().forEach(extent -> deleteShares(extents.remove(extent)));
-        case Request.Probe _ -> {}
-        default ->
-            throw new IllegalStateException(
-                "a run without faults sent a " + request.getClass().getSimpleName() + " request");
+        case Request.ListLabels list -> {
+          return new Response.Labels(
+              NODE_STATE,
+              List.copyOf(extents.getOrDefault(list.extent(), new StoredExtent()).labels));
+        }
+        // A new leader asks for repairs where it finds uncommitted shares, but none is missing.
+        case Request.Probe _, Request.Repair _, Request.RepairStripes _ -> {}
       }
       return new Response.Done(NODE_STATE);
     }

@@ -36,15 +36,19 @@ final class ItemNames {
     for (int index = 0; index < batch.slotCount(); index++) {
       labels.add(computeShareLabel(provider, extent, batch.firstSlot() + index));
     }
+    var parityLabels = new TreeSet<Label>();
+    for (int index = 0; index < 2 * Math.ceilDiv(batch.slotCount(), width); index++) {
+      parityLabels.add(
+          computePieceLabel(provider, extent, ItemId.KIND_PARITY, 2 * batch.firstSlot() + index));
+    }
     var stripes = new ArrayList<List<@Nullable Label>>();
     while (!labels.isEmpty()) {
       List<@Nullable Label> stripe = new ArrayList<>();
       while (stripe.size() < width) {
         stripe.add(labels.pollFirst());
       }
-      long sequence = 2 * (batch.firstSlot() + stripes.size());
-      stripe.add(computePieceLabel(provider, extent, ItemId.KIND_PARITY, sequence));
-      stripe.add(computePieceLabel(provider, extent, ItemId.KIND_PARITY, sequence + 1));
+      stripe.add(parityLabels.pollFirst());
+      stripe.add(parityLabels.pollFirst());
       stripes.add(stripe);
     }
     return stripes;

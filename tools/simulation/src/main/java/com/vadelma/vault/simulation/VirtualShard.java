@@ -25,12 +25,17 @@ public final class VirtualShard {
   final EventQueue events = new EventQueue();
   long commitLatencyNanos = 2_000_000;
 
-  private final Membership membership = SimulatedCluster.createMembership(3);
+  private final Membership membership;
   private final Keyring keyring;
   private final SplittableRandom random;
 
   /** {@code keySeed} determines the keys, and {@code random} the shard's own random choices. */
   public VirtualShard(long keySeed, SplittableRandom random) {
+    this(keySeed, random, 3);
+  }
+
+  public VirtualShard(long keySeed, SplittableRandom random, int nodesPerProvider) {
+    membership = SimulatedCluster.createMembership(nodesPerProvider);
     keyring = Keyring.generate(new SeededSecureRandom(new SplittableRandom(keySeed)));
     this.random = random;
   }

@@ -24,7 +24,11 @@ class BusyRoundTest {
   @Test
   void storesOfThreePagesTakeOneRoundOnASlowNetwork() {
     var load = new LoadedCluster(1, 3, 6);
-    load.runLoad(3000);
+    // The load alone has about ten such stores, whose mean would vary by more than the tolerance.
+    for (int index = 0; index < 150; index++) {
+      load.runLoad(20);
+      load.submitOperation(load.createStore(LoadedCluster.RECORD_COUNT + index, 2500));
+    }
 
     List<Answer> answers = load.takeAnswers();
     assertThat(computeMeanStoreMillis(answers, 2100, 2800))

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.vadelma.vault.bench.KeyChooser;
 import com.vadelma.vault.bench.MixedTraffic;
 import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.ShardReplica;
@@ -19,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
@@ -27,8 +29,11 @@ final class FailoverFixture {
   private static final long COMMIT_LATENCY_NANOS = 5_000_000;
   private static final int LOAD_RATE = 10_000;
 
+  /** The default of a new cluster, which gives 4+2 stripes. */
+  private static final int NODES_PER_PROVIDER = 6;
+
   private final SplittableRandom random = new SplittableRandom(1);
-  private final VirtualShard host = new VirtualShard(1, random.split());
+  private final VirtualShard host = new VirtualShard(1, random.split(), NODES_PER_PROVIDER);
   private final EventQueue events = host.events;
   final LimitedLink link = new LimitedLink(events);
 
@@ -76,7 +81,8 @@ final class FailoverFixture {
   }
 
   long[] getRecentlyRetiredPages() {
-    return replica.getDirectory().getPages().getRecentlyRetiredPages();
+    PageTable pages = replica.getDirectory().getPages();
+    return Arrays.stream(pages.getRecentlyRetiredPages()).filter(pages::isStoredPage).toArray();
   }
 
   boolean isInUnreadPage(int index) {

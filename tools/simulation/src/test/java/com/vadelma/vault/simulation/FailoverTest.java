@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.api.ShardObserver.BackgroundRequest;
 import com.vadelma.vault.simulation.FailoverFixture.Results;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -18,6 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FailoverTest {
+  private static final long MAX_WAIT_MILLIS = 3000;
+
   private final FailoverFixture shard;
 
   FailoverTest() {
@@ -47,7 +50,10 @@ class FailoverTest {
     assertThat(results.getLatencyMillis(1)).isLessThan(750);
   }
 
-  /** Fetches of pooled records wait for the refill, but less than the client's timeout of 10 s. */
+  /**
+   * Fetches of pooled records wait for the refill, which takes longer than an operation's timeout.
+   * A maximum of 750 ms needs a smaller pool than the leakage limits allow.
+   */
   @Test
   void refillOverACongestedLinkFailsNoOperation() throws IOException {
     shard.link.inbound.bytesPerSecond = 15e6;
@@ -57,6 +63,7 @@ class FailoverTest {
 
     assertThat(results.successCount).isEqualTo(30);
     assertThat(results.getLatencyMillis(0.5)).isLessThan(750);
+    assertThat(results.getLatencyMillis(1)).isLessThan(MAX_WAIT_MILLIS);
   }
 
   @Test
@@ -68,34 +75,42 @@ class FailoverTest {
     shard.sendOperations(10, 6, 1);
 
     assertThat(results.successCount).isEqualTo(200);
-    assertThat(results.getLatencyMillis(1)).isGreaterThan(1500);
+    assertThat(results.getLatencyMillis(1)).isLessThan(MAX_WAIT_MILLIS);
   }
 
   @Test
   void refillReadsEachPageOnceAndDoesNotCountAsCover() throws IOException {
     Set<Long> retiredPages = new LongOpenHashSet(shard.getRecentlyRetiredPages());
     var rounds = new ArrayList<List<Long>>();
+    var backgroundPages = new ArrayList<Long>();
     shard.replaceLeader(
         new ShardObserver() {
+          private List<Long> requestPages = backgroundPages;
+
           @Override
           public void onRoundStarted(int shardIndex, long round) {
-            rounds.add(new ArrayList<>());
+            requestPages = new ArrayList<>();
+            rounds.add(requestPages);
+          }
+
+          @Override
+          public void onBackgroundRequestStarted(int shardIndex, BackgroundRequest kind) {
+            requestPages = backgroundPages;
           }
 
           @Override
           public void onPageRead(int shardIndex, long slot, List<RecordTag> tags, boolean swept) {
-            rounds.getLast().add(slot);
+            requestPages.add(slot);
           }
         });
     shard.sendOperations(50, 2);
 
     assertThat(retiredPages).hasSizeGreaterThan(500);
-    assertThat(rounds.stream().flatMap(List::stream).filter(retiredPages::contains).sorted())
+    assertThat(backgroundPages.stream().filter(retiredPages::contains).sorted())
         .isEqualTo(retiredPages.stream().sorted().toList());
     assertThat(rounds)
         .filteredOn(pages -> !pages.isEmpty())
-        .allMatch(
-            pages -> pages.stream().filter(slot -> !retiredPages.contains(slot)).count() >= 8);
+        .allMatch(pages -> pages.size() >= 8 && pages.stream().noneMatch(retiredPages::contains));
   }
 
   @Test

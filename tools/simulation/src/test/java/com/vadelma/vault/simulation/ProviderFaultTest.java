@@ -64,7 +64,7 @@ class ProviderFaultTest {
   @Test
   void writesMoveAwayFromTwoPausedNodes() {
     var load = new LoadedCluster(1, 5);
-    for (int provider = 0; provider < 2; provider++) {
+    for (int provider = 0; provider < 4; provider++) {
       load.cluster
           .getProviderNodes(provider)
           .subList(1, 3)

@@ -29,8 +29,8 @@ final class RequestRecorder implements ShardObserver {
   /** The four labels of each page written, backups included. */
   final List<Label> pageLabels = new ArrayList<>();
 
-  /** Where the first store since {@link #clearEntries} closed, or -1. */
-  int firstStoreClosingProvider = -1;
+  /** Where the first log batch since {@link #clearEntries} closed, or -1. */
+  int firstLogProvider = -1;
 
   ResponseFilter responseFilter = (_, response, callback) -> callback.accept(response);
 
@@ -61,7 +61,7 @@ final class RequestRecorder implements ShardObserver {
 
   void clearEntries() {
     entries.clear();
-    firstStoreClosingProvider = -1;
+    firstLogProvider = -1;
   }
 
   /** Returns, for each label, when the nodes of {@code provider} were sent a get for it. */
@@ -81,8 +81,8 @@ final class RequestRecorder implements ShardObserver {
   public void onPageWritten(int shard, PagePlacement page, List<EntryTruth> truths) {
     labelsBySlot.put(page.slot(), page.labels());
     pageLabels.addAll(page.labels());
-    if (firstStoreClosingProvider < 0 && !truths.stream().allMatch(EntryTruth::relocated)) {
-      firstStoreClosingProvider = page.closingProvider();
+    if (firstLogProvider < 0 && page.isLogPage()) {
+      firstLogProvider = page.closingProvider();
     }
   }
 

@@ -10,6 +10,7 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class UnreachableExtentTest {
 
   UnreachableExtentTest() {
     unreachableExtent =
-        pages.getExtents().stream()
+        pages.getDataExtents().stream()
             .filter(extent -> extent.getState() == Extent.State.CLOSED)
             .toList()
             .getLast();
@@ -56,25 +57,27 @@ class UnreachableExtentTest {
     cluster.rotateKey();
     cluster.events.runFor(SECONDS.toNanos(10));
     long firstLaterExtent =
-        pages.getExtents().stream()
+        pages.getDataExtents().stream()
                 .filter(Extent::isPinned)
                 .mapToLong(Extent::getNumber)
                 .reduce(unreachableExtent.getNumber(), Math::max)
             + 1;
 
+    var seenNumbers = new TreeSet<Long>();
     for (int step = 0; step < 100; step++) {
       load.runLoad(50);
-      long[] numbers =
-          pages.getExtents().stream()
-              .mapToLong(Extent::getNumber)
+      List<Long> numbers =
+          pages.getDataExtents().stream()
+              .map(Extent::getNumber)
               .filter(number -> number >= firstLaterExtent)
-              .toArray();
+              .toList();
+      seenNumbers.addAll(numbers);
       assertThat(numbers)
-          .as("extents without a gap")
-          .hasSize((int) (pages.getNextExtentNumber() - numbers[0]));
+          .as("data extents without a gap")
+          .containsExactlyElementsOf(seenNumbers.tailSet(numbers.getFirst()));
     }
     assertThat(pages.findDataExtentFrom(firstLaterExtent).getNumber())
-        .isGreaterThan(firstLaterExtent);
+        .isGreaterThan(seenNumbers.first());
     assertThat(unreachableExtent.getState()).isEqualTo(Extent.State.FENCED);
 
     load.takeAnswers();

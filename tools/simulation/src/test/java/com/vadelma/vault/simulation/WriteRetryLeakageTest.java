@@ -49,7 +49,13 @@ class WriteRetryLeakageTest {
   @Test
   void resentPagesAndFallbackBatchesReuseNoShareAndAreSorted() {
     startCluster();
-    load.cluster.getProviderNodes(0).subList(1, 4).forEach(node -> load.pauseNode(node, 300));
+    recorder.clearEntries();
+    load.submitOperation(load.createStore(0, RECORD_BYTES));
+    events.runUntil(TRIAL_NANOS, () -> recorder.firstLogProvider >= 0);
+    load.cluster
+        .getProviderNodes(recorder.firstLogProvider)
+        .subList(1, 5)
+        .forEach(node -> load.pauseNode(node, 300));
     load.runLoad(400);
     load.cluster.getProviderNodes(1).forEach(node -> load.pauseNode(node, 300));
     load.runLoad(400);
@@ -69,18 +75,16 @@ class WriteRetryLeakageTest {
   @ParameterizedTest
   @EnumSource
   void quietRoundIsRepeatedWhateverItCarried(Fault fault) {
-    long closingShareCount = countRounds(fault, true, () -> recorder.firstStoreClosingProvider);
-    long padCount =
-        countRounds(
-            fault,
-            true,
-            () -> (recorder.firstStoreClosingProvider + 1) % Membership.PROVIDER_COUNT);
-    long missCount = countRounds(fault, false, () -> 0);
+    IntSupplier closingProvider = () -> recorder.firstLogProvider;
+    IntSupplier padProvider = () -> (recorder.firstLogProvider + 1) % Membership.PROVIDER_COUNT;
 
-    assertThat(closingShareCount).isGreaterThan(1);
-    assertThat(List.of(padCount, missCount))
-        .as("rounds for a store that closes at another provider, and for a miss")
-        .containsOnly(closingShareCount);
+    assertThat(countRounds(fault, true, closingProvider))
+        .as("rounds for a store and for a miss, with a faulty closing provider")
+        .isGreaterThan(1)
+        .isEqualTo(countRounds(fault, false, closingProvider));
+    assertThat(countRounds(fault, true, padProvider))
+        .as("rounds for a store and for a miss, with a faulty pad provider")
+        .isEqualTo(countRounds(fault, false, padProvider));
   }
 
   /**
@@ -97,11 +101,11 @@ class WriteRetryLeakageTest {
   }
 
   @Test
-  void noStoreIsAnsweredWhileAProviderWithSpareNodesDelaysItsPuts() {
+  void noStoreIsAnsweredWhileAProviderIsSilent() {
     startCluster();
-    long stallNanos = MILLISECONDS.toNanos(100);
-    long endNanos = events.getNowNanos() + stallNanos;
-    load.cluster.getProviderNodes(0).forEach(node -> node.stallWrites(stallNanos));
+    long pauseMillis = 100;
+    long endNanos = events.getNowNanos() + MILLISECONDS.toNanos(pauseMillis);
+    load.cluster.getProviderNodes(0).forEach(node -> load.pauseNode(node, pauseMillis));
     load.runLoad(50);
 
     assertThat(load.takeAnswers())

@@ -2,8 +2,8 @@ package com.vadelma.vault.shard.records;
 
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collections;
@@ -21,13 +21,19 @@ import java.util.random.RandomGenerator;
 final class PoolRefill {
   static final int MIN_BATCH_PAGES = 64;
   private static final int MAX_PAGES_IN_FLIGHT = 768;
-  private static final long CONGESTED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * The latency at which the pages in flight neither grow nor shrink. It is below the hedge delay.
+   */
+  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
+
+  private record SentRead(long sentNanos, int pagesInFlight) {}
 
   /** For each page that has not been read, the number of pages that were retired after it. */
   private final Long2IntMap ages = new Long2IntOpenHashMap();
 
   private final LongArrayList remainingSlots;
-  private final Long2LongMap sentNanosBySlot = new Long2LongOpenHashMap();
+  private final Long2ObjectMap<SentRead> readsBySlot = new Long2ObjectOpenHashMap<>();
   private int limitPages = MIN_BATCH_PAGES;
 
   PoolRefill(long[] retiredSlots, RandomGenerator random) {
@@ -36,6 +42,10 @@ final class PoolRefill {
     }
     remainingSlots = new LongArrayList(retiredSlots);
     Collections.shuffle(remainingSlots, random);
+  }
+
+  boolean isFinished() {
+    return ages.isEmpty();
   }
 
   boolean isPending(long slot) {
@@ -49,7 +59,7 @@ final class PoolRefill {
 
   boolean isBatchDue() {
     return !remainingSlots.isEmpty()
-        && sentNanosBySlot.size() + Math.max(MIN_BATCH_PAGES, limitPages / 4) <= limitPages;
+        && readsBySlot.size() + Math.max(MIN_BATCH_PAGES, limitPages / 4) <= limitPages;
   }
 
   /** Returns the batch that is due, or no page. Call {@link #onReadEnded} for each of its pages. */
@@ -58,19 +68,24 @@ final class PoolRefill {
       return LongList.of();
     }
     var batch = new LongArrayList();
-    while (sentNanosBySlot.size() < limitPages && !remainingSlots.isEmpty()) {
+    while (readsBySlot.size() < limitPages && !remainingSlots.isEmpty()) {
       batch.add(remainingSlots.popLong());
-      sentNanosBySlot.put(batch.topLong(), nowNanos);
+      readsBySlot.put(batch.topLong(), new SentRead(nowNanos, limitPages));
     }
     return batch;
   }
 
   void onReadEnded(long slot, long nowNanos) {
-    if (sentNanosBySlot.containsKey(slot)) {
+    SentRead read = readsBySlot.remove(slot);
+    if (read != null) {
       ages.remove(slot);
-      boolean isCongested = nowNanos - sentNanosBySlot.remove(slot) > CONGESTED_LATENCY_NANOS;
+      // The lower bound lets the pages in flight at most double in one round trip.
+      long latencyNanos = Math.max(nowNanos - read.sentNanos(), TARGET_LATENCY_NANOS / 2);
       limitPages =
-          Math.clamp(limitPages + (isCongested ? -1L : 1L), MIN_BATCH_PAGES, MAX_PAGES_IN_FLIGHT);
+          Math.clamp(
+              read.pagesInFlight() * TARGET_LATENCY_NANOS / latencyNanos,
+              MIN_BATCH_PAGES,
+              MAX_PAGES_IN_FLIGHT);
     }
   }
 }

@@ -81,6 +81,10 @@ public final class RetiredPages implements PageReader.Listener {
     return sweepReadsInProgress.size() + rereadsInProgress.size();
   }
 
+  public boolean isRefilling() {
+    return !refill.isFinished();
+  }
+
   public boolean isRefillDue() {
     return refill.isBatchDue();
   }

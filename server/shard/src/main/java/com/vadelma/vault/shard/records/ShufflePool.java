@@ -102,6 +102,11 @@ public class ShufflePool {
     return entryCount;
   }
 
+  /** Returns the time in units of the longest delay. */
+  public double getClock() {
+    return clock;
+  }
+
   public PoolCredit getCredit() {
     return credit;
   }

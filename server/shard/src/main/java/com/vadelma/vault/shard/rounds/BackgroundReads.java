@@ -69,7 +69,8 @@ final class BackgroundReads {
       boolean isGrowing =
           minBacklog != Long.MAX_VALUE
               && sweeper.getBacklog() > sweeper.updateBacklogLimit(minBacklog);
-      if (!sweeper.prepareRequest(minBacklog, requestPages) || !(isGrowing || sweepPacer.isDue())) {
+      if (!sweeper.prepareRequest(minBacklog, requestPages)
+          || !(isGrowing || isPacedRequestDue())) {
         return;
       }
       long pagesPerRound =
@@ -80,6 +81,13 @@ final class BackgroundReads {
       sweepPacer.restartInterval(context.roundDelay.getNanos() * requestPages / pagesPerRound);
       sendSweepRequest();
     }
+  }
+
+  /** The limit on pages in flight keeps the pace within what the link carries. */
+  private boolean isPacedRequestDue() {
+    return retiredPages.countBackgroundReads() < RoundSizes.MAX_ROUND_PAGES
+        && !retiredPages.isRefilling()
+        && sweepPacer.isDue();
   }
 
   /** It is 0 while stores are refused, or an idle shard would refuse them indefinitely. */

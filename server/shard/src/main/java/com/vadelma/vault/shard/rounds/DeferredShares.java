@@ -22,7 +22,11 @@ public final class DeferredShares {
   /** The shares per provider from which a round draws. */
   static final int POOL_SIZE = 32;
 
-  /** A share is drawn first after half this time, and all are flushed after the whole. */
+  /**
+   * A share is drawn first after half this time, and all are flushed after the whole. The shuffle
+   * pool's longest delay counts as this time too, because a deferred page lengthens a new leader's
+   * refill by every page that is retired after it.
+   */
   static final long MAX_DELAY_NANOS = SECONDS.toNanos(2);
 
   private record Share(long slot, long addedNanos) {}
@@ -33,10 +37,16 @@ public final class DeferredShares {
 
   private final RandomGenerator random;
   private final LongSupplier clockNanos;
+  private long poolClockNanos;
 
   public DeferredShares(RandomGenerator random, LongSupplier clockNanos) {
     this.random = random;
-    this.clockNanos = clockNanos;
+    this.clockNanos = () -> clockNanos.getAsLong() + poolClockNanos;
+  }
+
+  /** Ages the shares by the advance of the shuffle pool's clock. */
+  void setPoolClock(double poolClock) {
+    poolClockNanos = (long) (poolClock * MAX_DELAY_NANOS);
   }
 
   /** Returns how many shares the smallest pool lacks. */

@@ -93,7 +93,8 @@ public class RoundPlanner {
   public LogPlan planLogBatch(LogPlan.Inputs inputs) {
     int spreadQuota = computeFragmentQuota(inputs.storePages());
     int bulkQuota =
-        Math.clamp(inputs.freePoolPages() - (long) RESERVED_STORE_PAGES, 1, FULL_ROUND_PAGES);
+        Math.clamp(
+            inputs.freePoolPages() - (long) RESERVED_STORE_PAGES, spreadQuota, FULL_ROUND_PAGES);
     return new LogPlan(
         GROUP_PAGES,
         Math.min(

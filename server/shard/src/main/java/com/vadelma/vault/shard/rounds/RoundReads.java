@@ -39,6 +39,7 @@ final class RoundReads {
   }
 
   boolean hasWork() {
+    deferredShares.setPoolClock(records.getPool().getClock());
     return (fetches.size() > 0 && credit.countFreePages(Source.MISS) > 0)
         || deferredShares.needsFlush();
   }

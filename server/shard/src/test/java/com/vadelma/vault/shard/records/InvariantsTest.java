@@ -13,6 +13,7 @@ import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.pages.UnreadPages;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,9 @@ class InvariantsTest {
   void pageIsRetiredOnce() throws Exception {
     var fixture = new ShardFixture(1);
     fixture.storeRecord(0, "body");
+    // A key rotation moves the record from the log to an unread page.
+    fixture.keyring = fixture.keyring.addGeneration(fixture.random);
+    fixture.runFor(Duration.ofSeconds(3));
     LeaderContext context = fixture.createContext();
     var pages = new UnreadPages(context, new Proposer(context, (_, _, _) -> {}, 1, () -> {}));
     long slot = fixture.findPageSlot(0);

@@ -26,10 +26,13 @@ class PoolCreditTest {
     var totals = new EnumMap<Source, Integer>(Source.class);
     long backlogPages = 0;
     for (int flush = 0; flush < 1000; flush++) {
-      for (Source source : Source.values()) {
-        int pageCount = takeAllCredit(source);
-        totals.merge(source, pageCount, Integer::sum);
-        backlogPages += pageCount;
+      for (int turn = 0; turn < PoolCredit.HEADROOM_PAGES; turn++) {
+        Source source = Source.values()[turn % Source.values().length];
+        if (credit.countFreePages(source) > 0) {
+          credit.addDebt(source, PAGE_CAPACITY);
+          totals.merge(source, 1, Integer::sum);
+          backlogPages++;
+        }
       }
       backlogPages -= 256;
       credit.settleDebts(backlogPages * PAGE_CAPACITY);

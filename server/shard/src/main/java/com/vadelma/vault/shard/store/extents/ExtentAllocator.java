@@ -183,8 +183,10 @@ public final class ExtentAllocator {
 
   private boolean isUsable(Extent extent) {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      Layout layout = Layout.of(extent, provider);
       if (inventory.isDegraded(extent.getNumber(), provider)
-          || !nodes.hasWriteQuorum(Layout.of(extent, provider))) {
+          || !nodes.hasWriteQuorum(layout)
+          || (!extent.getFormat().isLog() && nodes.hasFasterLayout(provider, layout))) {
         return false;
       }
     }

@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -59,6 +60,11 @@ public final class Inventory {
 
   private static final Duration VERIFICATION_PERIOD = Duration.ofMillis(250);
 
+  /** With the period, keeps a node that reports false restarts from stopping the log. */
+  private static final int LOG_PAD_DROP_BURST = 8;
+
+  private static final Duration LOG_PAD_DROP_PERIOD = Duration.ofMinutes(1);
+
   /**
    * A listing is cut off after this many extents more than the directory has, which bounds its time
    * on the shard thread. The rest count as missing until the garbage before them is deleted.
@@ -72,6 +78,7 @@ public final class Inventory {
   private final RollbackDetector rollbackDetector;
   private final StripeIndex stripeIndex;
   private final NodeRateLimit verificationLimit;
+  private final NodeRateLimit logPadDropLimit;
   private final IntSet nodesBeingListed = new IntOpenHashSet();
   private final Set<Copy> incompleteCopies = new HashSet<>();
   private final Set<ExtentPart> degradedParts = new HashSet<>();
@@ -112,6 +119,7 @@ public final class Inventory {
     rollbackDetector = new RollbackDetector(context, nodes, keys, isUnknownBackup);
     stripeIndex = new StripeIndex(keys);
     verificationLimit = new NodeRateLimit(context, VERIFICATION_BURST, VERIFICATION_PERIOD);
+    logPadDropLimit = new NodeRateLimit(context, LOG_PAD_DROP_BURST, LOG_PAD_DROP_PERIOD);
   }
 
   /** Returns where the pieces of striped extents belong. */
@@ -173,7 +181,7 @@ public final class Inventory {
   /**
    * Returns whether a quorum of the extent's nodes at {@code provider} is not known to lack shares.
    */
-  public boolean hasCompleteQuorum(Extent extent, int provider) {
+  private boolean hasCompleteQuorum(Extent extent, int provider) {
     int[] replicas = extent.getReplicas(provider);
     return nodes.findNodes(replicas).stream()
             .filter(replica -> !isIncomplete(extent.getNumber(), replica.getId()))
@@ -191,13 +199,25 @@ public final class Inventory {
 
   /**
    * Marks the node's copies of open extents as incomplete, and lists it. Their share counts cannot
-   * show a loss, because rounds are still adding to them.
+   * show a loss, because batches are still adding to them.
+   *
+   * <p>It also drops the log pads at the node's provider. A log batch awaits only one reply from
+   * there, so the node's peers may have lost their disks unnoticed.
    */
   public void onNodeRestarted(StorageNode node, LongSet extentsInUse) {
+    int provider = node.getProvider();
+    boolean dropsLogPads = logPadDropLimit.tryCountEvent(node);
     for (long number : extentsInUse) {
       Extent extent = context.pages.findExtent(number);
-      if (extent != null && isStoredOn(extent, node)) {
+      if (extent == null) {
+        continue;
+      }
+      if (isStoredOn(extent, node)) {
         markIncomplete(extent, node);
+      }
+      ExtentFormat format = extent.getFormat();
+      if (dropsLogPads && format.isLog() && format.logProvider() != provider) {
+        markDegraded(extent, provider);
       }
     }
     verifyNode(node);
@@ -257,10 +277,20 @@ public final class Inventory {
   }
 
   private boolean isReadable(Extent extent, int provider) {
-    return nodes.findNodes(extent.getReplicas(provider)).stream()
-            .filter(node -> node.isReachable() && !isIncomplete(extent.getNumber(), node.getId()))
-            .count()
+    return countReadableCopies(extent, provider)
         >= nodes.getRedundancy(Layout.of(extent, provider)).width();
+  }
+
+  /** Returns whether the extent would be readable at {@code provider} without one more node. */
+  public boolean hasReadableQuorum(Extent extent, int provider) {
+    return countReadableCopies(extent, provider)
+        >= nodes.getRedundancy(Layout.of(extent, provider)).getWriteQuorum();
+  }
+
+  private long countReadableCopies(Extent extent, int provider) {
+    return nodes.findNodes(extent.getReplicas(provider)).stream()
+        .filter(node -> node.isReachable() && !isIncomplete(extent.getNumber(), node.getId()))
+        .count();
   }
 
   /** Returns, by node id, the number of extents of which the directory places a copy there. */

@@ -22,6 +22,9 @@ public class PadPool {
   /** The page table stores the distance to a pad in 31 bits, so older pads are left unused. */
   private static final long MAX_PAD_DISTANCE = 1L << 30;
 
+  /** The pool is purged of such pads in steps of this many slots, which keeps within 31 bits. */
+  private static final long PAD_EXPIRY_STEP = MAX_PAD_DISTANCE / 2;
+
   /** The age, in slots per pad of the pool, beyond which a new leader leaves a pad unused. */
   private static final int MAX_PAD_AGE_IN_POOLS = 3;
 
@@ -33,6 +36,7 @@ public class PadPool {
   private final LongSet extentsBeingFenced = new LongOpenHashSet();
 
   private long slotCount;
+  private long oldestUsableSlot;
   private int targetSize;
   private boolean hasUnusablePads = true;
 
@@ -99,6 +103,12 @@ public class PadPool {
 
   /** Returns the pads of the provider that has fewest. */
   public int size() {
+    // Log extents use up slot numbers even while no flush takes a pad.
+    long oldestSlot = Slots.of(context.pages.getNextExtentNumber(), 0) - MAX_PAD_DISTANCE;
+    if (oldestSlot - oldestUsableSlot >= PAD_EXPIRY_STEP) {
+      oldestUsableSlot = oldestSlot;
+      invalidatePads();
+    }
     if (hasUnusablePads) {
       removeUnusablePads();
     }
@@ -126,6 +136,7 @@ public class PadPool {
     for (int provider = 0; provider < pads.size(); provider++) {
       PadQueue queue = pads.get(provider);
       if (extent.hasUnusedPad(offset, provider)
+          && Slots.of(extent.getNumber(), offset) >= oldestUsableSlot
           && !inventory.isDegraded(extent.getNumber(), provider)
           && queue.size() < targetSize + targetSize / 2) {
         long due = earliestDue + context.random.nextLong(getMaxDelaySlots() + 1);
@@ -169,10 +180,10 @@ public class PadPool {
 
   private void removeUnusablePads() {
     hasUnusablePads = false;
-    long oldestSlot = Slots.of(context.pages.getNextExtentNumber(), 0) - MAX_PAD_DISTANCE;
     for (int index = 0; index < pads.size(); index++) {
       int provider = index;
-      pads.get(provider).removeSlotsIf(slot -> slot < oldestSlot || !isUsable(slot, provider));
+      pads.get(provider)
+          .removeSlotsIf(slot -> slot < oldestUsableSlot || !isUsable(slot, provider));
     }
   }
 }

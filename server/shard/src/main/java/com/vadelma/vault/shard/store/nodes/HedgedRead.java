@@ -79,7 +79,7 @@ public final class HedgedRead {
         .values()
         .forEach(reads -> addCopyRequests(reads, nowNanos - hedgeDelayNanos / 2));
     sendGets();
-    scheduleHedge(hedgeDelayNanos);
+    scheduleHedge(nowNanos, hedgeDelayNanos);
   }
 
   private void addCopyRequests(List<CopyRead> reads, long silenceCutoffNanos) {
@@ -93,17 +93,22 @@ public final class HedgedRead {
                 indexes.stream().forEach(index -> addRequest(reads.get(index), node)));
   }
 
-  /** Hedges after {@code delayNanos}, or after a multiple of it while too many nodes are late. */
-  private void scheduleHedge(long delayNanos) {
+  /**
+   * Hedges after {@code delayNanos}, or after a multiple of it while too many nodes are late. If
+   * all providers are, the gateway's link is congested, and a hedge would add to that.
+   */
+  private void scheduleHedge(long sentNanos, long delayNanos) {
     context.schedule(
         delayNanos,
         () -> {
           List<ShareRead> due = shares.stream().filter(share -> !share.answered).toList();
           List<ShareRead> hedged =
-              due.stream().filter(share -> share.canHedge(awaitedNodes::contains)).toList();
+              nodes.hasReplyToRequestSince(sentNanos)
+                  ? due.stream().filter(share -> share.canHedge(awaitedNodes::contains)).toList()
+                  : List.of();
           askOtherHolders(hedged);
           if (hedged.size() < due.size()) {
-            scheduleHedge(delayNanos);
+            scheduleHedge(sentNanos, delayNanos);
           }
         });
   }

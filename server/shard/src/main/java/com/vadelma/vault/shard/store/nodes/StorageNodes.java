@@ -56,6 +56,9 @@ private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
   private Consumer<StorageNode> restartListener = _ -> {};
   private long overdueTicket;
 
+  /** When the latest of the requests that have a reply was sent. */
+  private long lastRepliedSentNanos;
+
   /**
    * For each provider, the barrier's last ticket when a request was sent that it answers promptly.
    */
@@ -75,6 +78,7 @@ private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
     this.shardCount = shardCount;
     this.membershipSource = membershipSource;
     this.transport = transport;
+    lastRepliedSentNanos = context.nanoTime();
     firstFormatCode = ShareCode.of(context.settings.dataPieces());
     refreshMembership();
   }
@@ -173,7 +177,7 @@ private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
     return !hasFastQuorum(layout) && hasFastQuorum(chooseLayout(provider, layout.isStriped()));
   }
 
-  private boolean hasFastQuorum(Layout layout) {
+  public boolean hasFastQuorum(Layout layout) {
     return findNodes(layout.nodeIds()).stream()
             .filter(node -> node.acceptsWrites() && !node.isSlow())
             .count()
@@ -214,6 +218,11 @@ private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
     return spaceLow;
   }
 
+  /** Returns whether any node has replied to a request that was sent at or after {@code nanos}. */
+  boolean hasReplyToRequestSince(long nanos) {
+    return lastRepliedSentNanos - nanos >= 0;
+  }
+
   public void sendRequest(StorageNode node, Request request, Consumer<Response> callback) {
     sendRequest(node, request, REQUEST_TIMEOUT_NANOS, callback);
   }
@@ -234,6 +243,7 @@ private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
           node.outstandingRequests--;
           if (response instanceof Response.Reply reply) {
             context.barrier.onProviderReplied(node.getProvider(), ticket);
+            lastRepliedSentNanos += Math.max(0, sentNanos - lastRepliedSentNanos);
             recordReply(node, request, reply);
           } else if (node.reachable && node.lastReplyNanos - sentNanos <= 0) {
             node.reachable = false;

@@ -7,12 +7,14 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.api.PagePlacement;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.extents.Inventory;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
 import com.vadelma.vault.shard.store.extents.ShareBatch;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
+import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.QuorumWrite;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import com.vadelma.vault.shard.store.pages.ShareSealer.PadSeed;
@@ -42,6 +44,8 @@ final class BatchSender {
   private final Executor worker;
   private final ShareSealer localSealer;
   private final ShareSealer workerSealer;
+  private final WriteWindow window;
+  private final LatencyThreshold bulkThreshold = new LatencyThreshold();
 
   BatchSender(
       LeaderContext context,
@@ -57,6 +61,7 @@ final class BatchSender {
     this.inventory = inventory;
     this.proposer = proposer;
     worker = environment.workerExecutor();
+    window = new WriteWindow(context.nanoTime());
     localSealer = new ShareSealer(keys, labelOrder, context.settings.pageBytes());
     workerSealer =
         new ShareSealer(
@@ -65,16 +70,29 @@ final class BatchSender {
             context.settings.pageBytes());
   }
 
+  WriteWindow getWindow() {
+    return window;
+  }
+
+  /** Returns whether the write window has room for a flush or for a log extent's pads. */
+  boolean admitsBulkBatch() {
+    return window.admitsBatch(context.nanoTime());
+  }
+
   /** Puts {@code range} to every provider but the one at which a log extent closes. */
   void sendBulkBatch(SlotRange range, List<PlacedPage> pages, Consumer<SentBatch> onAnswered) {
     int logProvider = range.extent().getFormat().logProvider();
     ShareSealer.Job job =
         createJob(
             range, pages, streamProviders().filter(provider -> provider != logProvider).toArray());
+    window.recordSentSlots(range.slotCount());
+
     worker.execute(
         () -> {
           List<ShareBatch> batches = workerSealer.sealBatches(job);
-          context.execute(() -> new SentBatch(range.extent(), batches, onAnswered).sendPuts());
+          context.execute(
+              () ->
+                  new SentBatch(range.extent(), batches, range.slotCount(), onAnswered).sendPuts());
         });
   }
 
@@ -82,7 +100,7 @@ final class BatchSender {
   SentBatch sendLogBatch(SlotRange range, List<PlacedPage> pages, Consumer<SentBatch> onAnswered) {
     ShareSealer.Job job =
         createJob(range, pages, new int[] {range.extent().getFormat().logProvider()});
-    var batch = new SentBatch(range.extent(), localSealer.sealBatches(job), onAnswered);
+    var batch = new SentBatch(range.extent(), localSealer.sealBatches(job), 0, onAnswered);
     batch.sendPuts();
     return batch;
   }
@@ -157,7 +175,12 @@ final class BatchSender {
     private int durableCount;
     private boolean isAnswered;
 
-    private SentBatch(Extent extent, List<ShareBatch> batches, Consumer<SentBatch> onAnswered) {
+    /** The slots that count against the write window; 0 for a log batch. */
+    private int windowSlots;
+
+    private SentBatch(
+        Extent extent, List<ShareBatch> batches, int windowSlots, Consumer<SentBatch> onAnswered) {
+      this.windowSlots = windowSlots;
       this.extent = extent;
       this.batches = batches;
       this.onAnswered = onAnswered;
@@ -173,9 +196,43 @@ final class BatchSender {
     private void countAnswer(int provider, boolean isDurable) {
       context.metrics.recordProviderLatency(provider, true, context.nanoTime() - sentNanos);
       durableCount += isDurable ? 1 : 0;
-      if (!isAnswered && (!isDurable || durableCount == batches.size())) {
+      if (!isDurable || durableCount == batches.size()) {
+        deliverAnswer();
+      } else if (durableCount == 1) {
+        bulkThreshold.recordLatency(context.nanoTime() - sentNanos);
+        context.schedule(bulkThreshold.getNanos(), this::bypassIfStalled);
+      }
+    }
+
+    private void deliverAnswer() {
+      if (!isAnswered) {
         isAnswered = true;
+        releaseWindowSlots();
         onAnswered.accept(this);
+      }
+    }
+
+    private void releaseWindowSlots() {
+      window.recordAnsweredSlots(windowSlots);
+      windowSlots = 0;
+    }
+
+    /**
+     * Lets later bulk batches go to other nodes, if those would be faster. Log pads are given up,
+     * because stores wait for an extent. A flush is not, because that would drop its extent's pads.
+     */
+    private void bypassIfStalled() {
+      if (isAnswered) {
+        return;
+      }
+      markStalled();
+      if (batches.stream()
+          .map(ShareBatch::getProvider)
+          .anyMatch(provider -> nodes.hasFasterLayout(provider, Layout.of(extent, provider)))) {
+        releaseWindowSlots();
+        if (extent.getFormat().isLog()) {
+          deliverAnswer();
+        }
       }
     }
 

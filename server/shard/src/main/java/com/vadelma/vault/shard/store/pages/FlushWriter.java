@@ -44,7 +44,7 @@ public final class FlushWriter {
   private final PadPool padPool;
   private final BatchSender sender;
   private final Proposer proposer;
-  private final WriteWindow window;
+
   private final Queue<OpenExtent> readyExtents = new ArrayDeque<>();
   private int openingCount;
   private int slotsInFlight;
@@ -64,7 +64,6 @@ public final class FlushWriter {
     this.padPool = padPool;
     this.sender = sender;
     this.proposer = proposer;
-    window = new WriteWindow(context.nanoTime());
   }
 
   /** Proposes new extents until enough are ready. */
@@ -96,7 +95,7 @@ public final class FlushWriter {
 
   /** Returns whether flushes have had to wait for the link. */
   public boolean isCongested() {
-    return window.isReduced();
+    return sender.getWindow().isReduced();
   }
 
   /**
@@ -105,18 +104,16 @@ public final class FlushWriter {
    */
   public @Nullable WriteCapacity findCapacity(int maxSlots) {
     OpenExtent target = allocator.findExtent(readyExtents, RoundSizes.GROUP_PAGES);
-    if (target == null || deleter.blocksWrites()) {
+    if (target == null || deleter.blocksWrites() || !sender.admitsBulkBatch()) {
       return null;
     }
     // Divides the rest of the extent evenly, so that its last flush is not a small one.
     int flushCount =
         Math.ceilDiv(
             target.getFreeSlots(),
-            Math.min(maxSlots, RoundSizes.roundDownToGroups(window.getLimitSlots())));
+            Math.min(maxSlots, RoundSizes.roundDownToGroups(sender.getWindow().getLimitSlots())));
     int slotCount = RoundSizes.roundUpToGroups(target.getFreeSlots() / flushCount);
-    if (!window.admitsSlots(slotCount, slotsInFlight, context.nanoTime())) {
-      return null;
-    }
+
     int targetPads = providers.isSpaceLow() ? padPool.getMinSize() : padPool.getTargetSize();
     return new WriteCapacity(
         slotCount, padPool.getAvailablePages(), targetPads - (long) padPool.size() - slotsInFlight);
@@ -136,7 +133,7 @@ public final class FlushWriter {
           takePads(page, closingProviders.applyAsInt(page), range.getSlot(placedPages.size())));
     }
     slotsInFlight += slotCount;
-    window.recordSentSlots(slotCount);
+
     context.addCount(ShardMetrics.Counter.FLUSHES, 1);
     context.addCount(ShardMetrics.Counter.PAGES_WRITTEN, slotCount);
     sender.sendBulkBatch(

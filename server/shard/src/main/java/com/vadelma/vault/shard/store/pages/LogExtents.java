@@ -3,8 +3,8 @@ package com.vadelma.vault.shard.store.pages;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.directory.Result;
-import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.core.RoundSizes;
@@ -12,6 +12,8 @@ import com.vadelma.vault.shard.store.extents.ExtentAllocator;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
 import com.vadelma.vault.shard.store.extents.ExtentDeleter;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
+import com.vadelma.vault.shard.store.nodes.Layout;
+import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -21,9 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps log extents ready, with their pads durable, and releases those that no leader would read.
  *
- * <p>Each provider closes equally many of the ready extents, and they are used in turn. A stalled
- * one loses its turn, but never two in a row, so that no provider's speed gives it more than half
- * of the log.
+ * <p>Each provider closes equally many of the ready extents. They are used in turn, except that one
+ * with slow closing nodes is skipped. A provider could attract the whole log by being the only fast
+ * one, or by delaying the pads of the others' extents. So one that leads the other three together
+ * by an extent is skipped too, even if stores must then wait.
  */
 final class LogExtents {
   private static final int READY_EXTENTS_PER_PROVIDER = 2;
@@ -34,11 +37,16 @@ final class LogExtents {
   private static final int MIN_EXTENT_SLOTS = 4 * RoundSizes.GROUP_PAGES;
 
   private final LeaderContext context;
+  private final StorageNodes nodes;
   private final ExtentAllocator allocator;
   private final ExtentDeleter deleter;
   private final BatchSender sender;
   private final Proposer proposer;
+  private final Queue<OpenExtent> extentsWithoutPads = new ArrayDeque<>();
   private final Queue<OpenExtent> readyExtents = new ArrayDeque<>();
+
+  /** By provider, the most by which its pages exceed all others' in any suffix of the log. */
+  private final int[] excessPageCounts = new int[Membership.PROVIDER_COUNT];
 
   /** By closing provider, the extents whose opening or pads are under way. */
   private final int[] preparingCounts = new int[Membership.PROVIDER_COUNT];
@@ -46,16 +54,17 @@ final class LogExtents {
   private int nextProvider;
   private int uncommittedReleases;
 
-  /** The extent that took the turn of a stalled one. */
-  private @Nullable OpenExtent substitute;
+  private int cappedProvider = ExtentFormat.NO_PROVIDER;
 
   LogExtents(
       LeaderContext context,
+      StorageNodes nodes,
       ExtentAllocator allocator,
       ExtentDeleter deleter,
       BatchSender sender,
       Proposer proposer) {
     this.context = context;
+    this.nodes = nodes;
     this.allocator = allocator;
     this.deleter = deleter;
     this.sender = sender;
@@ -71,7 +80,7 @@ final class LogExtents {
     }
     for (; missingCount > 0; nextProvider = (nextProvider + 1) % preparingCounts.length) {
       if (countExtentsOf(nextProvider) < READY_EXTENTS_PER_PROVIDER) {
-        if (!allocator.tryOpenExtent(computeCapacity(), nextProvider, this::writePads)) {
+        if (!allocator.tryOpenExtent(computeCapacity(), nextProvider, extentsWithoutPads::add)) {
           return;
         }
         preparingCounts[nextProvider]++;
@@ -95,6 +104,13 @@ final class LogExtents {
             RoundSizes.MAX_FLUSH_SLOTS));
   }
 
+  /** Writes the pads of the opened extents, as far as the write window allows. */
+  void writeDuePads() {
+    while (!extentsWithoutPads.isEmpty() && sender.admitsBulkBatch()) {
+      writePads(extentsWithoutPads.remove());
+    }
+  }
+
   private void writePads(OpenExtent open) {
     // Takes no slot, because the pages will use the slots of their pads.
     open.beginBatch(0);
@@ -115,22 +131,52 @@ final class LogExtents {
 
   /** Returns the extent for the next batch, or null until one is ready. */
   @Nullable OpenExtent findExtent() {
-    return allocator.findExtent(readyExtents, RoundSizes.GROUP_PAGES);
+    OpenExtent fast = rotateToExtent(open -> isBelowCap(open) && isFast(open));
+    return fast != null ? fast : rotateToExtent(this::isBelowCap);
+  }
+
+  /** Moves extents to the tail until the head satisfies {@code condition}; null if none does. */
+  private @Nullable OpenExtent rotateToExtent(Predicate<OpenExtent> condition) {
+    for (int count = readyExtents.size(); count > 0; count--) {
+      OpenExtent head = allocator.findExtent(readyExtents, RoundSizes.GROUP_PAGES);
+      if (head == null || condition.test(head)) {
+        return head;
+      }
+      readyExtents.add(readyExtents.remove());
+    }
+    return null;
+  }
+
+  private boolean isBelowCap(OpenExtent open) {
+    return open.extent.getFormat().logProvider() != cappedProvider;
+  }
+
+  private boolean isFast(OpenExtent open) {
+    return nodes.hasFastQuorum(Layout.of(open.extent, open.extent.getFormat().logProvider()));
+  }
+
+  /** Returns whether the next batch would wait for no node that has recently stalled a put. */
+  boolean hasFastExtent() {
+    OpenExtent next = findExtent();
+    return next != null && isFast(next);
   }
 
   /**
-   * Tries to end the turn of {@code stalled}, and returns whether the next batch goes to another
-   * provider.
+   * Spends {@code pageCount} slots of {@code target}, and counts them towards its provider's cap.
    */
-  boolean tryBypassExtent(OpenExtent stalled) {
-    if (stalled.equals(findExtent()) && !stalled.equals(substitute)) {
-      context.addCount(ShardMetrics.Counter.STALLED_EXTENTS, 1);
-      readyExtents.add(readyExtents.remove());
-      substitute = findExtent();
+  SlotRange beginBatch(OpenExtent target, int pageCount) {
+    int closingProvider = target.extent.getFormat().logProvider();
+    int maxExcess = computeCapacity();
+    cappedProvider = ExtentFormat.NO_PROVIDER;
+    for (int provider = 0; provider < excessPageCounts.length; provider++) {
+      int change = provider == closingProvider ? pageCount : -pageCount;
+      excessPageCounts[provider] = Math.max(0, excessPageCounts[provider] + change);
+      if (excessPageCounts[provider] >= maxExcess) {
+        maxExcess = excessPageCounts[provider];
+        cappedProvider = provider;
+      }
     }
-    OpenExtent next = findExtent();
-    return next != null
-        && next.extent.getFormat().logProvider() != stalled.extent.getFormat().logProvider();
+    return target.beginBatch(pageCount);
   }
 
   void abandonExtents(Predicate<Extent> isUrgent) {

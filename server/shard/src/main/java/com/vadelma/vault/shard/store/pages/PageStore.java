@@ -111,7 +111,7 @@ public final class PageStore {
             context, environment, nodes, keys, inventory, proposer, factory.getLabelOrder());
     var deleter = new ExtentDeleter(context, nodes, keys, backup);
     flushWriter = new FlushWriter(context, nodes, allocator, deleter, padPool, sender, proposer);
-    logExtents = new LogExtents(context, allocator, deleter, sender, proposer);
+    logExtents = new LogExtents(context, nodes, allocator, deleter, sender, proposer);
     log = new WriteAheadLog(context, logExtents, sender, proposer, backup);
     sweeper =
         new Sweeper(
@@ -235,12 +235,16 @@ public final class PageStore {
     if (!nodes.isSpaceLow()) {
       logExtents.openExtents();
     }
+    logExtents.writeDuePads();
   }
 
-  /** Lists the unchecked nodes, updates the space budget and releases the swept extents. */
+  /** Lists the unchecked nodes, and updates the space budget. */
   public void maintainSpace(boolean hasRecentRequest) {
     inventory.listUnverifiedNodes();
     sweeper.updateBudget(hasRecentRequest);
+  }
+
+  public void releaseExtents() {
     sweeper.releaseExtents();
     
   }
@@ -257,7 +261,8 @@ repairer.startRepairs();
 
   /**
    * Returns the last extent whose entries must leave the shuffle pool at once. All must if a log
-   * extent is outdated or would not survive another loss, since any older entry keeps it stored.
+   * extent is outdated, would not survive another loss or takes scarce space, since any older entry
+   * keeps it stored.
    */
   public long findLastOverdueExtent() {
     boolean isLogOverdue =
@@ -265,13 +270,15 @@ repairer.startRepairs();
             .anyMatch(
                 extent ->
                     extent.hasRecentlyRetiredPage()
-                        && (sweeper.mustBeReplaced(extent) || isBelowQuorum(extent)));
+                        && (sweeper.mustBeReplaced(extent)
+                            || isBelowQuorum(extent)
+                            || nodes.isSpaceLow()));
     return isLogOverdue ? Long.MAX_VALUE : sweeper.findLastOverdueExtent();
   }
 
   private boolean isBelowQuorum(Extent extent) {
     return IntStream.range(0, Membership.PROVIDER_COUNT)
-        .anyMatch(provider -> !inventory.hasCompleteQuorum(extent, provider));
+        .anyMatch(provider -> !inventory.hasReadableQuorum(extent, provider));
   }
 
   /** Returns the leader's status, given the two values that this store cannot know. */

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch is proposed once two of the nodes have synced it and all four providers have replied
  * to a request sent after it was built. If its put stalls, its pages are sent again in a new batch
- * to another provider.
+ * to another provider. A stall is timed from those replies: a congested link delays them too, and
+ * repeating batches on it would only add to the congestion.
  */
 public final class WriteAheadLog {
   private static final int STALL_DELAY_MULTIPLE = 2;
@@ -84,13 +85,14 @@ public final class WriteAheadLog {
     /** Empty once the pages have been told to move to another batch. */
     private List<? extends OutgoingPage> pages;
 
+    private @Nullable SentBatch sentBatch;
     private @Nullable SentBatch answer;
     private boolean hasContactedProviders;
 
     PendingBatch(OpenExtent target, List<? extends OutgoingPage> pages) {
       this.target = target;
       this.pages = pages;
-      range = target.beginBatch(pages.size());
+      range = extents.beginBatch(target, pages.size());
     }
 
     void sendPut() {
@@ -103,14 +105,16 @@ public final class WriteAheadLog {
                 target.extent.getFormat().logProvider(),
                 new long[] {slot, slot, slot, slot}));
       }
-      context.barrier.addContactWaiter(
-          () -> {
-            hasContactedProviders = true;
-            proposeIfReady();
-          });
-      SentBatch batch = sender.sendLogBatch(range, placedPages, this::recordAnswer);
-      context.schedule(
-          STALL_DELAY_MULTIPLE * lateThreshold.getNanos(), () -> bypassIfStalled(batch));
+      context.barrier.addContactWaiter(this::recordContact);
+      sentBatch = sender.sendLogBatch(range, placedPages, this::recordAnswer);
+    }
+
+    private void recordContact() {
+      hasContactedProviders = true;
+      if (answer == null) {
+        context.schedule(STALL_DELAY_MULTIPLE * lateThreshold.getNanos(), this::bypassIfStalled);
+      }
+      proposeIfReady();
     }
 
     private void recordAnswer(SentBatch batch) {
@@ -123,10 +127,11 @@ public final class WriteAheadLog {
     }
 
     /** If a bypassed batch still becomes durable, its pages are committed without live entries. */
-    private void bypassIfStalled(SentBatch batch) {
+    private void bypassIfStalled() {
       if (answer == null) {
-        batch.markStalled();
-        if (extents.tryBypassExtent(target)) {
+        Objects.requireNonNull(sentBatch).markStalled();
+        if (extents.hasFastExtent()) {
+          context.addCount(Counter.STALLED_EXTENTS, 1);
           context.addCount(
               Counter.RESENT_PAGES, pages.stream().filter(page -> !page.isEmpty()).count());
           failPages();

@@ -3,16 +3,18 @@ package com.vadelma.vault.shard.store.pages;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the slots in flight to what the shard commits in one interval. On a saturated link a
- * larger window only lengthens the queue in which the backup and the log also wait.
+ * Limits the slots of flushes and log pads in flight to what the shard writes in one interval. On a
+ * saturated link a larger window only lengthens the queue in which the backup and the log also
+ * wait.
  */
 final class WriteWindow {
-  private static final int MIN_SLOTS = 128;
+  private static final int MIN_SLOTS = 64;
   private static final int MAX_SLOTS = 1024;
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private int limitSlots = MAX_SLOTS;
   private long intervalStartNanos;
+  private int slotsInFlight;
   private boolean wasFull;
 
   /** The slots that were in flight at the start of the interval, or were sent since. */
@@ -32,10 +34,18 @@ final class WriteWindow {
 
   void recordSentSlots(int slotCount) {
     intervalSlots += slotCount;
+    slotsInFlight += slotCount;
   }
 
-  /** Returns whether {@code slotCount} more slots may be sent, and adjusts the limit. */
-  boolean admitsSlots(int slotCount, int slotsInFlight, long nowNanos) {
+  void recordAnsweredSlots(int slotCount) {
+    slotsInFlight -= slotCount;
+  }
+
+  /**
+   * Returns whether a batch may be sent, and adjusts the limit. It ignores the batch's size, so
+   * that small batches cannot starve a large one.
+   */
+  boolean admitsBatch(long nowNanos) {
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (elapsedNanos >= INTERVAL_NANOS) {
       long finishedSlots = (intervalSlots - slotsInFlight) * INTERVAL_NANOS / elapsedNanos;
@@ -45,7 +55,7 @@ final class WriteWindow {
       intervalSlots = slotsInFlight;
       wasFull = false;
     }
-    boolean isFull = slotsInFlight + slotCount > limitSlots;
+    boolean isFull = slotsInFlight >= limitSlots;
     wasFull |= isFull;
     return !isFull;
   }
