@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 
 class DirectoryTest {
   private static final long TERM = 3;
+  private static final long LOG_EXTENT = 2;
+  private static final long LOG_PAGE = Slots.of(LOG_EXTENT, 0);
   private static final RecordTag TAG = new RecordTag(11, 12);
   private static final int WHOLE = RecordLocation.WHOLE_RECORD;
 
@@ -240,6 +242,104 @@ class DirectoryTest {
         .containsExactly(
             new Result(Status.PRECONDITION_FAILED, 0, false),
             new Result(Status.PRECONDITION_FAILED, 0, true));
+  }
+
+  @Test
+  void logPagesNeedTheirPadsAndUseThemOnce() {
+    openLogExtent();
+    assertThat(applyCommand(new Command.AddLogPages(LOG_PAGE, 2))).isEqualTo(Status.REJECTED);
+    assertThat(applyCommand(new Command.AddLogPads(LOG_EXTENT))).isEqualTo(Status.APPLIED);
+    assertThat(applyCommand(new Command.AddLogPages(LOG_PAGE + 1, 2))).isEqualTo(Status.APPLIED);
+
+    assertThat(
+            applyCommands(
+                0,
+                new Command.AddLogPads(LOG_EXTENT),
+                new Command.AddLogPads(1),
+                new Command.AddLogPages(LOG_PAGE, 2),
+                new Command.AddLogPages(LOG_PAGE + 7, 2),
+                new Command.AddLogPages(getPage(0), 1)))
+        .containsOnly(Result.REJECTED);
+    Extent extent = directory.getPages().findExtent(LOG_EXTENT);
+    assertThat(extent.getShareCount(0)).isEqualTo(2);
+    assertThat(extent.getShareCount(1)).isEqualTo(8);
+  }
+
+  @Test
+  void logPageTakesStoresOnlyInItsOwnLogEntry() throws IOException {
+    storeInLog();
+    restoreFromSnapshot();
+
+    assertThat(directory.getPages().isUnreadPage(LOG_PAGE)).isFalse();
+    assertThat(directory.getPages().getRecentlyRetiredPages())
+        .containsExactly(LOG_PAGE, LOG_PAGE + 1);
+    assertThat(storeVersion(2, LOG_PAGE + 1)).isEqualTo(Status.REJECTED);
+  }
+
+  @Test
+  void logExtentIsReleasedOnlyAfterItsEntriesAreRelocated() throws IOException {
+    storeInLog();
+    applyCommand(new AdvanceExtent(LOG_EXTENT, State.FENCED));
+    restoreFromSnapshot();
+    Extent extent = directory.getPages().findExtent(LOG_EXTENT);
+    assertThat(extent.hasRecentlyRetiredPage()).isTrue();
+    assertThat(applyCommand(new AdvanceExtent(LOG_EXTENT, State.RELEASED)))
+        .isEqualTo(Status.REJECTED);
+
+    applyCommand(new Relocate(TAG, 1, WHOLE, getPage(0)));
+
+    assertThat(extent.hasRecentlyRetiredPage()).isFalse();
+    assertThat(applyCommand(new AdvanceExtent(LOG_EXTENT, State.RELEASED)))
+        .isEqualTo(Status.APPLIED);
+  }
+
+  @Test
+  void closedLogExtentHasNoSeed() {
+    storeInLog();
+
+    applyCommand(new AdvanceExtent(LOG_EXTENT, State.CLOSED));
+
+    assertThat(directory.getPages().findExtent(LOG_EXTENT).getWrappedSeed()).isNull();
+  }
+
+  @Test
+  void logExtentIsNotContinuedByANewEpoch() {
+    storeInLog();
+    epoch++;
+    sequence = 0;
+
+    assertThat(applyCommand(new Command.AddLogPages(LOG_PAGE + 2, 1))).isEqualTo(Status.REJECTED);
+  }
+
+  @Test
+  void logExtentWithDroppedPadsTakesNoPage() {
+    storeInLog();
+    applyCommand(new Command.DropPads(LOG_EXTENT, 3));
+
+    assertThat(applyCommand(new Command.AddLogPages(LOG_PAGE + 2, 1))).isEqualTo(Status.REJECTED);
+  }
+
+  private void openLogExtent() {
+    applyCommand(
+        new Command.OpenExtent(
+            LOG_EXTENT,
+            1,
+            8,
+            new byte[40],
+            new int[][] {{1}, {2}, {3}, {4}},
+            new ExtentFormat(ExtentFormat.CURRENT_VERSION, 0, List.of(1, 1, 1, 1))));
+  }
+
+  /** Adds two log pages, of which the first holds version 1. */
+  private void storeInLog() {
+    openLogExtent();
+    assertThat(
+            applyCommands(
+                0,
+                new Command.AddLogPads(LOG_EXTENT),
+                new Command.AddLogPages(LOG_PAGE, 2),
+                createStore(1, LOG_PAGE, Precondition.NONE, null)))
+        .doesNotContain(Result.REJECTED);
   }
 
   private static Precondition createIfMatch(long version) {

@@ -27,9 +27,11 @@ final class DirectoryChecker {
   private final TrafficChecker traffic;
   private final ItemNames names;
   private final RecoveryChecker recovery;
+  private final LogChecker log;
   private final Set<RecordTag> storedTags = new LinkedHashSet<>();
   private final Set<Long> fencedExtents = new HashSet<>();
 
+  private final Set<Long> logExtents = new HashSet<>();
   private long relocationCount;
 
   private long releaseCount;
@@ -38,7 +40,9 @@ final class DirectoryChecker {
       Supplier<Directory> committed,
       TrafficChecker traffic,
       ItemNames names,
-      RecoveryChecker recovery) {
+      RecoveryChecker recovery,
+      LogChecker log) {
+    this.log = log;
     this.recovery = recovery;
     this.committed = committed;
     this.traffic = traffic;
@@ -53,15 +57,19 @@ final class DirectoryChecker {
     return releaseCount;
   }
 
-  void onLogEntryProposed(byte[] bytes) {
-    for (Command command : LogEntryCodec.decodeLogEntry(bytes).commands()) {
+  void onLogEntryProposed(String gateway, byte[] bytes) {
+    LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
+    log.onLogEntryProposed(gateway, logEntry);
+    for (Command command : logEntry.commands()) {
       for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
         if (command instanceof Command.AddBatch batch) {
           addStripes(batch, provider);
         } else if (command instanceof Command.AddSlot add) {
           checkDurability(add.slot(), provider);
-        } else if (command instanceof Command.AddPage add) {
-          checkDurability(add.shareSlots()[provider], provider);
+        } else if (command instanceof Command.AddLogPages add) {
+          for (int index = 0; index < add.pageCount(); index++) {
+            checkDurability(add.firstSlot() + index, provider);
+          }
         }
       }
     }
@@ -89,6 +97,9 @@ final class DirectoryChecker {
   void onLogEntryCommitted(long term, byte[] bytes) {
     LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
     List<Result> results = committed.get().applyLogEntry(term, logEntry);
+    if (results != null && logEntry.sequence() == 0) {
+      log.onEpochBegan(logEntry.epoch());
+    }
     for (int index = 0; results != null && index < results.size(); index++) {
       Command command = logEntry.commands().get(index);
       if (results.get(index).status() == Result.Status.REJECTED) {
@@ -100,6 +111,7 @@ final class DirectoryChecker {
       recovery.onCommandCommitted(command, results.get(index));
       switch (command) {
         case Command.Store store -> storedTags.add(store.tag());
+        case Command.AddLogPads(long number) -> logExtents.add(number);
         case Command.Relocate _ -> relocationCount++;
         case Command.AdvanceExtent(long number, Extent.State state) ->
             checkStateChange(number, state);
@@ -132,6 +144,11 @@ final class DirectoryChecker {
       fencedExtents.add(number);
     } else if (state == Extent.State.RELEASED) {
       releaseCount++;
+      Invariant.LOG_IS_KEPT_UNTIL_FLUSHED.check(
+          !logExtents.remove(number)
+              || Arrays.stream(committed.get().getPages().getRecentlyRetiredPages())
+                  .noneMatch(slot -> Slots.getExtentNumber(slot) == number),
+          () -> "log extent " + number + " is released with a page in the window");
       Invariant.NO_DELETE_WHILE_REFERENCED.check(
           fencedExtents.contains(number),
           () -> "extent " + number + " is released without a fence");

@@ -15,10 +15,14 @@ enum Invariant {
   ANSWER_FOLLOWS_BARRIER,
   /** 4: no operation has two answers. The history rules check that a refusal has no effect. */
   ANSWERED_AT_MOST_ONCE,
+  /** 4: a store or delete is proposed only after each provider has replied since it arrived. */
+  WRITE_FOLLOWS_CONTACT,
   /** 4: a proposed store cannot be refused, so the directory must not send it back for a round. */
   PROPOSED_STORE_IS_DECIDED,
   /** 5: an extent is released only after its fence, and deleted only after its release. */
   NO_DELETE_WHILE_REFERENCED,
+  /** 5 and 9: no log extent is released while a refill would read one of its pages. */
+  LOG_IS_KEPT_UNTIL_FLUSHED,
   /** 6: all shares have one size. */
   ONE_ITEM_SIZE,
   /** 6: no label, extent name or owner reaches two providers. */
@@ -31,6 +35,14 @@ enum Invariant {
   LABEL_READ_ONCE,
   /** 8: no two shares are equal, so no pad is sent twice. */
   SHARES_ARE_DISTINCT,
+  /** 9: a leader never reads a log page that it wrote. */
+  LOG_IS_NOT_READ_ON_DEMAND,
+  /** 9: a new leader reads every log page of the window, live or dead. */
+  REFILL_READS_THE_WHOLE_WINDOW,
+  /** No provider receives more than half of a leader's log pages, apart from one extent. */
+  NO_PROVIDER_CLOSES_MOST_OF_THE_LOG,
+  /** Without faults, the window and the log's slots are bounded by the shuffle pool's delay. */
+  LOG_IS_BOUNDED,
   /** A node replaces another only if a quorum of the new replicas have reported each share. */
   REPLACEMENT_KEEPS_COPIES,
   /** A directory rebuilt from the backup holds every acknowledged delete, and reports no damage. */

@@ -32,6 +32,7 @@ final class SimulatedCluster {
   final ItemNames names = new ItemNames(this::getKeyring);
   final CountingMetrics metrics = new CountingMetrics();
   final TrafficChecker traffic;
+  final LogChecker logChecker;
   final DirectoryChecker directoryChecker;
   final SimulatedNetwork network;
   final SimulatedLog log;
@@ -70,8 +71,10 @@ final class SimulatedCluster {
     committed = new Directory(PageCodec.getCapacity(scenario.settings().pageBytes()));
     traffic =
         new TrafficChecker(this::getCommittedDirectory, names, scenario, events::getEventNumber);
+    logChecker = new LogChecker(this::getCommittedDirectory, names, traffic);
     directoryChecker =
-        new DirectoryChecker(this::getCommittedDirectory, traffic, names, recoveryChecker);
+        new DirectoryChecker(
+            this::getCommittedDirectory, traffic, names, recoveryChecker, logChecker);
     network = new SimulatedNetwork(events, random, traffic, scenario.meanLatencyNanos());
     log = new SimulatedLog(events, random, network, directoryChecker);
     membership = createMembership(scenario.nodesPerProvider());

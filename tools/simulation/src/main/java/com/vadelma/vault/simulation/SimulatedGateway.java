@@ -2,6 +2,7 @@ package com.vadelma.vault.simulation;
 
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardReplica;
 import com.vadelma.vault.shard.api.Operation;
@@ -59,6 +60,12 @@ final class SimulatedGateway implements SimulatedNode {
 
   private static Incarnation createIncarnation(String name, SimulatedCluster cluster) {
     SimulatedProcess process = cluster.createProcess();
+    StorageTransport network = cluster.network.createTransport(name, process);
+    StorageTransport transport =
+        (node, request, timeoutNanos, callback) -> {
+          cluster.logChecker.onRequestSent(name, node, request);
+          network.send(node, request, timeoutNanos, callback);
+        };
     var replica =
         new ShardReplica(
             new ShardEnvironment(
@@ -68,7 +75,7 @@ final class SimulatedGateway implements SimulatedNode {
                 cluster.secureRandom,
                 cluster::getKeyring,
                 cluster::getMembership,
-                cluster.transportDecorator.apply(cluster.network.createTransport(name, process)),
+                cluster.transportDecorator.apply(transport),
                 new FifoCache(cluster.scenario.cacheRecordCount(), new LinkedHashMap<>()),
                 cluster.metrics,
                 cluster.observer));
@@ -110,6 +117,9 @@ final class SimulatedGateway implements SimulatedNode {
   void submitOperation(Operation operation, Consumer<Outcome> callback) {
     Incarnation serving = current;
     long arrivalEventNumber = cluster.events.getEventNumber();
+    if (operation instanceof Operation.Write) {
+      cluster.logChecker.onWriteArrived(name, operation.tag(), arrivalEventNumber);
+    }
     serving
         .replica()
         .submit(
@@ -126,6 +136,9 @@ final class SimulatedGateway implements SimulatedNode {
                   () -> name + " answered " + outcome);
               cluster.recoveryChecker.onOperationAnswered(
                   operation, outcome, cluster.events.getNowNanos());
+              if (operation instanceof Operation.Write && outcome instanceof Outcome.Refused) {
+                cluster.logChecker.onWriteRefused(name, operation.tag(), arrivalEventNumber);
+              }
               callback.accept(outcome);
             });
   }

@@ -177,7 +177,7 @@ final class SimulatedLog {
     public void propose(long proposalTerm, byte[] logEntry, Runnable onFailure) {
       Invariant.LOG_ENTRY_FITS_THE_LOG.check(
           logEntry.length <= MAX_ENTRY_BYTES, () -> "logEntry.length is " + logEntry.length);
-      checker.onLogEntryProposed(logEntry);
+      checker.onLogEntryProposed(name, logEntry);
       boolean fails = random.nextDouble() < proposalFailureProbability;
       if (fails || proposalTerm != leadingTerm) {
         events.schedule(network.drawLatency(), onFailure);

@@ -39,6 +39,12 @@ final class Simulation {
   private static final int CONVERGENCE_TIMEOUT_SECONDS = 120;
   private static final int IDLE_SECONDS = 3;
 
+  /** The pages that may be retired while the window's oldest entry waits for a flush to commit. */
+  private static final int WINDOW_SLACK_PAGES = 512;
+
+  /** The ready log extents, and as many that are partly used or wait for their release. */
+  private static final int LOG_SLACK_SLOTS = 512;
+
   private final SimulatedCluster cluster;
   private final HistoryRecorder recorder;
   private SimulatedClients clients;
@@ -133,6 +139,8 @@ final class Simulation {
       }
       checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back");
       waitForRedundancy();
+      cluster.events.runUntil(SERVICE_TIMEOUT_NANOS, cluster.logChecker::isRefillComplete);
+      cluster.logChecker.checkRefill();
     }
     for (SimulatedGateway gateway : cluster.gateways) {
       cluster.directoryChecker.checkReplica(gateway.getName(), gateway.catchUpDirectory());
@@ -250,5 +258,15 @@ final class Simulation {
     long pageCount = cluster.getCommittedDirectory().getPages().getPageCount();
     Invariant.SPACE_IS_BOUNDED.check(
         pageCount <= limit, () -> pageCount + " stored pages for " + livePages + " live pages");
+    checkLogSpace(2 * settings.computeMaxPoolDelay(livePages) + WINDOW_SLACK_PAGES);
+  }
+
+  private void checkLogSpace(int maxWindowPages) {
+    PageTable pages = cluster.getCommittedDirectory().getPages();
+    int windowPages = pages.getRecentlyRetiredCount();
+    int slotCount = pages.getLogExtents().stream().mapToInt(Extent::getWrittenSlotCount).sum();
+    Invariant.LOG_IS_BOUNDED.check(
+        windowPages <= maxWindowPages && slotCount <= maxWindowPages + LOG_SLACK_SLOTS,
+        () -> slotCount + " log slots, and a window of " + windowPages + " pages");
   }
 }

@@ -26,7 +26,7 @@ public final class VirtualShard {
   long commitLatencyNanos = 2_000_000;
 
   private final Membership membership;
-  private final Keyring keyring;
+  private Keyring keyring;
   private final SplittableRandom random;
 
   /** {@code keySeed} determines the keys, and {@code random} the shard's own random choices. */
@@ -42,6 +42,12 @@ public final class VirtualShard {
 
   public RecordLocator createLocator() {
     return new RecordLocator(keyring);
+  }
+
+  /** Adds a key generation, and returns it. */
+  int rotateKey() {
+    keyring = keyring.addGeneration(new SeededSecureRandom(random));
+    return keyring.getCurrentGeneration();
   }
 
   public long getNowNanos() {

@@ -55,6 +55,22 @@ class DiskSpaceTest {
   }
 
   @Test
+  void deletesOnFullDisksMakeRoomForStores() {
+    startCluster(64);
+    List<SimulatedClients> batches = loadUntilRefused();
+
+    for (SimulatedClients batch : batches.subList(0, batches.size() / 2)) {
+      assertThat(batch.deleteAllRecords(TIMEOUT_NANOS)).isTrue();
+    }
+
+    assertThat(batches.getLast().storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    for (SimulatedClients batch : batches) {
+      assertThat(batch.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
+    }
+    assertThat(HistoryChecker.findViolations(recorder.getHistory())).isEmpty();
+  }
+
+  @Test
   void stalledWritesAtOneProviderDoNotFillTheOthers() {
     startCluster(64);
     var clients = new SimulatedClients(cluster, recorder, "r");

@@ -73,8 +73,11 @@ public final class RoundScheduler {
       providers.probeProviders();
       context.barrier.onRoundSent();
       // After a round, waits a little longer, since the next one usually makes probes needless.
-if (hasSentRound && !RoundPlanner.isQuiet(meanRecordsPerRound)) { probePacer.restartInterval(context.roundDelay.getNanos() * 5 / 8); }
-else { probePacer.recordEvent(context.roundDelay.getHalfNanos()); }
+      if (hasSentRound && !RoundPlanner.isQuiet(meanRecordsPerRound)) {
+        probePacer.restartInterval(context.roundDelay.getNanos() * 5 / 8);
+      } else {
+        probePacer.recordEvent(context.roundDelay.getHalfNanos());
+      }
     }
     if (isReachable) {
       backgroundReads.sendRereads();

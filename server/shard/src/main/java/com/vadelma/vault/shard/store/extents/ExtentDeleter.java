@@ -1,16 +1,16 @@
 package com.vadelma.vault.shard.store.extents;
 
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import com.vadelma.vault.shard.store.nodes.StorageNode;
-import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.DirectoryBackup;
 import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 
 /** Deletes released extents at the providers, once the backup no longer refers to them. */
@@ -20,7 +20,7 @@ public final class ExtentDeleter {
   private final ShardKeys keys;
   private final DirectoryBackup backup;
   private final List<Extent> dueExtents = new ArrayList<>();
-private int pendingCount;
+  private int pendingCount;
 
   public ExtentDeleter(
       LeaderContext context, StorageNodes nodes, ShardKeys keys, DirectoryBackup backup) {
@@ -33,9 +33,13 @@ private int pendingCount;
   public void onExtentReleased(Extent extent) {
     context.addCount(ShardMetrics.Counter.EXTENTS_DELETED, 1);
     pendingCount++;
-    backup.awaitBackup(() -> {
-if (dueExtents.isEmpty()) { context.execute(this::deleteDueExtents); }
-dueExtents.add(extent); });
+    backup.awaitBackup(
+        () -> {
+          if (dueExtents.isEmpty()) {
+            context.execute(this::deleteDueExtents);
+          }
+          dueExtents.add(extent);
+        });
   }
 
   /**
@@ -46,15 +50,22 @@ dueExtents.add(extent); });
     return pendingCount > 0 && nodes.isSpaceLow();
   }
 
-  /** Sends each node one deletion. {@link OrphanCollector} later deletes any copy that this misses. */
+  /**
+   * Sends each node one deletion. {@link OrphanCollector} later deletes any copy that this misses.
+   */
   private void deleteDueExtents() {
-var labelsByNode = new LinkedHashMap<StorageNode, List<Label>>();
-for (Extent extent : dueExtents) {
- for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-  Label label = keys.computeExtentLabel(provider, extent);
-  nodes.findNodes(extent.getReplicas(provider)).forEach(node -> labelsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(label));
- } }
-pendingCount -= dueExtents.size();
-dueExtents.clear();
-labelsByNode.forEach((node, labels) -> nodes.sendRequest(node, new Request.Delete(labels), _ -> {})); }
+    var labelsByNode = new LinkedHashMap<StorageNode, List<Label>>();
+    for (Extent extent : dueExtents) {
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        Label label = keys.computeExtentLabel(provider, extent);
+        nodes
+            .findNodes(extent.getReplicas(provider))
+            .forEach(node -> labelsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(label));
+      }
+    }
+    pendingCount -= dueExtents.size();
+    dueExtents.clear();
+    labelsByNode.forEach(
+        (node, labels) -> nodes.sendRequest(node, new Request.Delete(labels), _ -> {}));
+  }
 }

@@ -35,7 +35,7 @@ public final class StorageNodes implements ProviderHealth {
   private static final long HUNG_WRITES_NANOS = MILLISECONDS.toNanos(3000);
   private static final int MAX_IDLE_PROBES_PER_TICK = 2;
   private static final int HEDGED_PROBE_NODES = 2;
-private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
+  private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
 
   /** Tests a node's write queue: unlike a probe, a listing is answered only after earlier puts. */
   private static final Request WRITE_QUEUE_PROBE = new Request.ListLabels(new Label(0, 0));
@@ -312,18 +312,29 @@ private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
 
   @Override
   public void probeProviders() {
-long ticket = context.barrier.getLastTicket();
-probeBestNodes(provider -> requestedTickets[provider] < ticket, 1);
-// Hedges only the last probes. On a busy shard, later ones avoid a node that has not replied.
-context.schedule(PROBE_HEDGE_NANOS, () -> {
- if (context.barrier.getRoundTicket() == ticket) { probeBestNodes(provider -> !context.barrier.hasContacted(provider, ticket), HEDGED_PROBE_NODES); } });
-}
+    long ticket = context.barrier.getLastTicket();
+    probeBestNodes(provider -> requestedTickets[provider] < ticket, 1);
+    // Hedges only the last probes. On a busy shard, later ones avoid a node that has not replied.
+    context.schedule(
+        PROBE_HEDGE_NANOS,
+        () -> {
+          if (context.barrier.getRoundTicket() == ticket) {
+            probeBestNodes(
+                provider -> !context.barrier.hasContacted(provider, ticket), HEDGED_PROBE_NODES);
+          }
+        });
+  }
 
-private void probeBestNodes(IntPredicate needsProbe, int nodeCount) {
-for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
- if (needsProbe.test(provider)) {
-  getNodes(provider).stream().sorted(Comparator.comparingInt(StorageNode::getReadPenalty)).limit(nodeCount).forEach(node -> sendRequest(node, new Request.Probe(), _ -> {}));
- } } }
+  private void probeBestNodes(IntPredicate needsProbe, int nodeCount) {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      if (needsProbe.test(provider)) {
+        getNodes(provider).stream()
+            .sorted(Comparator.comparingInt(StorageNode::getReadPenalty))
+            .limit(nodeCount)
+            .forEach(node -> sendRequest(node, new Request.Probe(), _ -> {}));
+      }
+    }
+  }
 
   /** Probes idle and unreachable nodes, and all nodes of a provider that holds up the barrier. */
   public void probeSilentNodes() {

@@ -17,6 +17,7 @@ import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,11 @@ final class LogExtents {
 
   private static final int MIN_EXTENT_SLOTS = 4 * RoundSizes.GROUP_PAGES;
 
+  /** Extents that are released together cost each node only one deletion. */
+  private static final int RELEASE_BATCH_EXTENTS = EXTENTS_PER_WINDOW / 2;
+
+  private static final long MAX_RELEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ExtentAllocator allocator;
@@ -53,6 +59,7 @@ final class LogExtents {
 
   private int nextProvider;
   private int uncommittedReleases;
+  private long releaseNanos;
 
   private int cappedProvider = ExtentFormat.NO_PROVIDER;
 
@@ -69,6 +76,7 @@ final class LogExtents {
     this.deleter = deleter;
     this.sender = sender;
     this.proposer = proposer;
+    releaseNanos = context.nanoTime();
     nextProvider = context.random.nextInt(Membership.PROVIDER_COUNT);
   }
 
@@ -191,21 +199,32 @@ final class LogExtents {
     if (uncommittedReleases > 0) {
       return;
     }
-    for (Extent extent : context.pages.getLogExtents()) {
-      if (extent.getState() != Extent.State.OPEN
-          && !extent.isReferenced()
-          && !extent.hasRecentlyRetiredPage()) {
-        uncommittedReleases++;
-        proposer.enqueueCommand(new Command.AdvanceExtent(extent.getNumber(), Extent.State.FENCED));
-        proposer.enqueueCommand(
-            new Command.AdvanceExtent(extent.getNumber(), Extent.State.RELEASED),
-            result -> {
-              uncommittedReleases--;
-              if (result.status() == Result.Status.APPLIED) {
-                deleter.onExtentReleased(extent);
-              }
-            });
-      }
+    List<Extent> unneeded =
+        context.pages.getLogExtents().stream().filter(LogExtents::isUnneeded).toList();
+    if (unneeded.size() < RELEASE_BATCH_EXTENTS
+        && context.nanoTime() - releaseNanos < MAX_RELEASE_DELAY_NANOS) {
+      return;
     }
+    releaseNanos = context.nanoTime();
+    unneeded.forEach(this::releaseExtent);
+  }
+
+  private static boolean isUnneeded(Extent extent) {
+    return extent.getState() != Extent.State.OPEN
+        && !extent.isReferenced()
+        && !extent.hasRecentlyRetiredPage();
+  }
+
+  private void releaseExtent(Extent extent) {
+    uncommittedReleases++;
+    proposer.enqueueCommand(new Command.AdvanceExtent(extent.getNumber(), Extent.State.FENCED));
+    proposer.enqueueCommand(
+        new Command.AdvanceExtent(extent.getNumber(), Extent.State.RELEASED),
+        result -> {
+          uncommittedReleases--;
+          if (result.status() == Result.Status.APPLIED) {
+            deleter.onExtentReleased(extent);
+          }
+        });
   }
 }

@@ -246,14 +246,13 @@ public final class PageStore {
 
   public void releaseExtents() {
     sweeper.releaseExtents();
-    
+    logExtents.releaseExtents();
   }
 
-  /** Releases log extents, starts repairs, and closes the extents that must be swept soon or are badly placed. */
+  /** Starts repairs, and closes the extents that must be swept soon or are badly placed. */
   public void maintainExtents() {
 
-    logExtents.releaseExtents();
-repairer.startRepairs();
+    repairer.startRepairs();
     sweeper.findUrgentExtents();
     flushWriter.abandonExtents(sweeper.getLastUrgentExtent());
     logExtents.abandonExtents(sweeper::mustBeReplaced);
@@ -261,8 +260,7 @@ repairer.startRepairs();
 
   /**
    * Returns the last extent whose entries must leave the shuffle pool at once. All must if a log
-   * extent is outdated, would not survive another loss or takes scarce space, since any older entry
-   * keeps it stored.
+   * extent is outdated or would not survive another loss, since any older entry keeps it stored.
    */
   public long findLastOverdueExtent() {
     boolean isLogOverdue =
@@ -270,9 +268,7 @@ repairer.startRepairs();
             .anyMatch(
                 extent ->
                     extent.hasRecentlyRetiredPage()
-                        && (sweeper.mustBeReplaced(extent)
-                            || isBelowQuorum(extent)
-                            || nodes.isSpaceLow()));
+                        && (sweeper.mustBeReplaced(extent) || isBelowQuorum(extent)));
     return isLogOverdue ? Long.MAX_VALUE : sweeper.findLastOverdueExtent();
   }
 

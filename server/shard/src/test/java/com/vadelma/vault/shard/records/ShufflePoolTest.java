@@ -1,0 +1,183 @@
+package com.vadelma.vault.shard.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.crypto.MediaType;
+import com.vadelma.vault.crypto.PageCodec;
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.ExtentFormat;
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.LogEntryCodec;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordLocation;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.ShardFixture;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.api.TinyLfuCache;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.Proposer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShufflePoolTest {
+  private static final int PAGE_BYTES = 512;
+  private static final int MAX_DELAY_PAGES = 2000;
+  private static final int WHOLE = RecordLocation.WHOLE_RECORD;
+
+  private final Directory directory = new Directory(PageCodec.getCapacity(PAGE_BYTES));
+  private final List<LogEntry> proposals = new ArrayList<>();
+  private Proposer proposer;
+  private ShufflePool pool;
+  private long sequence;
+  private long nextSlot;
+
+  @BeforeEach
+  void createPool() throws Exception {
+    var fixture = new ShardFixture(1);
+    var context =
+        new LeaderContext(
+            0,
+            new ShardSettings(PAGE_BYTES, 2, 1000, 3600, 60, 64, MAX_DELAY_PAGES / 2),
+            directory,
+            fixture,
+            fixture.random,
+            ShardMetrics.NONE,
+            ShardObserver.NONE);
+    proposer =
+        new Proposer(
+            context,
+            (_, bytes, _) -> proposals.add(LogEntryCodec.decodeLogEntry(bytes)),
+            1,
+            () -> {});
+    pool =
+        new ShufflePool(
+            context, directory.getRecords(), proposer, new TinyLfuCache(0).createReservation());
+    applyCommands(
+        new Command.OpenExtent(
+            0,
+            1,
+            Slots.MAX_EXTENT_SLOTS,
+            new byte[40],
+            new int[][] {{1}, {2}, {3}, {4}},
+            new ExtentFormat(ExtentFormat.CURRENT_VERSION, 0, List.of(1, 1, 1, 1))),
+        new Command.AddLogPads(0));
+  }
+
+  @Test
+  void delaysAreUniformUpToTheLongest() {
+    IntStream.range(0, 1000).forEach(id -> storeRecord(id, 1, 10));
+
+    var releasedCounts = new ArrayList<Integer>();
+    for (int quarter = 0; quarter < 4; quarter++) {
+      pool.onPagesRetired(MAX_DELAY_PAGES / 4);
+      releasedCounts.add(packDueEntries().size());
+    }
+
+    assertThat(releasedCounts).allSatisfy(count -> assertThat(count).isBetween(200, 300));
+    assertThat(releasedCounts.stream().mapToInt(Integer::intValue).sum()).isEqualTo(1000);
+  }
+
+  @Test
+  void entriesBeyondTheMemoryLeaveEarlyAndNotInOrderOfArrival() {
+    IntStream.range(0, 1000).forEach(id -> storeRecord(id, id + 1, 400));
+
+    List<PageEntry> released = packDueEntries();
+
+    assertThat(1000L - released.size())
+        .isEqualTo(pool.getMaxWaitingBytes() / released.getFirst().getEncodedSize());
+    assertThat(released.stream().mapToLong(PageEntry::version).average().orElseThrow())
+        .isBetween(450.0, 550.0);
+  }
+
+  @Test
+  void replacedVersionIsNeverFlushed() {
+    storeRecord(0, 1, 10);
+    pool.flushEntriesThrough(0);
+    storeRecord(0, 2, 10);
+    storeRecord(0, 3, 10);
+    pool.removeDeadEntries(new RecordTag(0, 0));
+    assertThat(pool.findEntry(new RecordTag(0, 0), 2, WHOLE)).isNull();
+
+    pool.onPagesRetired(MAX_DELAY_PAGES);
+
+    assertThat(packDueEntries()).extracting(PageEntry::version).containsExactly(3L);
+    assertThat(pool.size()).isOne();
+  }
+
+  @Test
+  void entryThatTheDirectoryDoesNotNameIsNotAdded() {
+    storeRecord(0, 1, 10);
+
+    assertThat(
+            pool.addEntry(new RecordTag(0, 0), createEntry(2, 10), 0, PoolCredit.Source.STORE, 1))
+        .isFalse();
+    assertThat(pool.size()).isOne();
+  }
+
+  @Test
+  void overdueEntryIsFlushedAgainAfterAFailureAndStaysUntilItsRelocationApplies() {
+    storeRecord(0, 1, 10);
+    assertThat(pool.isFlushDue()).isFalse();
+    pool.flushEntriesThrough(0);
+    pool.packPage().onFailed();
+    assertThat(pool.isFlushDue()).isTrue();
+
+    pool.packPage().onDurable(7);
+    proposer.proposeLogEntries();
+    assertThat(proposals.getFirst().commands())
+        .containsExactly(new Command.Relocate(new RecordTag(0, 0), 1, WHOLE, 7));
+    assertThat(pool.isFlushDue()).isFalse();
+    assertThat(pool.size()).isOne();
+
+    proposer.onLogEntryApplied(List.of(new Result(Result.Status.APPLIED, 0, false)));
+    assertThat(pool.size()).isZero();
+  }
+
+  @Test
+  void backlogTakesTheCreditOfStores() {
+    IntStream.range(0, 2500).forEach(id -> storeRecord(id, 1, 400));
+
+    pool.releaseDueEntries();
+
+    assertThat(pool.isFlushDue()).isTrue();
+    assertThat(pool.getCredit().countFreePages(PoolCredit.Source.STORE)).isNegative();
+  }
+
+  private void storeRecord(int id, long version, int byteCount) {
+    var tag = new RecordTag(id, 0);
+    long slot = nextSlot++;
+    applyCommands(
+        new Command.AddLogPages(slot, 1),
+        new Command.Store(
+            tag, new RecordLocation(version, byteCount, 1, slot), Precondition.NONE, null));
+    assertThat(
+            pool.addEntry(tag, createEntry(version, byteCount), slot, PoolCredit.Source.STORE, 1))
+        .isTrue();
+  }
+
+  private static PageEntry createEntry(long version, int byteCount) {
+    return new PageEntry(new byte[1], version, WHOLE, new byte[byteCount], MediaType.NONE);
+  }
+
+  private List<PageEntry> packDueEntries() {
+    pool.releaseDueEntries();
+    var entries = new ArrayList<PageEntry>();
+    for (PageDraft page = pool.packPage(); page != null; page = pool.packPage()) {
+      entries.addAll(PageCodec.decodeEntries(page.encodePlaintext(PAGE_BYTES)));
+    }
+    return entries;
+  }
+
+  private void applyCommands(Command... commands) {
+    directory.applyLogEntry(1, new LogEntry(1, 1, sequence++, 0, List.of(commands)));
+  }
+}

@@ -1,0 +1,153 @@
+package com.vadelma.vault.simulation;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.PageTable;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.core.RoundSizes;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** Checks who reads the write-ahead log and who closes it, and what precedes a client's write. */
+final class LogChecker {
+  /** The pages of the largest log extent and of one more batch. */
+  private static final int MAX_EXCESS_PAGES =
+      RoundSizes.MAX_FLUSH_SLOTS + RoundSizes.MAX_ROUND_PAGES;
+
+  private final Supplier<Directory> committed;
+  private final ItemNames names;
+  private final TrafficChecker traffic;
+  private final Map<Label, LogPage> pagesByLabel = new HashMap<>();
+  private final Map<String, Long> epochsByGateway = new HashMap<>();
+  private final Map<Long, int[]> closedPageCountsByEpoch = new HashMap<>();
+  private final Set<Label> closingLabels = new HashSet<>();
+
+  /** The events in which the writes arrived that are neither proposed nor refused. */
+  private final Map<WriteKey, Queue<Long>> arrivalEventNumbers = new HashMap<>();
+
+  /** The log pages that the leader of {@link #refillEpoch} has yet to read. */
+  private final Set<Long> refillSlots = new TreeSet<>();
+
+  private long refillEpoch;
+
+  private record LogPage(long slot, long epoch) {}
+
+  private record WriteKey(String gateway, RecordTag tag) {}
+
+  LogChecker(Supplier<Directory> committed, ItemNames names, TrafficChecker traffic) {
+    this.committed = committed;
+    this.names = names;
+    this.traffic = traffic;
+  }
+
+  void onWriteArrived(String gateway, RecordTag tag, long eventNumber) {
+    getArrivals(gateway, tag).add(eventNumber);
+  }
+
+  void onWriteRefused(String gateway, RecordTag tag, long arrivalEventNumber) {
+    getArrivals(gateway, tag).remove(arrivalEventNumber);
+  }
+
+  private Queue<Long> getArrivals(String gateway, RecordTag tag) {
+    return arrivalEventNumbers.computeIfAbsent(new WriteKey(gateway, tag), _ -> new ArrayDeque<>());
+  }
+
+  void onLogEntryProposed(String gateway, LogEntry logEntry) {
+    epochsByGateway.put(gateway, logEntry.epoch());
+    for (Command command : logEntry.commands()) {
+      switch (command) {
+        case Command.Store store -> checkContact(gateway, store.tag());
+        case Command.UnwrittenStore store -> checkContact(gateway, store.tag());
+        case Command.Delete delete -> checkContact(gateway, delete.tag());
+        case Command.AddLogPages add -> addPages(add);
+        default -> {}
+      }
+    }
+  }
+
+  /** A command does not name its request, so it counts as the record's oldest. */
+  private void checkContact(String gateway, RecordTag tag) {
+    Long arrivalEventNumber = getArrivals(gateway, tag).poll();
+    Invariant.WRITE_FOLLOWS_CONTACT.check(
+        arrivalEventNumber != null && traffic.hasContactedAllProviders(gateway, arrivalEventNumber),
+        () -> gateway + " proposed a write that arrived in event " + arrivalEventNumber);
+  }
+
+  private void addPages(Command.AddLogPages add) {
+    Extent extent = committed.get().getPages().findExtent(Slots.getExtentNumber(add.firstSlot()));
+    for (int index = 0; extent != null && index < add.pageCount(); index++) {
+      var page = new LogPage(add.firstSlot() + index, extent.getEpoch());
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        pagesByLabel.put(names.computeShareLabel(provider, extent, page.slot()), page);
+      }
+    }
+  }
+
+  /** Call once the first log entry of {@code epoch} has taken effect. */
+  void onEpochBegan(long epoch) {
+    refillEpoch = epoch;
+    refillSlots.clear();
+    PageTable pages = committed.get().getPages();
+    for (long slot : pages.getRecentlyRetiredPages()) {
+      if (pages.isStoredPage(slot) && pages.getExtentOf(slot).getFormat().isLog()) {
+        refillSlots.add(slot);
+      }
+    }
+  }
+
+  void onRequestSent(String gateway, StorageMember node, Request request) {
+    Long epoch = epochsByGateway.get(gateway);
+    if (epoch == null) {
+      return;
+    }
+    if (request instanceof Request.Get get) {
+      get.labels().forEach(label -> checkRead(epoch, label));
+    } else if (request instanceof Request.Put put
+        && put.stream() == Request.Put.Stream.LOG
+        && closingLabels.add(put.labels().getFirst())) {
+      checkClosingShare(epoch, node.provider(), put.labels().size());
+    }
+  }
+
+  private void checkRead(long epoch, Label label) {
+    LogPage page = pagesByLabel.get(label);
+    if (page != null) {
+      Invariant.LOG_IS_NOT_READ_ON_DEMAND.check(page.epoch() != epoch, page::toString);
+      if (epoch == refillEpoch) {
+        refillSlots.remove(page.slot());
+      }
+    }
+  }
+
+  private void checkClosingShare(long epoch, int provider, int pageCount) {
+    int[] counts =
+        closedPageCountsByEpoch.computeIfAbsent(epoch, _ -> new int[Membership.PROVIDER_COUNT]);
+    counts[provider] += pageCount;
+    Invariant.NO_PROVIDER_CLOSES_MOST_OF_THE_LOG.check(
+        2 * counts[provider] - Arrays.stream(counts).sum() <= MAX_EXCESS_PAGES,
+        () -> "log pages by closing provider: " + Arrays.toString(counts));
+  }
+
+  boolean isRefillComplete() {
+    return refillSlots.isEmpty();
+  }
+
+  void checkRefill() {
+    Invariant.REFILL_READS_THE_WHOLE_WINDOW.check(
+        isRefillComplete(), () -> "the leader has not read the log pages " + refillSlots);
+  }
+}
