@@ -21,6 +21,7 @@ final class NodeCommandLine {
   private static final int PROVIDER_MEMORY_PERCENT = 25;
   private static final int MAX_GATEWAY_HEAP_MIB = 2048;
   private static final int MAX_PROVIDER_HEAP_MIB = 2048;
+  private static final int MAX_PROVIDER_YOUNG_GENERATION_MIB = 128;
   private static final int MIN_HEAP_MIB = 256;
 
   private NodeCommandLine() {}
@@ -40,6 +41,11 @@ final class NodeCommandLine {
     if (options.detached && node.hasGatewayRole()) {
       // Page faults of a growing heap stall requests. Short-lived clusters prefer a quick start.
       command.addAll(List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"));
+    }
+    if (!node.hasGatewayRole()) {
+      // G1 may otherwise take hundreds of MiB per node from the page cache, which serves reads.
+      command.add(
+          "-XX:MaxNewSize=" + Math.min(MAX_PROVIDER_YOUNG_GENERATION_MIB, heapMib / 2) + "m");
     }
     String variable = "VADELMA_" + node.role().toUpperCase(Locale.ROOT) + "_OPTS";
     command.addAll(splitWords(System.getenv().getOrDefault(variable, "")));

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +45,8 @@ final class RequestLog implements Closeable {
       String label,
       int bytes,
       @Nullable String extent,
-      @Nullable String owner) {}
+      @Nullable String owner,
+      @Nullable String stream) {}
 
   RequestLog(Path file, ToIntFunction<Label> storedShareBytes) throws IOException {
     DurableFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
@@ -78,7 +80,8 @@ final class RequestLog implements Closeable {
                   label,
                   item.bytes(),
                   item.extent(),
-                  item.owner())));
+                  item.owner(),
+                  item.stream())));
       lines.write('\n');
     }
     try {
@@ -98,14 +101,20 @@ final class RequestLog implements Closeable {
   }
 
   private record Item(
-      String op, Label label, int bytes, @Nullable String extent, @Nullable String owner) {}
+      String op,
+      Label label,
+      int bytes,
+      @Nullable String extent,
+      @Nullable String owner,
+      @Nullable String stream) {}
 
   private static List<Item> listPutItems(Request.Put put) {
     int shareBytes = put.shares().length / Math.max(1, put.labels().size());
     String extentHex = put.extent().toString();
     String ownerHex = HexFormat.of().toHexDigits(put.owner());
+    String stream = put.stream().name().toLowerCase(Locale.ROOT);
     return put.labels().stream()
-        .map(label -> new Item("put", label, shareBytes, extentHex, ownerHex))
+        .map(label -> new Item("put", label, shareBytes, extentHex, ownerHex, stream))
         .toList();
   }
 
@@ -114,11 +123,13 @@ final class RequestLog implements Closeable {
       case Request.Put put -> listPutItems(put);
       case Request.Get get ->
           get.labels().stream()
-              .map(label -> new Item("get", label, storedShareBytes.applyAsInt(label), null, null))
+              .map(
+                  label ->
+                      new Item("get", label, storedShareBytes.applyAsInt(label), null, null, null))
               .toList();
       case Request.Delete delete ->
           delete.extents().stream()
-              .map(extent -> new Item("delete", extent, 0, extent.toString(), null))
+              .map(extent -> new Item("delete", extent, 0, extent.toString(), null, null))
               .toList();
       default -> List.of();
     };

@@ -5,13 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.network.EventLoops;
+import com.vadelma.vault.protocol.ReplyCodec;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.WireFormat;
 import com.vadelma.vault.provider.ProviderNode;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +60,8 @@ class ProviderNodeTest {
   void nodeMeetsTheStorageContract() throws IOException {
     try (var _ = startNode(NODE)) {
       StorageContract.checkMember(gateway, NODE);
+      assertThat(((Response.Done) gateway.call(NODE, new Request.Probe())).state().release())
+          .isEqualTo(Release.VERSION);
     }
   }
 
@@ -129,6 +140,7 @@ class ProviderNodeTest {
               "g0 2 get " + put.labels().get(0) + " 4608",
               "g0 3 delete " + put.extent() + " 0");
       assertThat(lines.getFirst().get("extent").asText()).isEqualTo(put.extent().toString());
+      assertThat(lines.getFirst().get("stream").asText()).isEqualTo("data");
       assertThat(lines).map(line -> line.get("time_us").asLong()).isSorted().doesNotContain(0L);
     }
   }
@@ -157,6 +169,45 @@ class ProviderNodeTest {
         .as("a log put beside a full bulk queue")
         .isInstanceOf(Response.Done.class);
     waitUntilReachable(name);
+  }
+
+  @Test
+  void nodeOfTheFirstReleaseIsIdentifiedAndGetsNoPuts() throws IOException {
+    String name = "p1-n1";
+    StorageMember node = gateway.getMember(name);
+    NodeTls tls = NodeTls.load(cluster.getNode(name).bundleDirectory().resolve("tls"));
+    EventLoopGroup loops = EventLoops.createGroup("old-node", 1);
+    try {
+      EventLoops.createServerBootstrap(
+              loops,
+              channel -> {
+                channel
+                    .pipeline()
+                    .addLast(tls.createHandler(tls.createServerContext(_ -> true), channel));
+                WireFormat.addFraming(channel);
+                channel.pipeline().addLast(new PlainDoneHandler());
+              })
+          .bind(node.host(), node.port())
+          .syncUninterruptibly();
+
+      var probeReply = (Response.Done) gateway.call(name, new Request.Probe());
+      var putReply = (Response.Rejected) gateway.call(name, StorageClient.createPut(random, 1));
+
+      assertThat(probeReply.state().release()).isEqualTo("0.1.0");
+      assertThat(putReply.reason()).contains("release 0.1.0", "upgrade the node");
+    } finally {
+      loops.shutdownGracefully();
+    }
+  }
+
+  /** Answers every request as release 0.1.0 answers a probe or a put. */
+  private static final class PlainDoneHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      var done = new Response.Done(new Response.NodeState(1, false));
+      context.writeAndFlush(
+          ReplyCodec.encode(context.alloc(), WireFormat.readRequestId(frame), done));
+    }
   }
 
   private static ProviderNode startNode(String name) throws IOException {
