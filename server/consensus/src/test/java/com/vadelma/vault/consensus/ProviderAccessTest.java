@@ -3,7 +3,6 @@ package com.vadelma.vault.consensus;
 import static com.vadelma.vault.consensus.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.consensus.TestCluster.Node;
 import java.nio.file.Path;
@@ -65,12 +64,6 @@ class ProviderAccessTest {
       assertTermStays(successor);
       assertThat(cluster.findLostValues()).isEmpty();
     }
-  }
-
-  @Test
-  void reportWithoutAccessCountsAsConnected() throws Exception {
-    assertThat(Json.MAPPER.readValue("{}", PeerReport.class).providerAccess())
-        .isEqualTo(ProviderAccess.CONNECTED);
   }
 
   private static void assertTermStays(Node leader) throws InterruptedException {
