@@ -16,6 +16,7 @@ import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.core.RoundSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +31,7 @@ class LogBoundsTest {
   private static final int ERASURE_DEADLINE_SECONDS = 600;
 
   /** The pool's credit, and a full flush with its slack. */
-  private static final int BACKLOG_PAGES = 1280 + 288;
+  private static final int BACKLOG_PAGES = RoundSizes.MAX_BACKLOG_PAGES + 288;
 
   private final VirtualShard shard = new VirtualShard(1, new SplittableRandom(1));
   private final RecordLocator locator = shard.createLocator();

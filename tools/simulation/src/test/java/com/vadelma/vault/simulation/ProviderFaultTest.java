@@ -75,7 +75,7 @@ class ProviderFaultTest {
     List<Answer> answers = load.takeAnswers();
     assertThat(answers).noneMatch(Answer::isFailure);
     assertThat(findMaxMillis(answers, Operation.Store.class)).isLessThan(100);
-    assertThat(load.cluster.metrics.getCount(Counter.RESENT_PAGES)).isPositive();
+    assertThat(load.cluster.metrics.getCount(Counter.STALLED_EXTENTS)).isPositive();
   }
 
   @Test

@@ -22,6 +22,9 @@ public final class RoundSizes {
   public static final int MAX_ROUND_PAGES = 128;
   public static final int MAX_FLUSH_SLOTS = 256;
 
+  /** The pages that the shuffle pool may take in ahead of its flushes. */
+  public static final int MAX_BACKLOG_PAGES = 1280;
+
   private RoundSizes() {}
 
   public static int roundDownToGroups(int pageCount) {

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +67,12 @@ public final class RetiredPages implements PageReader.Listener {
 
   /** Queues the pages whose entries the previous leader held in its pool. */
   public void beginRefill() {
-    refill = new PoolRefill(context.pages.getRecentlyRetiredPages(), context.random);
+    refill =
+        new PoolRefill(
+            Arrays.stream(context.pages.getRecentlyRetiredPages())
+                .filter(context.pages::isStoredPage)
+                .toArray(),
+            context.random);
     for (long slot : context.pages.getQuarantinedPages()) {
       quarantinedPages.add(slot);
     }

@@ -229,6 +229,7 @@ final class BatchSender {
       if (batches.stream()
           .map(ShareBatch::getProvider)
           .anyMatch(provider -> nodes.hasFasterLayout(provider, Layout.of(extent, provider)))) {
+        context.addCount(ShardMetrics.Counter.STALLED_EXTENTS, 1);
         releaseWindowSlots();
         if (extent.getFormat().isLog()) {
           deliverAnswer();

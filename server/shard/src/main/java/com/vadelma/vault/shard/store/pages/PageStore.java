@@ -225,7 +225,7 @@ public final class PageStore {
   public void prepareWrites() {
 
     long allowedPages = sweeper.getAllowedPages();
-    if (nodes.isSpaceLow()) {
+    if (sweeper.isSpaceLow()) {
       // Releases extents now: the pages written before the next tick could exceed a node's reserve.
       sweeper.releaseExtents();
     }

@@ -2,6 +2,7 @@ package com.vadelma.vault.shard.store.pages;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.util.Comparator;
@@ -77,10 +78,11 @@ final class SpaceBudget {
   void updateLimits(long storedSlots, long slotsAhead, long maxPadDelaySlots) {
     long allowedSlots = Math.max(1, getAllowedSlots());
     // Estimates the slots behind the sweep that cannot be released yet: those of the longest pad
-    // delay, those of the entries in the shuffle pool, and one extent.
+    // delay, those of the entries in the shuffle pool and its backlog, and one extent.
     double expectedSlotsBehind =
         maxPadDelaySlots
             + (double) context.computeMaxPoolDelay()
+            + RoundSizes.MAX_BACKLOG_PAGES
             + (double) storedSlots / Math.max(1, context.pages.getExtents().size());
     double slotsBehind = Math.max(expectedSlotsBehind, (double) (storedSlots - slotsAhead));
     double storedPerAllowedSlot = 1 + slotsBehind / allowedSlots;

@@ -196,7 +196,8 @@ public final class Sweeper {
    */
   long findLastOverdueExtent() {
     return Math.max(
-        isUrgent() ? NO_EXTENT : lastUrgentExtent, findLastPinningExtent(getAllowedPages()));
+        isUrgent() ? NO_EXTENT : lastUrgentExtent,
+        findLastPinningExtent(isSpaceLow() ? padPool.getMaxDelaySlots() : getAllowedPages()));
   }
 
   /**
