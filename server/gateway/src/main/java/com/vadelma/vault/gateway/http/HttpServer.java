@@ -21,6 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
@@ -34,6 +37,22 @@ public final class HttpServer implements AutoCloseable {
 
   /** Allows for the queue of handshakes when all clients reconnect at once. */
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 30;
+
+  private static final int HANDSHAKE_THREAD_COUNT = 2;
+
+  /** Small, because a connection buffers its input while its handshake waits for a thread. */
+  private static final int MAX_QUEUED_HANDSHAKES = 32;
+
+  /** Runs the public-key operations of handshakes. When its queue is full, the event loop does. */
+  private final ExecutorService handshakeExecutor =
+      new ThreadPoolExecutor(
+          HANDSHAKE_THREAD_COUNT,
+          HANDSHAKE_THREAD_COUNT,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_QUEUED_HANDSHAKES),
+          Thread.ofPlatform().name("handshake-", 0).daemon().factory(),
+          (task, _) -> task.run());
 
   private final SslContext sslContext;
   private final Map<EventLoop, LoopContext> contexts = new HashMap<>();
@@ -76,7 +95,7 @@ public final class HttpServer implements AutoCloseable {
 
   /** Must be called on the event loop of {@code channel}. */
   public void acceptClient(Channel channel) {
-    SslHandler tlsHandler = sslContext.newHandler(channel.alloc());
+    SslHandler tlsHandler = sslContext.newHandler(channel.alloc(), handshakeExecutor);
     tlsHandler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     channel.pipeline().addLast(tlsHandler, new ProtocolSelector());
   }
@@ -98,6 +117,7 @@ public final class HttpServer implements AutoCloseable {
   /** Audits the requests that were only counted so far. */
   @Override
   public void close() {
+    handshakeExecutor.shutdown();
     anonymousAudit.finishInterval();
   }
 
