@@ -19,7 +19,10 @@ import org.slf4j.LoggerFactory;
 /** Closes threads, sockets and files in the reverse order of their creation. Thread-safe. */
 final class Resources implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Resources.class);
-  private static final int MAX_DEFAULT_HTTP_THREADS = 4;
+
+  /** Each thread adds wake-ups and forwarding connections; see journal/http-cost.md. */
+  private static final int MAX_DEFAULT_HTTP_THREADS = 2;
+
   private static final int MAX_DEFAULT_STORAGE_THREADS = 2;
   private static final int SHUTDOWN_TIMEOUT_MILLIS = 2000;
 
