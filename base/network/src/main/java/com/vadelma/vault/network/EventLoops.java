@@ -2,6 +2,7 @@ package com.vadelma.vault.network;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -9,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -24,6 +26,13 @@ import java.util.function.Consumer;
 public final class EventLoops {
   private static final BackgroundResolverGroup RESOLVERS =
       new BackgroundResolverGroup(InetAddress::getAllByName);
+
+  /**
+   * Reads into at least 16 KiB. Netty's default shrinks the buffer after a few small messages, so
+   * the next larger one takes several system calls.
+   */
+  private static final RecvByteBufAllocator READ_BUFFERS =
+      new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 64 << 10).maxMessagesPerRead(16);
 
   private EventLoops() {}
 
@@ -57,6 +66,7 @@ public final class EventLoops {
         .channel(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFERS)
         .childHandler(
             new ChannelInitializer<>() {
               @Override
@@ -74,6 +84,7 @@ public final class EventLoops {
         .group(eventLoop)
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
         .resolver(RESOLVERS)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFERS)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis);
   }
 }
