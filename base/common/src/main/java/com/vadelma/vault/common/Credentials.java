@@ -21,6 +21,10 @@ public record Credentials(long version, List<Credential> credentials) {
   private static final int FORMAT_VERSION = 1;
   private static final int TOKEN_BYTES = 32;
 
+  /** Looking a digest up takes longer than hashing a token, which each request does. */
+  private static final ThreadLocal<MessageDigest> TOKEN_DIGESTS =
+      ThreadLocal.withInitial(Credentials::createDigest);
+
   /** What a credential may do. */
   public enum Right {
     READ,
@@ -67,9 +71,13 @@ public record Credentials(long version, List<Credential> credentials) {
 
   /** Returns the SHA-256 of {@code token} in lowercase hexadecimal. */
   public static String hashToken(String token) {
+    byte[] bytes = token.getBytes(StandardCharsets.UTF_8);
+    return HexFormat.of().formatHex(TOKEN_DIGESTS.get().digest(bytes));
+  }
+
+  private static MessageDigest createDigest() {
     try {
-      byte[] bytes = token.getBytes(StandardCharsets.UTF_8);
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("the JDK lacks SHA-256", e);
     }
