@@ -6,14 +6,16 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a busy event loop poll its sockets and tasks once per interval, as interrupt coalescing
  * does for a network card.
  *
- * <p>Between polls the thread sleeps outside epoll, so neither a packet nor a task from another
- * thread wakes it, and each poll serves several requests. A loop that polls less often than the
- * interval on average never sleeps. journal/throughput.md has the gain.
+ * <p>Between polls the thread sleeps outside epoll, so no packet wakes it, and each poll serves
+ * several requests. A task from another thread, such as a shard's batch of outcomes, advances the
+ * next poll without raising the mean rate of polls. A loop that polls less often than the interval
+ * on average never sleeps. journal/http-cost.md has the gain.
  */
 final class PacedIoHandler implements IoHandler {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -24,6 +26,9 @@ final class PacedIoHandler implements IoHandler {
   private final IoHandler delegate;
   private long nextPollNanos = System.nanoTime();
 
+  /** The loop's thread while a task may end its sleep, otherwise null. */
+  private volatile @Nullable Thread wakeableThread;
+
   PacedIoHandler(IoHandler delegate) {
     this.delegate = delegate;
   }
@@ -33,11 +38,24 @@ final class PacedIoHandler implements IoHandler {
     if (context.canBlock()) {
       long now = System.nanoTime();
       long delayNanos = nextPollNanos - now;
-      LockSupport.parkNanos(delayNanos);
+      sleepUntilNextPoll(context);
       nextPollNanos =
           now + Math.max(delayNanos, -BURST_POLL_COUNT * INTERVAL_NANOS) + INTERVAL_NANOS;
     }
     return delegate.run(context);
+  }
+
+  /**
+   * A task ends only the last interval of the sleep, which bounds the polls of a stream of tasks.
+   */
+  private void sleepUntilNextPoll(IoHandlerContext context) {
+    LockSupport.parkNanos(nextPollNanos - INTERVAL_NANOS - System.nanoTime());
+    wakeableThread = Thread.currentThread();
+    // Checks again, because a task that arrived before wakeableThread was set unparked no thread.
+    if (context.canBlock()) {
+      LockSupport.parkNanos(nextPollNanos - System.nanoTime());
+    }
+    wakeableThread = null;
   }
 
   @Override
@@ -62,6 +80,7 @@ final class PacedIoHandler implements IoHandler {
 
   @Override
   public void wakeup() {
+    LockSupport.unpark(wakeableThread);
     delegate.wakeup();
   }
 
