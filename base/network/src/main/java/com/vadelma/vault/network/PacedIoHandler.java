@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * on average never sleeps. journal/http-cost.md has the gain.
  */
 final class PacedIoHandler implements IoHandler {
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   /** So many polls may follow an idle period without a delay. */
   private static final int BURST_POLL_COUNT = 4;
