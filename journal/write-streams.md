@@ -78,6 +78,15 @@ Without a journal, `fdatasync` writes the inode for its new modification time. `
 | `io.netty.jfr.enabled=false` | No change in the start's CPU time. |
 | A young generation of 32 MiB | 196 MiB resident, but a pause of 3 ms twice a second on each of the 16 nodes that a read round waits for. |
 
+## Bugs found
+
+`DiskSpaceTest` found both once the log used its streams.
+
+- **Files filled the whole capacity while 2.8 of 32 MiB were free files of the other size.** A stream took those only when it
+  could create none. It now takes them before it grows into the reserve.
+- **An idle node stayed low on space.** Unused log pads pinned mostly dead files, which the cleaner skipped for 60 s. While space
+  is low it now skips them for 3 s. Not skipping them at all made a low node copy a log that was still being written.
+
 ## Decisions
 
 **Two connections, not one per stream.** Listings, deletes, repairs and backup puts stay on the bulk connection, because the

@@ -49,6 +49,9 @@ final class Cleaner {
   private static final int TOLERATED_DEAD_SEGMENTS = 4;
   private static final long SHORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /** Covers only the 2 s that a log extent lives under load, since stores wait for the space. */
+  private static final long LOW_SPACE_SHORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final StorageEnvironment environment;
   private final Scheduler writer;
   private final Catalog catalog;
@@ -130,8 +133,10 @@ final class Cleaner {
   }
 
   private boolean isExpectedToEmpty(Segment segment) {
+    long lifetimeNanos =
+        pool.isLowOnSpace() ? LOW_SPACE_SHORT_LIFETIME_NANOS : SHORT_LIFETIME_NANOS;
     return segment.stream.isShortLived()
-        && writer.nanoTime() - segment.sealedAtNanos < SHORT_LIFETIME_NANOS;
+        && writer.nanoTime() - segment.sealedAtNanos < lifetimeNanos;
   }
 
   private Optional<Segment> findVictim() {

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * no metadata update, and it erases the deleted shares in them at no extra cost.
  *
  * <p>Files have one of two sizes; see {@link StorageSettings#getFileBytes}. A stream takes a free
- * file of the other size only when there is no space for a new one.
+ * file of the other size only when a new one would take space from the reserve.
  */
 final class SegmentPool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
@@ -139,7 +139,7 @@ final class SegmentPool implements Closeable {
   /** Selects the file with the oldest garbage, so that recycling meets the erasure timeout. */
   private Optional<Segment> findFreeSegment(int fileBytes, long nowNanos) {
     List<Segment> candidates = listSegments(Segment.State.FREE, fileBytes);
-    if (candidates.isEmpty() && growthBytes < fileBytes) {
+    if (candidates.isEmpty() && growthBytes < fileBytes + computeReserveBytes(usedBytes)) {
       candidates = listSegments(Segment.State.FREE);
     }
     return candidates.stream()

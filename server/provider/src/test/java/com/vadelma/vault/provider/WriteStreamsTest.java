@@ -160,7 +160,7 @@ class WriteStreamsTest {
         storedBytes += 21 * SHARE_BYTES;
       }
       assertThat(storedBytes).isGreaterThan(capacityBytes * 2 / 3);
-      assertThat(node.disk.getUsedBytes()).isLessThanOrEqualTo(capacityBytes);
+      assertThat(node.disk.getUsedBytes()).isLessThanOrEqualTo(capacityBytes - SEGMENT_BYTES);
       node.listExtents().forEach(summary -> node.deleteExtent(summary.extent()));
     }
   }
