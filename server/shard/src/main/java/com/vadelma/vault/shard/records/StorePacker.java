@@ -1,10 +1,15 @@
 package com.vadelma.vault.shard.records;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Packs the entries of one log batch into pages, by best fit. */
 public final class StorePacker {
+  private static final Comparator<OutgoingEntry> DECREASING_SIZE =
+      Comparator.comparingInt(entry -> -entry.getEntry().getEncodedSize());
+
+  private final List<OutgoingEntry> entries = new ArrayList<>();
   private final List<PageDraft> pages = new ArrayList<>();
   private final int pageCapacity;
   private final int maxPages;
@@ -24,19 +29,27 @@ public final class StorePacker {
         best = page;
       }
     }
-    if (best == null && pages.size() == maxPages) {
+    if (best == null && pages.size() >= maxPages) {
       return false;
     }
     (best == null ? addPage() : best).addEntry(entry);
+    entries.add(entry);
     return true;
   }
 
-  /** Returns the pages, with empty ones up to {@code minPages}. */
+  /**
+   * Returns the pages, with empty ones up to {@code minPages}. It packs them again, largest entry
+   * first, if that saves a page.
+   */
   public List<PageDraft> finishPages(int minPages) {
-    while (pages.size() < minPages) {
-      addPage();
+    var tighter = new StorePacker(pageCapacity, pages.size() - 1);
+    entries.sort(DECREASING_SIZE);
+    StorePacker best =
+        pages.size() > minPages && entries.stream().allMatch(tighter::tryAddEntry) ? tighter : this;
+    while (best.pages.size() < minPages) {
+      best.addPage();
     }
-    return pages;
+    return best.pages;
   }
 
   private PageDraft addPage() {

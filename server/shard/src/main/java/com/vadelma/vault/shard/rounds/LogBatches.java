@@ -55,8 +55,12 @@ final class LogBatches {
         >= RoundSizes.FULL_ROUND_PAGES;
   }
 
-  /** Sends a batch, and returns whether its stores alone exceeded the floor. */
-  boolean sendBatch() {
+  /** Returns whether the waiting stores fill a batch's floor. */
+  boolean needsNoCover() {
+    return stores.estimatePages() >= RoundSizes.GROUP_PAGES;
+  }
+
+  void sendBatch() {
     LogPlan plan =
         planner.planLogBatch(
             new LogPlan.Inputs(
@@ -68,6 +72,5 @@ final class LogBatches {
     List<PageDraft> pages = packer.finishPages(plan.minPages());
     log.writeBatch(pages);
     pool.onPagesRetired(pages.size());
-    return pages.size() > plan.minPages();
   }
 }

@@ -4,7 +4,6 @@ import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Pacer;
 import com.vadelma.vault.shard.core.ProviderHealth;
-import com.vadelma.vault.shard.core.RoundDelay;
 import com.vadelma.vault.shard.records.FetchTable;
 import com.vadelma.vault.shard.records.OperationTracker;
 import com.vadelma.vault.shard.records.RecordService;
@@ -17,7 +16,7 @@ import com.vadelma.vault.shard.store.pages.PageStore;
  * background work.
  *
  * <p>A batch or read round that is not full leaves at most once per round delay on average, which
- * bounds the cost of its floor. Batches that exceed their floor leave twice as often.
+ * bounds the cost of its floor. A batch that fills its floor may leave after half that time.
  */
 public final class RoundScheduler {
   private static final int LOAD_SMOOTHING = 8;
@@ -91,7 +90,11 @@ public final class RoundScheduler {
 
   /** Sends a log batch, a read round or both, and returns false if neither is due. */
   private boolean trySendRound() {
-    boolean sendsBatch = batches.hasWork() && (batches.isFull() || batchPacer.isDue());
+    boolean sendsBatch =
+        batches.hasWork()
+            && (batches.isFull()
+                || batchPacer.isDueWithin(
+                    batches.needsNoCover() ? context.roundDelay.getHalfNanos() : 0));
     boolean sendsReads = reads.hasWork() && (isReadRoundFull() || readPacer.isDue());
     if (!sendsBatch && !sendsReads) {
       return false;
@@ -103,13 +106,14 @@ public final class RoundScheduler {
     context.addCount(ShardMetrics.Counter.DATA_ROUNDS, 1);
     context.observer.onRoundStarted(context.shard, roundCount++);
     int recordCount = fetches.size() + stores.size();
-    RoundDelay delay = context.roundDelay;
+
     if (sendsBatch) {
-      batchPacer.recordEvent(batches.sendBatch() ? delay.getHalfNanos() : delay.getNanos());
+      batches.sendBatch();
+      batchPacer.recordEvent(context.roundDelay.getNanos());
     }
     if (sendsReads) {
       reads.sendReads(planner.planShape(measureLoad()));
-      readPacer.recordEvent(delay.getNanos());
+      readPacer.recordEvent(context.roundDelay.getNanos());
     }
     meanRecordsPerRound += (recordCount - meanRecordsPerRound) / LOAD_SMOOTHING;
     return true;
