@@ -153,6 +153,10 @@ final class FakeCluster implements AutoCloseable {
     }
   }
 
+  MemoryBudget getBudget(int gateway) {
+    return budgets[gateway];
+  }
+
   int getReservedBytes(int gateway) {
     return budgets[gateway].getReservedBytes();
   }
