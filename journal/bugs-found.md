@@ -15,6 +15,24 @@ All four concern repair, and only the first showed to a client. The others were 
 read the nodes' disks and traffic and do not trust the status. The fault suite on real processes
 found none of them.
 
+## In the first write-ahead log
+
+None of these was released, and a few hundred seeds had passed with all of them. [log-review.md](log-review.md) has the
+options and numbers.
+
+| Bug | Effect | Found by | Fix |
+| --- | --- | --- | --- |
+| Log extents use up slot numbers while no flush takes a pad, and old pads were purged only after a fault or a fence. | After 2^19 log extents, which hours of overwrites open, a page's distance to its pad overflows 31 bits. | Review; `LogBoundsTest` ends with an exception without the fix | Pads expire as the numbers advance. |
+| A log batch awaits one reply from each pad provider. | A store was acknowledged on pads that an emptied provider had lost. | The author; `LogFaultTest` | A node's restart drops the log pads at its provider. |
+| Log extents took turns in the order in which their pads became durable. | A provider that delays pads closes most of the log. | Review; `LogFaultTest` | A cap on each provider's excess pages |
+| Only incomplete copies made a log extent degraded. | With two of its three closing nodes down, it was not flushed. | Review | Unreachable copies count too. |
+| A closed log extent kept its unused pads. | A quarantine kept its seed beyond the erasure deadline. | Review | Closing erases them. |
+| A deferred share kept its page in the refill window for up to 2 s. | A window of 4,500 pages with a longest delay of 800 | A trace of the window | Deferred shares also age by the pool's clock. |
+| Extents were released during a refill. | The refill could skip dead pages. | Review | Releases wait for it. |
+| Stalled batches and slow reads were repeated on a congested link, and log pads ignored the write window. | A goodput of 0 stores/s | `FailoverTest` | Both wait for a reply to a later request, and pads share the window. |
+| Stalled log pads waited for their timeout. | Two paused nodes delayed stores by up to 900 ms although a spare existed. | `ProviderFaultTest` with other seeds and seven nodes | Such an extent is given up. |
+| The space budget left out the pool's backlog. | Reads filled the disks, in 3 of 5 seeds. | `DiskSpaceTest` | The budget counts it. |
+
 ## Found by an independent client
 
 | Bug | Effect | Found by | Fix |

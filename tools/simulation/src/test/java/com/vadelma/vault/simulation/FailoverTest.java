@@ -50,10 +50,6 @@ class FailoverTest {
     assertThat(results.getLatencyMillis(1)).isLessThan(750);
   }
 
-  /**
-   * Fetches of pooled records wait for the refill, which takes longer than an operation's timeout.
-   * A maximum of 750 ms needs a smaller pool than the leakage limits allow.
-   */
   @Test
   void refillOverACongestedLinkFailsNoOperation() throws IOException {
     shard.link.inbound.bytesPerSecond = 15e6;
@@ -63,6 +59,23 @@ class FailoverTest {
 
     assertThat(results.successCount).isEqualTo(30);
     assertThat(results.getLatencyMillis(0.5)).isLessThan(750);
+    assertThat(results.getLatencyMillis(1)).isLessThan(MAX_WAIT_MILLIS);
+  }
+
+  /** The refill outlasts an operation's timeout. See journal/log-review.md for the limit. */
+  @Test
+  void longestWaitForARefillOverACongestedLinkIsBounded() throws IOException {
+    shard.link.inbound.bytesPerSecond = 15e6;
+    shard.replaceLeader(ShardObserver.NONE);
+
+    var results = new Results();
+    IntStream.range(0, 10_000)
+        .filter(index -> !shard.isInUnreadPage(index))
+        .limit(100)
+        .forEach(index -> shard.sendFetch(index, results));
+    shard.sendOperations(30, 4);
+
+    assertThat(results.successCount).isEqualTo(100);
     assertThat(results.getLatencyMillis(1)).isLessThan(MAX_WAIT_MILLIS);
   }
 
