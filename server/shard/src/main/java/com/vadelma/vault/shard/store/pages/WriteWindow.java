@@ -20,6 +20,9 @@ final class WriteWindow {
   /** The slots that were in flight at the start of the interval, or were sent since. */
   private int intervalSlots;
 
+  /** The slots that were in flight at the start of the interval. */
+  private int initialSlots;
+
   WriteWindow(long nowNanos) {
     intervalStartNanos = nowNanos;
   }
@@ -50,7 +53,12 @@ final class WriteWindow {
     if (elapsedNanos >= INTERVAL_NANOS) {
       long finishedSlots = (intervalSlots - slotsInFlight) * INTERVAL_NANOS / elapsedNanos;
       long targetSlots = wasFull ? finishedSlots : 2L * limitSlots;
-      limitSlots = Math.clamp((limitSlots + targetSlots) / 2, MIN_SLOTS, MAX_SLOTS);
+      // A batch that outlasts an interval shows a long queue, even if other traffic has caused it.
+      boolean isOverdue = intervalSlots - slotsInFlight < initialSlots;
+      limitSlots =
+          Math.clamp(
+              isOverdue ? finishedSlots / 2 : (limitSlots + targetSlots) / 2, MIN_SLOTS, MAX_SLOTS);
+      initialSlots = slotsInFlight;
       intervalStartNanos = nowNanos;
       intervalSlots = slotsInFlight;
       wasFull = false;
