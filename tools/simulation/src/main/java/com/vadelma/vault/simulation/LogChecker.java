@@ -11,6 +11,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.core.RoundSizes;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -41,6 +42,9 @@ final class LogChecker {
 
   /** The log pages that the leader of {@link #refillEpoch} has yet to read. */
   private final Set<Long> refillSlots = new TreeSet<>();
+
+  /** The providers at which a request of that leader had no reply. */
+  private final Set<Integer> silentProviders = new HashSet<>();
 
   private long refillEpoch;
 
@@ -101,6 +105,7 @@ final class LogChecker {
   void onEpochBegan(long epoch) {
     refillEpoch = epoch;
     refillSlots.clear();
+    silentProviders.clear();
     PageTable pages = committed.get().getPages();
     for (long slot : pages.getRecentlyRetiredPages()) {
       if (pages.isStoredPage(slot) && pages.getExtentOf(slot).getFormat().isLog()) {
@@ -142,8 +147,20 @@ final class LogChecker {
         () -> "log pages by closing provider: " + Arrays.toString(counts));
   }
 
+  void onResponseReceived(String gateway, StorageMember node, Response response) {
+    if (response instanceof Response.Unreachable
+        && epochsByGateway.getOrDefault(gateway, 0L) == refillEpoch) {
+      silentProviders.add(node.provider());
+    }
+  }
+
+  /**
+   * No get shows the read of a page that is unreachable at all four providers until its release.
+   */
   boolean isRefillComplete() {
-    return refillSlots.isEmpty();
+    return refillSlots.isEmpty()
+        || (silentProviders.size() == Membership.PROVIDER_COUNT
+            && refillSlots.stream().noneMatch(committed.get().getPages()::isStoredPage));
   }
 
   void checkRefill() {

@@ -64,7 +64,14 @@ final class SimulatedGateway implements SimulatedNode {
     StorageTransport transport =
         (node, request, timeoutNanos, callback) -> {
           cluster.logChecker.onRequestSent(name, node, request);
-          network.send(node, request, timeoutNanos, callback);
+          network.send(
+              node,
+              request,
+              timeoutNanos,
+              response -> {
+                cluster.logChecker.onResponseReceived(name, node, response);
+                callback.accept(response);
+              });
         };
     var replica =
         new ShardReplica(

@@ -39,6 +39,9 @@ final class Simulation {
   private static final int CONVERGENCE_TIMEOUT_SECONDS = 120;
   private static final int IDLE_SECONDS = 3;
 
+  /** A lost get keeps its page in the window until it has timed out and been repeated. */
+  private static final long READ_RETRY_NANOS = SECONDS.toNanos(2);
+
   /** The pages that may be retired while the window's oldest entry waits for a flush to commit. */
   private static final int WINDOW_SLACK_PAGES = 512;
 
@@ -263,6 +266,9 @@ final class Simulation {
 
   private void checkLogSpace(int maxWindowPages) {
     PageTable pages = cluster.getCommittedDirectory().getPages();
+    if (cluster.scenario.hasFaults()) {
+      cluster.events.runFor(READ_RETRY_NANOS);
+    }
     int windowPages = pages.getRecentlyRetiredCount();
     int slotCount = pages.getLogExtents().stream().mapToInt(Extent::getWrittenSlotCount).sum();
     Invariant.LOG_IS_BOUNDED.check(
