@@ -46,6 +46,14 @@ final class Ciphers {
     }
   }
 
+  static Mac copyMac(Mac mac) {
+    try {
+      return (Mac) mac.clone();
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException(mac.getAlgorithm() + " cannot be copied", e);
+    }
+  }
+
   /** Returns {@code length} bytes of HKDF-Expand with SHA-256. */
   static byte[] expandSecret(byte[] secret, byte[] info, int length) {
     try {

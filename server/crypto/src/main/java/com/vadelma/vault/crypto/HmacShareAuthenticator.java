@@ -7,15 +7,16 @@ import javax.crypto.Mac;
 
 /**
  * The share MAC of format version 2: the first 128 bits of HMAC-SHA256 of slot (8) | share. It has
- * no nonce, so two shares for one slot do not help to forge a third.
+ * no nonce, so two shares for one slot do not help to forge a third. Thread-safe.
  */
 public final class HmacShareAuthenticator implements ShareAuthenticator {
-  private final Mac mac;
+  /** Only copied, never updated. */
+  private final Mac prototype;
 
   public HmacShareAuthenticator(
       Keyring keyring, int generation, int shard, long epoch, int provider) {
     String purpose = "share-hmac/" + shard + "/" + epoch + "/" + provider;
-    mac =
+    prototype =
         Ciphers.createHmac(
             keyring.deriveGenerationBytes(generation, purpose, Keyring.SECRET_BYTES));
   }
@@ -37,6 +38,7 @@ public final class HmacShareAuthenticator implements ShareAuthenticator {
   }
 
   private byte[] computeMac(long slot, byte[] items, int offset, int shareBytes) {
+    Mac mac = Ciphers.copyMac(prototype);
     mac.update(ByteBuffer.allocate(Long.BYTES).putLong(slot).array());
     mac.update(items, offset, shareBytes);
     return Arrays.copyOf(mac.doFinal(), MAC_BYTES);

@@ -4,7 +4,8 @@ package com.vadelma.vault.crypto;
  * Authenticates single shares of one shard, epoch and provider with a MAC, so that a forged share
  * is detected without the other three. See journal/faulty-providers.md.
  *
- * <p>Without the key, a MAC looks as random as its share. Not thread-safe.
+ * <p>Without the key, a MAC looks as random as its share. Not thread-safe, unless an implementation
+ * says so.
  *
  * <pre>
  * item: share | MAC (16)

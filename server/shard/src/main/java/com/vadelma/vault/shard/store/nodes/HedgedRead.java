@@ -147,7 +147,21 @@ public final class HedgedRead {
     nodes.sendRequest(
         node,
         new Request.Get(List.copyOf(indexes.keySet())),
+        StorageNodes.REQUEST_TIMEOUT_NANOS,
+        response -> verifyShares(requests, indexes, response),
         response -> handleResponse(node, requests, indexes, response));
+  }
+
+  /** Runs on the transport's thread, to spare the shard thread most MACs. */
+  private static void verifyShares(
+      List<PieceRequest> requests, Object2IntMap<Label> indexes, Response response) {
+    if (response instanceof Response.Shares reply && reply.shares().size() == indexes.size()) {
+      for (PieceRequest request : requests) {
+        if (request.share() instanceof StripeRead read && request.label().equals(read.label)) {
+          read.verifyShare(reply.shares().get(indexes.getInt(read.label)));
+        }
+      }
+    }
   }
 
   private void handleResponse(

@@ -229,6 +229,16 @@ public final class StorageNodes implements ProviderHealth {
 
   public void sendRequest(
       StorageNode node, Request request, long timeoutNanos, Consumer<Response> callback) {
+    sendRequest(node, request, timeoutNanos, _ -> {}, callback);
+  }
+
+  /** Also runs {@code preparation} on the transport's thread, before {@code callback}. */
+  void sendRequest(
+      StorageNode node,
+      Request request,
+      long timeoutNanos,
+      Consumer<Response> preparation,
+      Consumer<Response> callback) {
     long ticket = context.barrier.getLastTicket();
     if (request instanceof Request.Get
         || (request instanceof Request.Put put && put.stream() == Request.Put.Stream.LOG)) {
@@ -258,7 +268,10 @@ public final class StorageNodes implements ProviderHealth {
         node.member,
         request,
         timeoutNanos,
-        response -> context.execute(() -> handler.accept(response)));
+        response -> {
+          preparation.accept(response);
+          context.execute(() -> handler.accept(response));
+        });
   }
 
   /** Each stream has its own queue at the node, so a reply says nothing about the others. */

@@ -6,6 +6,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.StripeCode;
 import com.vadelma.vault.protocol.StripedBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ public final class StripeRead extends ShareRead {
 
   private @Nullable Stripe stripe;
   private int forgedCount;
+  private volatile byte @Nullable [] verifiedShare;
 
   /**
    * Where a share is.
@@ -45,6 +47,9 @@ public final class StripeRead extends ShareRead {
 
   private record Piece(StorageNode sender, byte[] bytes) {}
 
+  /**
+   * Creates a read. {@code authenticator} must be thread-safe, as that of any striped extent is.
+   */
   public StripeRead(
       StorageNodes nodes,
       Layout layout,
@@ -176,7 +181,17 @@ public final class StripeRead extends ShareRead {
     return isAuthentic(position.column(), share) ? share : null;
   }
 
+  /** Checks {@code share} ahead of {@link #addPiece}. Any thread may call it. */
+  void verifyShare(byte @Nullable [] share) {
+    if (share != null && authenticator.isAuthentic(position.slot(), share)) {
+      verifiedShare = share;
+    }
+  }
+
   private boolean isAuthentic(int column, byte[] share) {
+    if (column == position.column() && Arrays.equals(share, verifiedShare)) {
+      return true;
+    }
     return authenticator.isAuthentic(
         column == position.column() ? position.slot() : getStripe().slots()[column], share);
   }
