@@ -1,0 +1,80 @@
+# The write-ahead log and the shuffle pool
+
+## Problem
+
+Release 0.1.0 sealed each store straight into the page from which it was later fetched. The closing share therefore carried
+the time of the store ([confirmation-tests.md](confirmation-tests.md)), every request waited for the round's 12 puts, and three
+copies made the disk the limit ([write-path-measurements.md](write-path-measurements.md)).
+
+## Decisions
+
+**A log page is an ordinary page that is retired at the end of its log entry.** Until then it is unread, so the directory's
+rules for placements needed no change. Log and data extents share one sequence of numbers, so labels, nonces, listings and
+repair needed none either. The price is that log extents use up slot numbers; the review found that this could overflow the
+31-bit distance to a pad.
+
+**One clock for the pool.** The model ends delays only when memory is full. That does not bound a new leader's refill: a
+hot record that is overwritten all day adds log pages and no bytes. Here retired pages advance the clock, and memory pressure makes
+it jump. One mechanism then bounds both.
+
+**A refilled entry gets the rest of a delay,** drawn up to the longest delay minus its page's age. A fresh delay would
+lengthen the window with each change of leader.
+
+**The log's floor is 8 pages.** By arithmetic, a floor of 2 lets a provider name a quiet store's label 16% of the time (limit
+10%), and one of 4 pairs the fragments in a batch 6% of the time at low load (limit 5%). Neither was run.
+
+**Credit uses dynamic thresholds.** Three fixed parts would have left a bulk load a third of the headroom.
+
+**Log batches are sealed on the shard thread,** where they take 5% of its samples. On the worker they would queue behind flushes.
+Opening pages takes 3% there. Flushes, pads, parity and the MACs of read shares are on other threads.
+
+## Page size
+
+Virtual time, `hospital` on one shard with 100,000 records, 100 operations per round, 5% memory, at 81b9950 and
+shortly before. KB are share bytes with 4+2 stripes, and stored bytes are per live byte.
+
+| Record sizes | KB per operation at 3,072, 4,608 | Stored at 3,072, 4,608 |
+| --- | --- | --- |
+| The benchmark's | 10.9, 12.5 | 21.6, 21.5 |
+| Real FHIR resources | 9.0, 10.7 | 21.7, 21.7 |
+| Exactly 2 KiB | 10.9, 11.8 | 30.8, 21.3 |
+
+The smaller page writes less for all three, because a miss rewrites fewer neighbors. Records of exactly 2 KiB fill only two thirds of it,
+and take 45% more space. A store of such records should set `page_bytes = 4608`.
+
+## Timings
+
+`hospital` with 300,000 or 310,000 records on an otherwise idle 32-vCPU machine, a different one for each comparison. Each has three alternating runs
+with windows of 12 to 15 s, so **none is a benchmark result**. Saturation is with 1,024 clients, shortly before steady state.
+KB and stored bytes are the device's and the files', gateways included.
+
+| Comparison | Saturation, thousand/s | At 50,000/s: store p50 ms | CPU µs | KB | Stored |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 29, 53, 26 | overloaded | | | 59–60 |
+| against the first log, 946f465 | 42, 30, 37 | overloaded | | | 39–42 |
+| With write streams and SIV, 66c0da2 | 45, 47, 51 | 33, 20, 15 | 325–349 | 12.3–13.3 | 27–28 |
+| against a88d7f0 | 54 (void), 64, 50 | 17, 14, 14 | 324–343 | 12.4–12.8 | 28 |
+| a88d7f0 | 53, 47, 54 | 17, 17, 17 | 333–339 | 12.6–12.9 | 28 |
+| against bdba9f0 | 64, 57, 52 | 14, 16, 14 | 326–332 | 12.0–12.2 | 27–28 |
+
+- **The first log was no faster than 0.1.0.** Log and data shared files at the nodes, which took 39 times the live bytes.
+- **a88d7f0** replaced the pool's two trees, which took 16% of the shard thread, with a hash map and a timing wheel. It also
+  probes one node per provider instead of two, and deletes extents in batches. The shard threads fell from 2.4–2.6 to 2.2–2.3 cores, and
+  the providers' network threads from 3.6–4.0 to 3.5–3.8. The guess that a tree lookup takes 0.3 µs ignored cache misses.
+- **bdba9f0** sends a batch early when the waiting stores fill its floor, and no longer when the previous batch did. The
+  wait for a batch fell from 3.6 to 2.7 ms. Packing again in decreasing size cut log pages by 7%. The comparison includes
+  [six changes to HTTP](http-cost.md), which took a plain client's HTTP threads from 4.1–4.2 to 3.6–3.7 cores at 40,000/s.
+
+No change was timed alone; the figures by thread and stage are what tells them apart.
+
+`write_bytes` in `/proc/PID/io` gave 17 KB per operation for the providers while the device wrote 12. It counts whole large folios, so
+it cannot separate the providers' bytes from the gateways'.
+
+## Not built
+
+- **Sweeping pages in the order of their oldest share,** as the model does. An extent could then be released as soon as the
+  sweep passes it, and not 8/3 pad pools later. The model stores 3.33 slots' bytes per live byte and this code 3.56, which is the
+  whole miss of the space target in shares. It changes what a sweep request shows, so it needs the leakage suite.
+- **Counting a body once when both cache and pool hold it,** as the model does. On a real cluster the flushes in flight also take memory from the cache.
+  The hit rate is 0.78 there and 0.80 in virtual time, and flushes write 0.37 slots per operation instead of 0.34.
+- **Striping the directory backup,** which would save about 0.25 KB per operation.
