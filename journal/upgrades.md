@@ -38,12 +38,12 @@ recovers from the new backup and tries the downgrade.
 | --- | --- | --- | --- |
 | defaults | SIGTERM for all | passed | none |
 | `data_pieces=4` | SIGKILL, one at a time | passed | 2,224 while releases were mixed; 477 during the later rolling restart and conversion |
-| `pad_seed_bytes=32` | `recover` from the old backup | all records and ETags intact after that recovery; then the script failed | none up to then |
+| `pad_seed_bytes=32` | `recover` from the old backup | passed at the second attempt | none |
 
 - No request failed while provider nodes were upgraded, in any run.
 - Other work kept the 32-core machine at load averages of up to 170, so the runs give no timings. That may also explain the
   477 failures, but they were not examined.
-- The script had run `membership apply` while a gateway was still starting. The change committed, but the command timed out
+- The first attempt ran `membership apply` while a gateway was still starting. The change committed, but the command timed out
   after 10 s. The script now waits for a healthy cluster first.
 
 ## Archives
