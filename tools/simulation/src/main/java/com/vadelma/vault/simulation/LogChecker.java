@@ -20,8 +20,9 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Checks who reads the write-ahead log and who closes it, and what precedes a client's write. */
 final class LogChecker {
@@ -41,10 +42,10 @@ final class LogChecker {
   private final Map<WriteKey, Queue<Long>> arrivalEventNumbers = new HashMap<>();
 
   /** The log pages that the leader of {@link #refillEpoch} has yet to read. */
-  private final Set<Long> refillSlots = new TreeSet<>();
+  private final Map<Long, Extent> refillSlots = new TreeMap<>();
 
-  /** The providers at which a request of that leader had no reply. */
-  private final Set<Integer> silentProviders = new HashSet<>();
+  /** The nodes that left a request of that leader without a reply. */
+  private final Set<Integer> silentNodeIds = new HashSet<>();
 
   private long refillEpoch;
 
@@ -105,11 +106,11 @@ final class LogChecker {
   void onEpochBegan(long epoch) {
     refillEpoch = epoch;
     refillSlots.clear();
-    silentProviders.clear();
+    silentNodeIds.clear();
     PageTable pages = committed.get().getPages();
     for (long slot : pages.getRecentlyRetiredPages()) {
       if (pages.isStoredPage(slot) && pages.getExtentOf(slot).getFormat().isLog()) {
-        refillSlots.add(slot);
+        refillSlots.put(slot, pages.getExtentOf(slot));
       }
     }
   }
@@ -150,21 +151,24 @@ final class LogChecker {
   void onResponseReceived(String gateway, StorageMember node, Response response) {
     if (response instanceof Response.Unreachable
         && epochsByGateway.getOrDefault(gateway, 0L) == refillEpoch) {
-      silentProviders.add(node.provider());
+      silentNodeIds.add(node.id());
     }
   }
 
-  /**
-   * No get shows the read of a page that is unreachable at all four providers until its release.
-   */
   boolean isRefillComplete() {
-    return refillSlots.isEmpty()
-        || (silentProviders.size() == Membership.PROVIDER_COUNT
-            && refillSlots.stream().noneMatch(committed.get().getPages()::isStoredPage));
+    return refillSlots.values().stream().allMatch(this::wasUnreachableUntilRelease);
+  }
+
+  /** No get is sent for a share of which three holders are unreachable. */
+  private boolean wasUnreachableUntilRelease(Extent extent) {
+    return extent.getState() == Extent.State.RELEASED
+        && IntStream.range(0, Membership.PROVIDER_COUNT)
+            .mapToObj(extent::getReplicas)
+            .allMatch(ids -> Arrays.stream(ids).filter(silentNodeIds::contains).count() >= 3);
   }
 
   void checkRefill() {
     Invariant.REFILL_READS_THE_WHOLE_WINDOW.check(
-        isRefillComplete(), () -> "the leader has not read the log pages " + refillSlots);
+        isRefillComplete(), () -> "the leader has not read the log pages " + refillSlots.keySet());
   }
 }

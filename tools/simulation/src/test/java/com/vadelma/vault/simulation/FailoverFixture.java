@@ -30,14 +30,14 @@ final class FailoverFixture {
   private static final int LOAD_RATE = 10_000;
 
   /** The default of a new cluster, which gives 4+2 stripes. */
-  private static final int NODES_PER_PROVIDER = 6;
+  static final int DEFAULT_NODE_COUNT = 6;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final VirtualShard host = new VirtualShard(1, random.split(), NODES_PER_PROVIDER);
-  private final EventQueue events = host.events;
-  final LimitedLink link = new LimitedLink(events);
+  private final VirtualShard host;
+  private final EventQueue events;
+  final LimitedLink link;
 
-  private final RecordLocator locator = host.createLocator();
+  private final RecordLocator locator;
   private final PageCostCommand options;
   private final KeyChooser keys;
   private ShardReplica replica;
@@ -56,7 +56,11 @@ final class FailoverFixture {
   }
 
   /** Loads the records that {@code options} describe. */
-  FailoverFixture(PageCostCommand options) {
+  FailoverFixture(PageCostCommand options, int nodesPerProvider) {
+    host = new VirtualShard(1, random.split(), nodesPerProvider);
+    events = host.events;
+    link = new LimitedLink(events);
+    locator = host.createLocator();
     this.options = options;
     options.shardCount = 1;
     host.commitLatencyNanos = COMMIT_LATENCY_NANOS;

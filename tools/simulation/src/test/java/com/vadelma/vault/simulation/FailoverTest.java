@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.api.ShardObserver.BackgroundRequest;
+import com.vadelma.vault.shard.records.OperationTracker;
 import com.vadelma.vault.simulation.FailoverFixture.Results;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -13,6 +14,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,16 +23,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FailoverTest {
   private static final long MAX_WAIT_MILLIS = 3000;
 
-  private final FailoverFixture shard;
+  private final FailoverFixture shard = loadShard(FailoverFixture.DEFAULT_NODE_COUNT);
 
-  FailoverTest() {
+  private static FailoverFixture loadShard(int nodeCount) {
     var options = new PageCostCommand();
     options.recordCount = 10_000;
     options.uniform = true;
     options.recordSizes.add(200);
     options.settingValues.put("page_bytes", BigDecimal.valueOf(512));
-    shard = new FailoverFixture(options);
-    shard.sendOperations(3000, 3);
+    var loaded = new FailoverFixture(options, nodeCount);
+    loaded.sendOperations(3000, 3);
+    return loaded;
   }
 
   /** The refill alone needs the link for over a second. */
@@ -76,7 +79,8 @@ class FailoverTest {
     shard.sendOperations(30, 4);
 
     assertThat(results.successCount).isEqualTo(100);
-    assertThat(results.getLatencyMillis(1)).isLessThan(MAX_WAIT_MILLIS);
+    assertThat(results.getLatencyMillis(1))
+        .isBetween(TimeUnit.NANOSECONDS.toMillis(OperationTracker.TIMEOUT_NANOS), MAX_WAIT_MILLIS);
   }
 
   @Test
@@ -151,13 +155,15 @@ class FailoverTest {
     assertThat(neighborCount).as("neighbors read in turn; chance gives 2").isLessThan(12);
   }
 
-  @ParameterizedTest(name = "fetch share {0}")
-  @CsvSource({"0, 1000", "1, 1800"})
-  void goodputHoldsWhenTheLinkIsOverloaded(double fetchShare, int minGoodput) {
-    shard.link.outbound.bytesPerSecond = 40e6;
-    shard.sendOperations(3000, 4, fetchShare);
-    Results results = shard.sendOperations(3000, 3, fetchShare);
-    shard.sendOperations(3000, 2, fetchShare);
+  /** A store is written twice, so with three copies the link carries half as many as in 0.1.0. */
+  @ParameterizedTest(name = "{0} nodes, fetch share {1}")
+  @CsvSource({"6, 0, 1000", "6, 1, 1800", "3, 0, 500", "3, 1, 1800"})
+  void goodputHoldsWhenTheLinkIsOverloaded(int nodeCount, double fetchShare, int minGoodput) {
+    FailoverFixture overloaded = loadShard(nodeCount);
+    overloaded.link.outbound.bytesPerSecond = 40e6;
+    overloaded.sendOperations(3000, 4, fetchShare);
+    Results results = overloaded.sendOperations(3000, 3, fetchShare);
+    overloaded.sendOperations(3000, 2, fetchShare);
 
     assertThat(results.successCount / 3).isGreaterThan(minGoodput);
   }

@@ -24,7 +24,7 @@ class LargeRecordTest {
     options.memoryFraction = 0;
     options.recordSizes.add(200);
     options.settingValues.put("page_bytes", BigDecimal.valueOf(512));
-    shard = new FailoverFixture(options);
+    shard = new FailoverFixture(options, FailoverFixture.DEFAULT_NODE_COUNT);
   }
 
   @Test

@@ -16,6 +16,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.ShardMetrics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -140,6 +141,25 @@ class LogFaultTest {
     assertThat(pageCounts[0] / Arrays.stream(pageCounts).sum())
         .as("the late provider's share of the log")
         .isLessThan(0.52);
+  }
+
+  @Test
+  void stalledBatchIsSentAgainToAnotherProvider() {
+    startCluster(3);
+    cluster.events.runFor(SECONDS.toNanos(1));
+    recorder.clearEntries();
+    load.submitOperation(load.createStore(0, 100));
+    cluster.events.runUntil(SECONDS.toNanos(1), () -> recorder.firstLogProvider >= 0);
+
+    cluster
+        .getProviderNodes(recorder.firstLogProvider)
+        .subList(0, 2)
+        .forEach(node -> load.pauseNode(node, 1000));
+
+    LoadedCluster.Answer answer = load.takeAnswers().getFirst();
+    assertThat(answer.outcome()).isInstanceOf(Outcome.Stored.class);
+    assertThat(answer.latencyNanos()).isLessThan(MILLISECONDS.toNanos(100));
+    assertThat(cluster.metrics.getCount(ShardMetrics.Counter.RESENT_PAGES)).isOne();
   }
 
   private void startCluster(int nodeCount) {
