@@ -165,12 +165,11 @@ final class GroupBalancer {
 
   private Optional<String> findPreferredSuccessor(
       List<String> desired, Map<String, PeerReport> reports) {
-    ProviderAccess ownAccess = host.getProviderAccess();
     long now = System.nanoTime();
     return desired.stream()
         .takeWhile(peer -> !peer.equals(self))
         .filter(peer -> now - readySinceNanos.getOrDefault(peer, now) > MIN_READY_TIME.toNanos())
-        .filter(peer -> getAccess(reports, peer).compareTo(ownAccess) >= 0)
+        .filter(peer -> getAccess(reports, peer) == ProviderAccess.CONNECTED)
         .filter(peer -> !lastCutOffNanos.containsKey(peer))
         .filter(
             peer ->

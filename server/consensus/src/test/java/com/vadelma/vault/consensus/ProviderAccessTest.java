@@ -47,11 +47,7 @@ class ProviderAccessTest {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       Node preferred = cluster.nodes.get(0);
       Node successor = cluster.nodes.get(2);
-      for (Node node : cluster.nodes) {
-        var tls = cluster.issueCertificate(NodeIdentity.ofGateway(node.name));
-        node.server = ConsensusServer.start(node.createConfig(tls), new Host(node, accessByNode));
-      }
-      waitUntil("g0 leads", () -> preferred.isLeading(0));
+      startNodes(cluster);
       accessByNode.put(cluster.nodes.get(1), ProviderAccess.CUT_OFF);
       accessByNode.put(successor, ProviderAccess.UNSTABLE);
       Thread.sleep(Duration.ofSeconds(1));
@@ -64,6 +60,31 @@ class ProviderAccessTest {
       assertTermStays(successor);
       assertThat(cluster.findLostValues()).isEmpty();
     }
+  }
+
+  @Test
+  void preferredLeaderGetsItsShardBackOnlyAfterAProviderOutage() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node first = cluster.nodes.getFirst();
+      startNodes(cluster);
+      cluster.nodes.forEach(node -> accessByNode.put(node, ProviderAccess.UNSTABLE));
+      Thread.sleep(Duration.ofSeconds(1));
+      cluster.nodes.forEach(node -> accessByNode.put(node, ProviderAccess.CUT_OFF));
+      // Makes g1 the preferred leader.
+      cluster.setOnlyDrainingNode(first);
+      assertTermStays(first);
+
+      accessByNode.put(cluster.nodes.get(1), ProviderAccess.CONNECTED);
+      waitUntil("g1 leads", () -> cluster.nodes.get(1).isLeading(0));
+    }
+  }
+
+  private void startNodes(TestCluster cluster) throws Exception {
+    for (Node node : cluster.nodes) {
+      var tls = cluster.issueCertificate(NodeIdentity.ofGateway(node.name));
+      node.server = ConsensusServer.start(node.createConfig(tls), new Host(node, accessByNode));
+    }
+    waitUntil("g0 leads", () -> cluster.nodes.getFirst().isLeading(0));
   }
 
   private static void assertTermStays(Node leader) throws InterruptedException {
