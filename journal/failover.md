@@ -113,6 +113,40 @@ or forwarded to the silent gateway before it was noticed. The HTTP and storage t
 
 Routers now wait up to 6 s for a planned transfer, which the former leader announces in its heartbeats.
 
+## Handing the shuffle pool over
+
+Recently stored and recently read records are in retired pages, which a new leader may not read on demand. Their fetches
+wait for the refill. A local cluster had three gateways, three nodes per provider, 300,000 records, a cache of 9 MiB, and
+1,500 `hospital` operations/s with retries. The machine's load average was 150 to 250, so the refill was slow, and only
+the differences mean much. No request failed.
+
+In a first run the longest request took 6.2 s after SIGKILL of a leader, and 10.6 s at its return. A second run
+alternated the handover on and off, twice each:
+
+| Event | Longest request, without | With | Worst p99 of one second, without | With |
+| --- | --- | --- | --- | --- |
+| SIGTERM; a running gateway takes over | 13.0, 10.0 s | 3.1, 0.9 s | 7.1, 6.9 s | 0.8, 0.8 s |
+| The restarted gateway takes its shard back | 11.8, 9.2 s | 4.7, 8.0 s | 8.2, 7.0 s | 3.5, 3.0 s |
+
+| Option | Verdict |
+| --- | --- |
+| Send a read-only copy of the pool over the gateways' link, and refill as before | Built, but not merged; see below. It is found by version, like the cache, so a lost, late or stale copy only costs time. The refill reads the same pages as after a crash. |
+| Put the copy into the new pool, and skip the refill | Not built. Durability and erasure would depend on the copy being complete. |
+| The successor reads the window before the transfer | Not built. It needs a page reader on a follower, and the hottest records are overwritten meanwhile. |
+| Send everything while operations are suspended | Not built. Clients would wait for the whole pool. A first pass runs while the leader serves, for up to 1 s, and a second sends the new entries, for up to 0.25 s. |
+
+The target of no spike at the return is missed. What remains was not traced. The suspects:
+
+- The restarted process runs cold code, which would explain the difference between the two rows.
+- A page whose read was in flight or staggered is retired, but not yet in the pool. A fetch of its records waits for the
+  refill, which would explain the few long requests in seconds with an ordinary p99.
+- The cache is not sent.
+
+A killed leader sends nothing, so that wait is unchanged.
+
+The handover is not merged, because `DrainTest` failed in both runs with it, and passed in both without it, at a load
+average of 130 to 215. Once a store was refused as overloaded, and once the load made no progress. The cause is unknown.
+
 ## Retry storms
 
 One shard on a local cluster, 2 KiB stores over HTTP/2 in a closed loop, with all traffic through one 200 MB/s `tbf`
@@ -190,6 +224,9 @@ times a second (`ProviderMonitor`), and reports a `ProviderAccess` to its peers.
 
 The preferred leader gets its shard back only 20 s after it was last seen cut off alone. Without that, a link that fails
 every 10 s would cost 1.4 s of refusals each time. A link with a longer period still does.
+
+The preferred leader at first only had to be no worse off than the current one. Two cut-off gateways meet that, so a
+restarted gateway got its shard back during a provider's outage. It must now reach every provider.
 
 **A broken link between gateways.** Raft is unaffected: the third member refuses the pre-votes. Only forwarding failed.
 Moving both shards to the third gateway would triple its load, and does not help a gateway outside the group. So the

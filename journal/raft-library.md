@@ -114,6 +114,41 @@ From closing the leader's server to the next commit took 195 to 299 ms in five r
 The cost is wake-ups and fsyncs, not bytes: 100-byte and 30,000-byte entries differed by about a quarter on ext4. The
 cheapest remaining gain is therefore fewer entries.
 
+## The cost of one entry
+
+Three gateways and three shards on ext4 without a journal, 1,500 operations/s, 330 to 580 entries/s, at a load average of
+150 to 250. The counts come from `/proc` and `perf stat`, for Raft's threads on all three members, per entry.
+
+| Measure | Per entry |
+| --- | --- |
+| CPU time | 2.6 ms, of which 0.2 to 0.3 ms is periodic work that does not depend on entries |
+| Voluntary context switches | 22 |
+| System calls | 60: 30 `futex`, 8 `read`, 7 `write`, 2.5 `fdatasync`, 1.6 `poll` |
+| Append requests | 1.6 |
+| Block requests | 4.9 with data, and 2.5 cache flushes |
+
+By the source, a commit waits for nine wake-ups in series, besides those inside the sync: appender, connection, log worker,
+Ratis's server executor, connection, appender, leader's event thread, state machine updater, shard.
+
+**Metadata.** Ratis writes 1 MiB of zeros ahead and calls `fdatasync`, so only one sync per MiB of log, and those of a
+new segment, change a size or allocate blocks. Only those should wait for a journal commit; this machine has no journal,
+so that was not measured. Every sync also flushes the device's cache, which other processes fill.
+
+**A wrong guess.** `/proc/PID/io` showed 2.8 MB written per entry. The zeros create large folios, and the kernel charges
+a whole folio when one block of it is dirtied. Only 0.06 block requests per entry exceeded 8 KiB. In a loop of
+3,000-byte writes and syncs, zeros written 4 KiB at a time cut the charge from 712 to 11 KB, but the CPU time only from
+193 to 155 µs. Preallocating 64 KiB gave 158 µs, with 16 times as many allocating syncs, and was rejected.
+
+| Option | Share of Raft's CPU samples | Verdict |
+| --- | --- | --- |
+| Disable Ratis's metrics (`DisabledRatisMetrics`) | 5.8% | Done. The threads that handle entries went from 2,460 to 2,325 µs per entry, in one run each, which is within the noise. |
+| Complete an append on the log worker, without the server executor | 7%, and one wake-up of nine | Not built. It needs reflection, and the completion takes the log's write lock, whose holder may wait for the worker. |
+| Drop `LogDirectorySync`'s check before each sync | 2% | Not built. It protects acknowledged entries. |
+| A blocking socket for the appender; a connect timeout leaves it non-blocking | Two system calls per append | Not built. |
+| Double the pause of the redundant follower | About 0.25 of 1.6 appends, by arithmetic | Not built. A stall of the faster follower would cost 12 ms, not 6. |
+
+No single cause is large. A large gain needs fewer entries, or a Raft core that runs on one thread.
+
 ## A deadlock on a full disk
 
 The tests inject the error of a full disk. A manual run filled a real 48 MiB tmpfs under all three members, repeatedly,
