@@ -21,8 +21,9 @@ in virtual time, and from one run unless a range is given.
 
 The test passed with the fourth row at first, and failed after later changes. Its three seconds had hidden an oscillation.
 
-Release 0.1.0 met the test's limit of 1,000 stores/s with three copies of 4,608 bytes. A store is now written twice, so the
-limit for three nodes is 500, with pages two thirds as large. Three nodes answer 1,444 stores/s or 2,079 fetches/s, and six
+Release 0.1.0 met the test's limit of 1,000 stores/s with three copies of 4,608 bytes. A store is now written twice, and the
+limit is met with pages two thirds as large. The final code was not measured with 4,608.
+Three nodes answer 1,444 stores/s or 2,079 fetches/s, and six
 answer 1,566 or 2,293.
 
 A wrong guess: the sweep was given the long hedge delay, to end a hedge storm. A fetch of a page that the sweep was reading

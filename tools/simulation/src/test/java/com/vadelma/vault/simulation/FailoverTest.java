@@ -155,9 +155,8 @@ class FailoverTest {
     assertThat(neighborCount).as("neighbors read in turn; chance gives 2").isLessThan(12);
   }
 
-  /** A store is written twice, so with three copies the link carries half as many as in 0.1.0. */
   @ParameterizedTest(name = "{0} nodes, fetch share {1}")
-  @CsvSource({"6, 0, 1000", "6, 1, 1800", "3, 0, 500", "3, 1, 1800"})
+  @CsvSource({"6, 0, 1000", "6, 1, 1800", "3, 0, 1000", "3, 1, 1800"})
   void goodputHoldsWhenTheLinkIsOverloaded(int nodeCount, double fetchShare, int minGoodput) {
     FailoverFixture overloaded = loadShard(nodeCount);
     overloaded.link.outbound.bytesPerSecond = 40e6;
