@@ -58,6 +58,10 @@ public final class VirtualShard {
     events.runFor(durationNanos);
   }
 
+  public void scheduleTask(long delayNanos, Runnable task) {
+    events.schedule(delayNanos, task);
+  }
+
   /** Returns the leader of an empty shard, ready for operations. */
   public ShardReplica startLeader(
       ShardSettings settings,
@@ -97,7 +101,8 @@ public final class VirtualShard {
     return new ShardReplica(ControlMechanisms.disableMechanisms(environment, disabledMechanisms));
   }
 
-  void startLeading(ShardReplica replica) {
+  /** Gives {@code replica} a new leader, which replaces its current one. */
+  public void startLeading(ShardReplica replica) {
     replica.startLeading(
         (term, logEntry, _) ->
             events.schedule(commitLatencyNanos, () -> replica.applyLogEntry(term, logEntry)),

@@ -6,8 +6,8 @@ package com.vadelma.vault.shard.core;
  */
 public final class RoundSizes {
   /**
-   * The floor of a read round and of a log batch, and the size of a page group. A large record
-   * supplies at most one of this many pages of a round.
+   * The floor of a read round and of a log batch, and the unit of the size of a flush. A large
+   * record supplies at most one of this many pages of a round.
    */
   public static final int GROUP_PAGES = 8;
 

@@ -47,7 +47,7 @@ public final class FetchTable {
   public interface PageRequester {
     boolean canRequestPage();
 
-    void requestPage(long slot, RecordTag tag, int fragmentCount);
+    void requestPage(long slot, RecordTag tag);
   }
 
   FetchTable(
@@ -161,8 +161,7 @@ public final class FetchTable {
       read.enterStage(Stage.PROVIDERS);
       read.skipAvailableEntries();
       for (int count = 0; count < fragmentQuota && read.hasUnrequestedEntries(); count++) {
-        requester.requestPage(
-            read.findSlot(read.nextIndex++), read.tag, read.location.getEntryCount());
+        requester.requestPage(read.findSlot(read.nextIndex++), read.tag);
         read.skipAvailableEntries();
       }
     }

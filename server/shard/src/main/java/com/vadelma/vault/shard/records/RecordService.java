@@ -8,6 +8,9 @@ import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.core.DirectoryBackup;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Collections;
+import java.util.random.RandomGenerator;
 
 /** Connects the parts of one leader that know records, and hands each operation to its part. */
 public final class RecordService {
@@ -15,6 +18,11 @@ public final class RecordService {
   public interface Factory {
     default OperationTracker createTracker(LeaderContext context, RecordTable records) {
       return new OperationTracker(context);
+    }
+
+    /** Orders the pages of a new leader's refill for one provider. */
+    default void shuffleRefill(LongList slots, RandomGenerator random) {
+      Collections.shuffle(slots, random);
     }
 
     default ShufflePool createShufflePool(
@@ -51,8 +59,17 @@ public final class RecordService {
         new StoreQueue(
             new PendingStore.Dependencies(
                 context, tracker, proposer, writes, fetches, pool, backup));
+
     deletes = new DeleteProposer(context, tracker, writes, fetches, backup);
-    retiredPages = new RetiredPages(context, locator, proposer, pool, fetches);
+
+    retiredPages =
+        new RetiredPages(
+            context,
+            locator,
+            proposer,
+            pool,
+            fetches,
+            slots -> factory.shuffleRefill(slots, context.random));
   }
 
   public void dispatchOperation(PendingOperation pending) {

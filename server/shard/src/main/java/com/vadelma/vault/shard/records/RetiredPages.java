@@ -11,9 +11,12 @@ import com.vadelma.vault.shard.store.pages.PageReader;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +51,7 @@ public final class RetiredPages implements PageReader.Listener {
   private final LongSet rereadsInProgress = new LongOpenHashSet();
   private final LongSet sweepReadsInProgress = new LongOpenHashSet();
   private final Long2IntOpenHashMap unansweredReadCounts = new Long2IntOpenHashMap();
+  private final Consumer<LongList> refillShuffler;
   private PoolRefill refill;
 
   RetiredPages(
@@ -55,14 +59,16 @@ public final class RetiredPages implements PageReader.Listener {
       RecordLocator locator,
       Proposer proposer,
       ShufflePool pool,
-      FetchTable fetches) {
+      FetchTable fetches,
+      Consumer<LongList> refillShuffler) {
     this.context = context;
 
     this.locator = locator;
     this.proposer = proposer;
     this.pool = pool;
     this.fetches = fetches;
-    refill = new PoolRefill(new long[0], context.random);
+    refill = new PoolRefill(new long[0], refillShuffler);
+    this.refillShuffler = refillShuffler;
   }
 
   /** Queues the pages whose entries the previous leader held in its pool. */
@@ -72,7 +78,7 @@ public final class RetiredPages implements PageReader.Listener {
             Arrays.stream(context.pages.getRecentlyRetiredPages())
                 .filter(context.pages::isStoredPage)
                 .toArray(),
-            context.random);
+            refillShuffler);
     for (long slot : context.pages.getQuarantinedPages()) {
       quarantinedPages.add(slot);
     }
@@ -82,7 +88,7 @@ public final class RetiredPages implements PageReader.Listener {
     sweepReadsInProgress.addAll(slots);
   }
 
-  /** Returns the pages being read for the sweep, the refill or a retry. */
+  /** Returns the pages being read for the sweep or a retry. */
   public int countBackgroundReads() {
     return sweepReadsInProgress.size() + rereadsInProgress.size();
   }
@@ -91,8 +97,13 @@ public final class RetiredPages implements PageReader.Listener {
     return !refill.isFinished();
   }
 
-  public boolean isRefillDue() {
-    return refill.isBatchDue();
+  /** Returns the refill's next batch if it is due. */
+  public PoolRefill.@Nullable Batch takeRefillBatch() {
+    PoolRefill.Batch batch = refill.takeDueBatch(context.nanoTime());
+    if (batch != null) {
+      fetches.recordProgressOf(refill::isPending);
+    }
+    return batch;
   }
 
   public boolean hasRereads() {
@@ -103,14 +114,9 @@ public final class RetiredPages implements PageReader.Listener {
     return quarantinedPages.contains(slot);
   }
 
-  /** Adds the refill's next pages to {@code batch}, and then retries up to {@code maxPages}. */
+  /** Adds up to {@code maxPages} retries to {@code batch}. */
   public void takeRereads(LongCollection batch, int maxPages) {
-    if (refill.isBatchDue()) {
-      fetches.recordProgressOf(refill::isPending);
-    }
-    for (long slot : refill.takeBatch(context.nanoTime())) {
-      beginReread(slot, batch);
-    }
+
     while (batch.size() < maxPages && !rereadQueue.isEmpty()) {
       beginReread(rereadQueue.removeFirstLong(), batch);
     }
@@ -163,7 +169,7 @@ public final class RetiredPages implements PageReader.Listener {
             ShufflePool.UNREQUESTED_DELAY,
             1 - (double) refill.getAge(slot) / Math.max(1, context.computeMaxPoolDelay()));
     PoolCredit.Source source =
-        sweepReadsInProgress.contains(slot) || rereadsInProgress.contains(slot)
+        isInherited || sweepReadsInProgress.contains(slot) || rereadsInProgress.contains(slot)
             ? PoolCredit.Source.SWEEP
             : PoolCredit.Source.MISS;
     endRead(slot);
@@ -229,6 +235,6 @@ public final class RetiredPages implements PageReader.Listener {
   private void endRead(long slot) {
     rereadsInProgress.remove(slot);
     sweepReadsInProgress.remove(slot);
-    refill.onReadEnded(slot, context.nanoTime());
+    refill.onReadEnded(slot);
   }
 }

@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public class ShufflePool {
   /** The relative delay of an entry that no client asked for, and that no request time reveals. */
-  static final double UNREQUESTED_DELAY = 0.05;
+  static final double UNREQUESTED_DELAY = 0.02;
 
-  /** With the ready entries and those in flushes, the pool then takes about half of its memory. */
-  private static final double WAITING_MEMORY_FRACTION = 0.4;
+  /** The ready entries and those in flushes add a few flushes to this. */
+  private static final double WAITING_MEMORY_FRACTION = 0.5;
 
   /** A flush takes at most the pool's pages divided by this. */
   private static final int FLUSHES_PER_POOL = 10;

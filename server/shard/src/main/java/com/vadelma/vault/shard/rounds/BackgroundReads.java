@@ -7,11 +7,13 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Pacer;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.records.PoolCredit.Source;
+import com.vadelma.vault.shard.records.PoolRefill;
 import com.vadelma.vault.shard.records.RecordService;
 import com.vadelma.vault.shard.records.RetiredPages;
 import com.vadelma.vault.shard.records.ShufflePool;
 import com.vadelma.vault.shard.store.pages.PageStore;
 import com.vadelma.vault.shard.store.pages.Sweeper;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -51,11 +53,31 @@ final class BackgroundReads {
    * them.
    */
   void sendRereads() {
-    if (retiredPages.isRefillDue() || (retiredPages.hasRereads() && countFreePages() > 0)) {
+    PoolRefill.Batch batch = retiredPages.takeRefillBatch();
+    if (batch != null) {
+      sendRefillBatch(batch);
+    }
+    if (retiredPages.hasRereads() && countFreePages() > 0) {
       var slots = new LongLinkedOpenHashSet();
       retiredPages.takeRereads(slots, Math.min(RoundSizes.MAX_ROUND_PAGES, countFreePages()));
       reportReads(BackgroundRequest.REREAD, slots, Counter.COVER_READS);
       store.getReader().rereadPages(slots, retiredPages);
+    }
+  }
+
+  private void sendRefillBatch(PoolRefill.Batch batch) {
+    reportReads(
+        BackgroundRequest.REREAD,
+        LongArrayList.toList(batch.getNewPages().longStream().filter(context.pages::isStoredPage)),
+        Counter.COVER_READS);
+    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+      store
+          .getReader()
+          .readInheritedShares(
+              provider,
+              batch.getSlots(provider),
+              retiredPages,
+              () -> batch.onProviderAnswered(context.nanoTime()));
     }
   }
 

@@ -23,8 +23,6 @@ final class DecoySelector {
   /** The most slots between a page and its decoy. It is small compared with the pool's delay. */
   private static final int MAX_DISTANCE = 256;
 
-  private static final int MAX_DECOYS_PER_MISS = 3;
-
   /** Retires a decoy and adds it to the round. */
   interface DecoyConsumer {
     void addDecoy(long slot, int closingProvider);
@@ -55,12 +53,8 @@ final class DecoySelector {
     }
   }
 
-  /**
-   * Gives each miss a decoy, a live one only while there are fewer than {@code targetCount}.
-   *
-   * @param freeCount the reads that the round's floor lacks, which further decoys may take
-   */
-  void selectDecoys(int targetCount, int freeCount) {
+  /** Gives each miss a decoy, a live one only while there are fewer than {@code targetCount}. */
+  void selectDecoys(int targetCount) {
     Collections.shuffle(misses, context.random);
     var uncoveredMisses = new LongArrayList();
     for (long miss : misses) {
@@ -68,15 +62,8 @@ final class DecoySelector {
         uncoveredMisses.add(miss);
       }
     }
-    addLiveDecoys(uncoveredMisses, Math.max(targetCount, freeCount));
-    for (int pass = 1; pass < MAX_DECOYS_PER_MISS; pass++) {
-      addLiveDecoys(misses, freeCount);
-    }
-  }
-
-  private void addLiveDecoys(LongList selectedMisses, int maxDecoyCount) {
-    for (int index = 0; index < selectedMisses.size() && decoyCount < maxDecoyCount; index++) {
-      tryAddDecoy(selectedMisses.getLong(index), true);
+    for (int index = 0; index < uncoveredMisses.size() && decoyCount < targetCount; index++) {
+      tryAddDecoy(uncoveredMisses.getLong(index), true);
     }
   }
 

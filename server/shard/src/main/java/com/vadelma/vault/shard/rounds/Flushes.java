@@ -42,10 +42,7 @@ final class Flushes {
         return;
       }
       context.observer.onBackgroundRequestStarted(context.shard, BackgroundRequest.FLUSH);
-      writer.writeFlush(
-          pages,
-          page -> planner.chooseClosingProvider(page.findFragment(), context.random),
-          slotCount);
+      writer.writeFlush(pages, slotCount);
     }
   }
 

@@ -6,18 +6,11 @@ package com.vadelma.vault.shard.rounds;
  * @param maxRequestedPages about how many pages it reads for fetches
  * @param fragmentQuota the most of those that one record may take
  * @param minAnonymousPages live decoys fill the round to this many reads
+ * @param defersShares whether the shares that no client waits for are exchanged for those that
+ *     earlier rounds deferred; if not, the round reads both
  */
 public record ReadPlan(
-    int maxRequestedPages, int fragmentQuota, int minAnonymousPages, Staggering staggering) {
-  /** What happens to the shares that no client waits for. */
-  public enum Staggering {
-    /** They are exchanged for shares that earlier rounds deferred. */
-    DEFER,
-    /** They are read in this round. */
-    NONE,
-    /** They are read in this round, and so are all deferred shares. */
-    FLUSH
-  }
+    int maxRequestedPages, int fragmentQuota, int minAnonymousPages, boolean defersShares) {
 
   /**
    * The state from which reads are planned.

@@ -21,19 +21,8 @@ import java.util.function.LongPredicate;
 /**
  * Chooses the pages of one round's {@link ReadPlan}: those that clients need, their decoys, and
  * random unread pages as cover.
- *
- * <p>A quiet round reads aligned groups of pages. Their closing shares have one age, so ranking
- * labels by age pairs nothing across providers. The fragments of a large record are also read with
- * their groups, because they would otherwise stand out as a run of labels of similar age.
  */
 final class ReadSelector implements FetchTable.PageRequester {
-  /**
-   * A record of at least this many fragments is read with its page groups. A smaller one closes at
-   * most one fragment at each provider, so it forms no run of labels of one age.
-   */
-  private static final int MIN_GROUPED_FRAGMENTS = 5;
-
-  private static final int ALL_PROVIDERS = (1 << Slots.SHARE_COUNT) - 1;
 
   private final LeaderContext context;
   private final RoundShape shape;
@@ -44,7 +33,7 @@ final class ReadSelector implements FetchTable.PageRequester {
 
   private final Long2ObjectMap<List<RecordTag>> requestedTags = new Long2ObjectOpenHashMap<>();
 
-  /** For each page that may be staggered, the bit mask of the providers that cannot wait. */
+  /** For each decoy, the bit mask of its closing provider, whose share cannot wait. */
   private final Long2IntMap urgentProviders = new Long2IntOpenHashMap();
 
   private int requestLimit;
@@ -66,7 +55,7 @@ final class ReadSelector implements FetchTable.PageRequester {
   void addPlannedPages(ReadPlan plan, FetchTable fetches) {
     requestLimit = plan.maxRequestedPages();
     fetches.requestPages(plan.fragmentQuota(), this);
-    decoys.selectDecoys(plan.minAnonymousPages() - batch.size(), shape.floorPages() - batch.size());
+    decoys.selectDecoys(plan.minAnonymousPages() - batch.size());
     addCoverPages(shape.floorPages());
   }
 
@@ -76,17 +65,17 @@ final class ReadSelector implements FetchTable.PageRequester {
   }
 
   @Override
-  public void requestPage(long slot, RecordTag tag, int fragmentCount) {
+  public void requestPage(long slot, RecordTag tag) {
     requestedTags.computeIfAbsent(slot, _ -> new ArrayList<>(1)).add(tag);
-    boolean withGroup = shape.isQuiet() || fragmentCount >= MIN_GROUPED_FRAGMENTS;
-    if (!withGroup && unreadPages.isUnread(slot)) {
+
+    if (shape.hasDecoys() && unreadPages.isUnread(slot)) {
       decoys.addMiss(slot, tag);
     }
-    addPage(slot, withGroup);
+    addPage(slot);
   }
 
   private void addDecoy(long slot, int closingProvider) {
-    addPage(slot, false);
+    addPage(slot);
     urgentProviders.put(slot, 1 << closingProvider);
   }
 
@@ -97,55 +86,37 @@ final class ReadSelector implements FetchTable.PageRequester {
       if (slot == Slots.NONE) {
         return;
       }
-      addPage(slot, shape.isQuiet());
+      addPage(slot);
     }
   }
 
-  private void addPage(long slot, boolean withGroup) {
-    if (!unreadPages.isUnread(slot)) {
-      return;
-    }
-    int groupSize = withGroup ? shape.groupPages() : 1;
-    long first = slot - slot % groupSize;
-    for (long member = first; member < first + groupSize; member++) {
-      if (unreadPages.isUnread(member)) {
-        batch.add(member);
-        if (groupSize == 1) {
-          urgentProviders.put(member, 0);
-        }
-        unreadPages.retireReadPage(member);
-      }
+  private void addPage(long slot) {
+    if (unreadPages.isUnread(slot)) {
+      batch.add(slot);
+      unreadPages.retireReadPage(slot);
     }
   }
 
   /** Reads the batch, exchanging the shares that can wait for as many of earlier rounds. */
   void sendBatch(
-      ReadPlan.Staggering staggering,
+      boolean defersShares,
       DeferredShares deferredShares,
       PageReader reader,
       PageReader.Listener listener) {
-    // Reads all deferred shares if a quiet round needs one of them. Alone, it would stand out
-    // beside the group.
-    boolean flushes =
-        staggering == ReadPlan.Staggering.FLUSH
-            || (shape.isQuiet()
-                && deferredShares.streamPages().anyMatch(requestedTags::containsKey));
+
     int shareCount = batch.size();
-    if (staggering == ReadPlan.Staggering.DEFER) {
+    if (defersShares) {
       addCoverPages(
           shareCount + Math.min(RoundSizes.GROUP_PAGES, deferredShares.countMissingShares()));
-    } else {
-      urgentProviders.clear();
     }
     reportBatch();
     for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
       int providerMask = 1 << provider;
       LongPredicate isUrgent =
           slot ->
-              flushes
+              !defersShares
                   || requestedTags.containsKey(slot)
-                  || (batch.contains(slot)
-                      && (urgentProviders.getOrDefault(slot, ALL_PROVIDERS) & providerMask) != 0);
+                  || (urgentProviders.get(slot) & providerMask) != 0;
       reader.readShares(
           provider, deferredShares.exchangeShares(provider, batch, isUrgent, shareCount), listener);
     }

@@ -6,12 +6,8 @@ import static com.vadelma.vault.shard.core.RoundSizes.GROUP_PAGES;
 import static com.vadelma.vault.shard.core.RoundSizes.MAX_FRAGMENTS_PER_ROUND;
 import static com.vadelma.vault.shard.core.RoundSizes.MAX_ROUND_PAGES;
 
-import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.store.pages.WriteCapacity;
-import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The privacy policy: how many pages of each kind a read round, a log batch and a flush have. Each
@@ -50,14 +46,13 @@ public class RoundPlanner {
   }
 
   /**
-   * Returns the floor of the next read round and whether it reads whole groups. A round with
-   * several misses reads single pages, because each further group would add a whole floor of reads.
+   * A quiet round has no decoy. Among random cover, two labels of one age would confirm the age of
+   * its only miss.
    */
   public RoundShape planShape(RoundShape.Load load) {
     return new RoundShape(
         isBulkTransfer(load) ? BULK_FLOOR_PAGES : GROUP_PAGES,
-        GROUP_PAGES,
-        isQuiet(load.meanRecordsPerRound()) && load.waitingFetches() <= 1);
+        !isQuiet(load.meanRecordsPerRound()));
   }
 
   public ReadPlan planReads(RoundShape shape, ReadPlan.Inputs inputs) {
@@ -67,18 +62,7 @@ public class RoundPlanner {
         freePages,
         computeFragmentQuota(Math.max(shape.floorPages(), expectedPages)),
         MIN_ANONYMOUS_PAGES,
-        planStaggering(shape, inputs));
-  }
-
-  /**
-   * Returns whether the round defers shares. A quiet round does not, because a single share would
-   * stand out beside a group.
-   */
-  private static ReadPlan.Staggering planStaggering(RoundShape shape, ReadPlan.Inputs inputs) {
-    if (inputs.mustFlushShares()) {
-      return ReadPlan.Staggering.FLUSH;
-    }
-    return shape.isQuiet() ? ReadPlan.Staggering.NONE : ReadPlan.Staggering.DEFER;
+        !inputs.mustFlushShares());
   }
 
   /** Returns the most fragments of one record among {@code roundPages}. */
@@ -87,8 +71,8 @@ public class RoundPlanner {
   }
 
   /**
-   * Plans a batch whose floor hides a record of a few fragments, and over which larger ones are
-   * spread.
+   * Plans a batch. A record's fragments are spread over batches, or two labels of one batch would
+   * often belong to one record.
    */
   public LogPlan planLogBatch(LogPlan.Inputs inputs) {
     int spreadQuota = computeFragmentQuota(inputs.storePages());
@@ -99,12 +83,7 @@ public class RoundPlanner {
         GROUP_PAGES,
         Math.min(
             inputs.freeSlots(), Math.clamp(inputs.freePoolPages(), GROUP_PAGES, MAX_ROUND_PAGES)),
-        fragmentCount -> {
-          if (fragmentCount <= MAX_FRAGMENTS_PER_ROUND) {
-            return fragmentCount;
-          }
-          return fragmentCount <= BULK_FRAGMENTS ? spreadQuota : bulkQuota;
-        });
+        fragmentCount -> fragmentCount <= BULK_FRAGMENTS ? spreadQuota : bulkQuota);
   }
 
   /** Returns the most pages of a flush. It leaves up to half of its slots to missing pads. */
@@ -123,17 +102,5 @@ public class RoundPlanner {
     int maxPadSlots = needsPads ? capacity.maxSlots() : pageCount;
     int padSlots = RoundSizes.roundDownToGroups(Math.clamp(capacity.missingPads(), 0, maxPadSlots));
     return Math.min(capacity.maxSlots(), RoundSizes.roundUpToGroups(pageCount) + padSlots);
-  }
-
-  /**
-   * Returns the provider of a page's closing share. Consecutive fragments close at different
-   * providers, so that none sees a run of equal age.
-   *
-   * @param fragment the page's first fragment of a larger record, if it has one
-   */
-  public int chooseClosingProvider(@Nullable PageEntry fragment, RandomGenerator random) {
-    return fragment == null
-        ? random.nextInt(Membership.PROVIDER_COUNT)
-        : Math.floorMod(fragment.version() + fragment.fragmentIndex(), Membership.PROVIDER_COUNT);
   }
 }

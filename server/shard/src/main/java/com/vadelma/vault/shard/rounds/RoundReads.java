@@ -67,7 +67,7 @@ final class RoundReads {
                 store.getProviders().isSpaceLow() || deferredShares.needsFlush()));
     selector.addPlannedPages(plan, fetches);
     selector.sendBatch(
-        plan.staggering(), deferredShares, store.getReader(), records.getRetiredPages());
+        plan.defersShares(), deferredShares, store.getReader(), records.getRetiredPages());
     records.getPool().onPagesRetired(selector.size());
   }
 }

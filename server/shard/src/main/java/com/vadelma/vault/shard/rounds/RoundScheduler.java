@@ -127,7 +127,6 @@ public final class RoundScheduler {
   }
 
   private RoundShape.Load measureLoad() {
-    return new RoundShape.Load(
-        meanRecordsPerRound, fetches.size(), fetches.getMaxRemainingFragments());
+    return new RoundShape.Load(meanRecordsPerRound, fetches.getMaxRemainingFragments());
   }
 }

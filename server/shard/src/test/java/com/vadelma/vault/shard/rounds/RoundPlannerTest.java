@@ -2,11 +2,7 @@ package com.vadelma.vault.shard.rounds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.shard.store.pages.WriteCapacity;
-import java.util.Random;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,26 +10,24 @@ class RoundPlannerTest {
 
   private final RoundPlanner planner = new RoundPlanner();
 
-  private static final RoundShape QUIET = new RoundShape(8, 8, true);
-  private static final RoundShape BUSY = new RoundShape(8, 8, false);
+  private static final RoundShape SHAPE = new RoundShape(8, true);
 
   @ParameterizedTest
   @CsvSource(
       useHeadersInDisplayName = true,
       textBlock =
           """
-          records per round, fetches, fragments, floor, quiet
-          0,                 0,       0,         8,     true
-          1.4,               1,       32,        8,     true
-          1.4,               2,       0,         8,     false
-          1.4,               1,       33,        32,    true
-          1.5,               0,       0,         8,     false
-          30,                9,       256,       8,     false
-          30,                9,       257,       32,    false
+          records per round, fragments, floor, decoys
+          0,                 0,         8,     false
+          1.4,               32,        8,     false
+          1.4,               33,        32,    false
+          1.5,               0,         8,     true
+          30,                256,       8,     true
+          30,                257,       32,    true
           """)
-  void shapeFollowsTheLoad(double records, int fetches, int fragments, int floor, boolean quiet) {
-    assertThat(planner.planShape(new RoundShape.Load(records, fetches, fragments)))
-        .isEqualTo(new RoundShape(floor, 8, quiet));
+  void shapeFollowsTheLoad(double records, int fragments, int floor, boolean decoys) {
+    assertThat(planner.planShape(new RoundShape.Load(records, fragments)))
+        .isEqualTo(new RoundShape(floor, decoys));
   }
 
   @ParameterizedTest
@@ -50,7 +44,7 @@ class RoundPlannerTest {
           """)
   void fetchesAreLimitedByThePoolAndOneRecordTakesAnEighth(
       int credit, int fetches, int requested, int quota) {
-    ReadPlan plan = planner.planReads(BUSY, new ReadPlan.Inputs(credit, fetches, false));
+    ReadPlan plan = planner.planReads(SHAPE, new ReadPlan.Inputs(credit, fetches, false));
     assertThat(plan.maxRequestedPages()).isEqualTo(requested);
     assertThat(plan.fragmentQuota()).isEqualTo(quota);
   }
@@ -60,18 +54,13 @@ class RoundPlannerTest {
       useHeadersInDisplayName = true,
       textBlock =
           """
-          quiet, overdue, staggering
-          true,  false,   NONE
-          false, false,   DEFER
-          false, true,    FLUSH
-          true,  true,    FLUSH
+          overdue, defers
+          false,   true
+          true,    false
           """)
-  void onlyBusyRoundsStagger(boolean quiet, boolean overdue, ReadPlan.Staggering staggering) {
-    assertThat(
-            planner
-                .planReads(quiet ? QUIET : BUSY, new ReadPlan.Inputs(1000, 0, overdue))
-                .staggering())
-        .isEqualTo(staggering);
+  void roundsStaggerUnlessAShareIsOverdue(boolean overdue, boolean defers) {
+    assertThat(planner.planReads(SHAPE, new ReadPlan.Inputs(1000, 0, overdue)).defersShares())
+        .isEqualTo(defers);
   }
 
   @ParameterizedTest
@@ -80,15 +69,15 @@ class RoundPlannerTest {
       textBlock =
           """
           free slots, credit, store pages, fragments, max pages, quota
-          256,        1000,   1,           4,         128,       4
+          256,        1000,   1,           2,         128,       1
           256,        1000,   1,           5,         128,       1
           256,        1000,   24,          32,        128,       3
           256,        1000,   1,           33,        128,       64
           256,        270,    1,           5000,      128,       14
           256,        20,     1,           5000,      20,        1
-          11,         1000,   50,          1,         11,        1
+          11,         1000,   50,          1,         11,        4
           """)
-  void logBatchTakesSmallRecordsWholeAndSpreadsLargerOnes(
+  void logBatchesSpreadFragmentsUnlessTheRecordMovesInBulk(
       int freeSlots, int credit, int storePages, int fragments, int maxPages, int quota) {
     LogPlan plan = planner.planLogBatch(new LogPlan.Inputs(freeSlots, credit, storePages));
     assertThat(plan.minPages()).isEqualTo(8);
@@ -114,16 +103,5 @@ class RoundPlannerTest {
     var capacity = new WriteCapacity(256, availablePads, missingPads);
     assertThat(planner.planFlushPages(capacity)).isEqualTo(maxPages);
     assertThat(planner.planFlushSlots(capacity, pages, needsPads)).isEqualTo(slots);
-  }
-
-  @Test
-  void consecutiveFragmentsCloseAtDifferentProviders() {
-    assertThat(
-            IntStream.range(0, 4)
-                .map(
-                    index ->
-                        planner.chooseClosingProvider(
-                            new PageEntry(new byte[1], -7, index, new byte[1]), new Random(1))))
-        .containsExactlyInAnyOrder(0, 1, 2, 3);
   }
 }

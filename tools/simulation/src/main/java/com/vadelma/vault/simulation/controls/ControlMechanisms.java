@@ -18,11 +18,15 @@ import com.vadelma.vault.shard.store.backup.BackupPadPool;
 import com.vadelma.vault.shard.store.extents.Inventory;
 import com.vadelma.vault.shard.store.extents.PadPool;
 import com.vadelma.vault.shard.store.pages.UnreadPages;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the parts of one replica's leaders, each in its "off" form if it is disabled. */
@@ -89,6 +93,13 @@ public final class ControlMechanisms implements Mechanisms {
     return disabled.contains(Mechanism.WRITE_ORDER_SWEEP)
         ? new EagerDeletion(context, records, Objects.requireNonNull(unreadPages), environment)
         : Mechanisms.super.createTracker(context, records);
+  }
+
+  @Override
+  public void shuffleRefill(LongList slots, RandomGenerator random) {
+    // Equal seeds give all providers one order.
+    Collections.shuffle(
+        slots, disabled.contains(Mechanism.REFILL_ORDERS) ? new SplittableRandom(0) : random);
   }
 
   @Override

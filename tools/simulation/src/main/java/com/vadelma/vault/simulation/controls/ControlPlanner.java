@@ -1,14 +1,11 @@
 package com.vadelma.vault.simulation.controls;
 
-import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.rounds.LogPlan;
 import com.vadelma.vault.shard.rounds.ReadPlan;
 import com.vadelma.vault.shard.rounds.RoundPlanner;
 import com.vadelma.vault.shard.rounds.RoundShape;
 import java.util.Set;
-import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Plans rounds without the disabled mechanisms. */
 final class ControlPlanner extends RoundPlanner {
@@ -26,10 +23,7 @@ final class ControlPlanner extends RoundPlanner {
   @Override
   public RoundShape planShape(RoundShape.Load load) {
     RoundShape shape = super.planShape(load);
-    return new RoundShape(
-        hasFloor ? shape.floorPages() : 0,
-        hasFloor && !disabled.contains(Mechanism.PAGE_GROUPS) ? shape.groupPages() : 1,
-        shape.isQuiet());
+    return new RoundShape(hasFloor ? shape.floorPages() : 0, shape.hasDecoys());
   }
 
   @Override
@@ -41,7 +35,7 @@ final class ControlPlanner extends RoundPlanner {
         plan.maxRequestedPages(),
         plan.fragmentQuota(),
         plan.minAnonymousPages(),
-        staggers ? plan.staggering() : ReadPlan.Staggering.NONE);
+        staggers && plan.defersShares());
   }
 
   @Override
@@ -59,11 +53,6 @@ final class ControlPlanner extends RoundPlanner {
 
   @Override
   protected int computeFragmentQuota(int roundPages) {
-    return spreadsFragments ? super.computeFragmentQuota(roundPages) : RoundSizes.MAX_ROUND_PAGES;
-  }
-
-  @Override
-  public int chooseClosingProvider(@Nullable PageEntry fragment, RandomGenerator random) {
-    return super.chooseClosingProvider(spreadsFragments ? fragment : null, random);
+    return spreadsFragments ? super.computeFragmentQuota(roundPages) : RoundSizes.FULL_ROUND_PAGES;
   }
 }

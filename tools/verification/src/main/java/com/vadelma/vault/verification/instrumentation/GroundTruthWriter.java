@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification.instrumentation;
 
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -7,6 +8,7 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.PagePlacement;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.api.ShardObserver.BackgroundRequest;
 import com.vadelma.vault.verification.instrumentation.TruthEvent.EventType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedOutputStream;
@@ -39,9 +41,9 @@ public final class GroundTruthWriter implements ShardObserver, Closeable {
   public StorageTransport observeRequests(StorageTransport transport) {
     return (node, request, timeoutNanos, callback) -> {
       if (request instanceof Request.Put put) {
-        recordRequest(true, put.labels());
+        recordPut(node, put);
       } else if (request instanceof Request.Get get) {
-        recordRequest(false, get.labels());
+        recordRequest(EventType.GET_SENT, get.labels(), clockMicros.getAsLong());
       }
       transport.send(
           node,
@@ -61,7 +63,7 @@ public final class GroundTruthWriter implements ShardObserver, Closeable {
     if (shard != 0) {
       throw new IllegalStateException("ground truth needs one shard, but shard " + shard + " runs");
     }
-    writeEvent(EventType.LEADER_STARTED);
+    writeEvent(EventType.LEADER_STARTED, clockMicros.getAsLong());
   }
 
   @Override
@@ -70,8 +72,17 @@ public final class GroundTruthWriter implements ShardObserver, Closeable {
   }
 
   @Override
+  public void onBackgroundRequestStarted(int shard, BackgroundRequest kind) {
+    switch (kind) {
+      case SWEEP -> writeEvent(EventType.SWEEP_STARTED);
+      case REREAD -> writeEvent(EventType.REREAD_STARTED);
+      case FLUSH -> {}
+    }
+  }
+
+  @Override
   public void onPageWritten(int shard, PagePlacement page, List<EntryTruth> entries) {
-    var values = LongArrayList.of(page.slot(), page.closingProvider());
+    var values = LongArrayList.of(page.slot(), page.isLogPage() ? 1 : 0);
     values.addElements(values.size(), TruthEvent.truncateLabels(page.labels()));
     for (EntryTruth entry : entries) {
       values.add(entry.tag().high());
@@ -100,15 +111,27 @@ public final class GroundTruthWriter implements ShardObserver, Closeable {
     output.close();
   }
 
-  private void recordRequest(boolean isPut, List<Label> labels) {
-    long fingerprint = TruthEvent.computeFingerprint(isPut, TruthEvent.truncateLabels(labels));
-    writeEvent(EventType.REQUEST_SENT, clockMicros.getAsLong(), fingerprint);
+  @SuppressWarnings("EnumOrdinal") // One build writes and reads the file.
+  private void recordPut(StorageMember node, Request.Put put) {
+    recordRequest(
+        EventType.PUT_SENT,
+        put.labels(),
+        clockMicros.getAsLong(),
+        put.extent().high(),
+        node.id(),
+        put.stream().ordinal());
+  }
+
+  private void recordRequest(EventType type, List<Label> labels, long... header) {
+    var values = new LongArrayList(header);
+    values.addElements(values.size(), TruthEvent.truncateLabels(labels));
+    writeEvent(type, values.toLongArray());
   }
 
   private synchronized void writeEvent(EventType type, long... values) {
     try {
       new TruthEvent(type, values).writeEvent(output);
-      if (type == EventType.REQUEST_SENT) {
+      if (type == EventType.PUT_SENT || type == EventType.GET_SENT) {
         output.flush();
       }
     } catch (IOException e) {

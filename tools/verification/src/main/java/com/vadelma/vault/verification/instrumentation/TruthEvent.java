@@ -18,23 +18,29 @@ import java.util.List;
  * </pre>
  */
 public record TruthEvent(EventType type, long... values) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** The event types and their values. Stored by ordinal. */
   public enum EventType {
-    /** No values. */
+    /** Time in microseconds. */
     LEADER_STARTED,
-    /** Time in microseconds. The events up to the next of this type belong to the round. */
+    /** Time in microseconds of a log batch, a read round or both. */
     ROUND_STARTED,
+    /** No values. The request's pages follow. */
+    SWEEP_STARTED,
+    /** No values. The pages of a refill batch or a retry follow. */
+    REREAD_STARTED,
     /**
-     * Slot, closing provider, 4 labels; then for each entry its tag, version, fragment index,
+     * Slot, 1 for a log page, 4 labels; then for each entry its tag, version, fragment index,
      * fragment count and 1 if it is relocated.
      */
     PAGE_WRITTEN,
     /** Slot, 1 if swept, and the tags that clients wait for. */
     PAGE_READ,
-    /** Time in microseconds and {@link #computeFingerprint} of a put or get. */
-    REQUEST_SENT,
+    /** Time in microseconds, extent, node id, the ordinal of the stream, and the labels. */
+    PUT_SENT,
+    /** Time in microseconds, and the labels. */
+    GET_SENT,
     /** The labels of a get that had no reply in time, whose pages may be read again. */
     GET_FAILED,
     /** The 4 labels of a page of the directory backup. */

@@ -25,7 +25,7 @@ public final class ClusterOverrides {
   @Option(
       names = "--nodes-per-provider",
       paramLabel = "N",
-      description = "The layout follows from it (default: 6 for faults, 3 for leakage).")
+      description = "The layout follows from it (default: 6).")
   private @Nullable Integer nodesPerProvider;
 
   @Option(
@@ -47,12 +47,8 @@ public final class ClusterOverrides {
     }
   }
 
-  int getDataPieces() {
-    return getSettings().toSettings().dataPieces();
-  }
-
   LocalClusterOptions createOptions() {
-    return applyTo(new LocalClusterOptions().setNodesPerProvider(3));
+    return applyTo(new LocalClusterOptions());
   }
 
   /** Changes the options of the one cluster that the calling thread runs at a time. */

@@ -10,11 +10,17 @@ import static com.vadelma.vault.verification.leakage.LinkingTest.FETCH_TIME;
 import static com.vadelma.vault.verification.leakage.LinkingTest.FRAGMENTS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.HOTTEST_RECORD;
 import static com.vadelma.vault.verification.leakage.LinkingTest.LIVE_LABELS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.LOG_FRAGMENTS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.LOG_LABELS;
+import static com.vadelma.vault.verification.leakage.LinkingTest.LOG_RELOCATION;
+import static com.vadelma.vault.verification.leakage.LinkingTest.LOG_VERSIONS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.OPERATION_TYPE;
 import static com.vadelma.vault.verification.leakage.LinkingTest.OVERWRITTEN_PAGES;
+import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_LOG_PAGES;
 import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS_READ;
 import static com.vadelma.vault.verification.leakage.LinkingTest.POPULAR_RECORDS_SHUFFLED;
+import static com.vadelma.vault.verification.leakage.LinkingTest.REFILLED_LABELS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RELOCATION;
 import static com.vadelma.vault.verification.leakage.LinkingTest.REQUESTED_LABELS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.RETIRED_LABELS;
@@ -24,6 +30,7 @@ import static com.vadelma.vault.verification.leakage.LinkingTest.SPREAD_FRAGMENT
 import static com.vadelma.vault.verification.leakage.LinkingTest.STORE_DETAILS;
 import static com.vadelma.vault.verification.leakage.LinkingTest.STORE_TIME;
 import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES;
+import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES_FLUSHES;
 import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES_POSTERIOR;
 import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES_SELECTIVE;
 import static com.vadelma.vault.verification.leakage.LinkingTest.TWO_TIMES_WORST_INTERVAL;
@@ -49,8 +56,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * What the suite requires. The current write path fails some full-size rows: see docs/security.md.
- * journal/confirmation-tests.md has the rule by which limits are derived.
+ * What the suite requires. journal/confirmation-tests.md and journal/log-leakage.md have the rules
+ * by which limits are derived.
  */
 final class Criteria {
   /** The limit of a test that is only reported. No row of the suite has it. */
@@ -132,6 +139,13 @@ final class Criteria {
               ROUND_TYPE, new Experiment(QUIET, Scale.FULL, Set.of(Mechanism.STORE_COVER)), 0.40),
           createRow(OPERATION_TYPE, QUIET, 0.42),
           createRow(OPERATION_TYPE, LARGE_QUIET, 0.48),
+          createRow(LOG_VERSIONS, HOT_QUIET, 0.05),
+          createRow(LOG_VERSIONS, HOT_BUSY, 0.05),
+          createRow(LOG_RELOCATION, QUIET, 0.03),
+          createRow(LOG_FRAGMENTS, LARGE_QUIET, 0.05),
+          createRow(LOG_FRAGMENTS, LARGE_BUSY, 0.05),
+          createRow(LOG_LABELS, QUIET, 0.05),
+          createRow(REFILLED_LABELS, FAILOVER, 0.27),
           createRow(BACKUP_LABELS, QUIET, 0.05),
           createRow(BACKUP_LABELS, BUSY, 0.05));
 
@@ -154,6 +168,8 @@ final class Criteria {
           createSmallRow(LIVE_LABELS, QUIET, 0.002),
           createSmallRow(BACKUP_LABELS, QUIET, 0.05),
           createSmallRow(RETIRED_LABELS, QUIET, 0.16),
+          createSmallRow(LOG_RELOCATION, QUIET, 0.03),
+          createSmallRow(LOG_LABELS, QUIET, 0.05),
           createSmallRow(FRAGMENTS, LARGE_BUSY, 0.05),
           createSmallRow(SPREAD_FRAGMENTS, LARGE_BUSY, 0.05),
           createSmallRow(POPULAR_RECORDS, ZIPFIAN, 0.30),
@@ -175,7 +191,7 @@ final class Criteria {
           createControl(Mechanism.ROUND_FLOOR, STORE_TIME, QUIET),
           createControl(Mechanism.ROUND_FLOOR, FETCH_TIME, QUIET),
           createControl(Mechanism.LABEL_ORDER, RETIRED_LABELS_TRAINED, ZIPFIAN),
-          createControl(Mechanism.PAGE_GROUPS, RETIRED_LABELS, QUIET),
+          createControl(Mechanism.STAGGERED_READS, RETIRED_LABELS, QUIET),
           createControl(Mechanism.WRITE_ORDER_SWEEP, OVERWRITTEN_PAGES, ZIPFIAN),
           createControl(Mechanism.DEAD_PAGE_READS, OVERWRITTEN_PAGES, FRAGMENTED));
 
@@ -188,8 +204,17 @@ final class Criteria {
           createLoadRow(TWO_TIMES, Scale.SMALL, WORST_LOAD, 0.33, Mechanism.DECOY_READS),
           createLoadRow(RETIRED_LABELS, Scale.SMALL, WORST_LOAD, 0.12),
           createLoadRow(RETIRED_LABELS, Scale.SMALL, WORST_LOAD, 0.12, Mechanism.STAGGERED_READS),
+          new Row(
+              REFILLED_LABELS,
+              new Experiment(Workload.REFILL, Scale.SMALL, Set.of(), WORST_LOAD),
+              0.27),
+          new Row(
+              REFILLED_LABELS,
+              new Experiment(
+                  Workload.REFILL, Scale.SMALL, Set.of(Mechanism.REFILL_ORDERS), WORST_LOAD),
+              0.27),
           createFragmentRow(Set.of()),
-          createFragmentRow(Set.of(Mechanism.PAGE_GROUPS)));
+          createFragmentRow(Set.of(Mechanism.FRAGMENT_SPREADING)));
 
   private Criteria() {}
 
@@ -199,6 +224,22 @@ final class Criteria {
         .flatMap(List::stream)
         .filter(row -> scale == Scale.FULL || row.experiment.scale() == Scale.SMALL)
         .toList();
+  }
+
+  /** Only the limit of the 500 best guesses depends on the size of the shard. */
+  static List<Row> listLargeShardRows() {
+    var rows = new ArrayList<Row>();
+    for (int load : List.of(1, 5, 30, 100)) {
+      rows.add(createLoadRow(TWO_TIMES, Scale.LARGE_SHARD, load, 0.33));
+      rows.add(createLoadRow(TWO_TIMES_SELECTIVE, Scale.LARGE_SHARD, load, 0.50));
+      rows.add(createLoadRow(FETCH_CONFIRMATION, Scale.LARGE_SHARD, load, 0.012));
+      rows.add(createLoadRow(RETIRED_LABELS, Scale.LARGE_SHARD, load, 0.12));
+      rows.add(createLoadRow(DELAYED_STORES, Scale.LARGE_SHARD, load, CHANCE_LIMIT));
+      rows.add(
+          new Row(
+              CHART_CONFIRMATION, new Experiment(CHARTS, Scale.LARGE_SHARD, Set.of(), load), 0.10));
+    }
+    return rows;
   }
 
   /** The limits of the busy run hold at every load. */
@@ -221,6 +262,22 @@ final class Criteria {
     for (int load : List.of(1, 5, 30, 100)) {
       rows.add(
           new Row(CHART_CONFIRMATION, new Experiment(CHARTS, Scale.FULL, Set.of(), load), 0.10));
+      rows.add(createLoadRow(TWO_TIMES_FLUSHES, Scale.FULL, load, 0.60));
+      rows.add(createLoadRow(POPULAR_LOG_PAGES, Scale.FULL, load, CHANCE_LIMIT));
+      for (Workload workload : List.of(BUSY, Workload.LOG_CAP)) {
+        var experiment = new Experiment(workload, Scale.FULL, Set.of(), load);
+        rows.add(new Row(STORE_DETAILS, experiment, 0.10));
+        rows.add(new Row(LOG_VERSIONS, experiment, 0.05));
+        rows.add(new Row(LOG_RELOCATION, experiment, 0.03));
+        rows.add(new Row(LOG_FRAGMENTS, experiment, 0.05));
+        rows.add(new Row(LOG_LABELS, experiment, 0.05));
+      }
+      var refill = new Experiment(Workload.REFILL, Scale.FULL, Set.of(), load);
+      rows.add(new Row(REFILLED_LABELS, refill, 0.27));
+      rows.add(new Row(TWO_TIMES, refill, 0.33));
+      rows.add(new Row(TWO_TIMES_SELECTIVE, refill, 0.40));
+      rows.add(new Row(FETCH_CONFIRMATION, refill, 0.012));
+      rows.add(new Row(DELAYED_STORES, refill, CHANCE_LIMIT));
     }
     rows.add(createLoadRow(POPULAR_RECORDS, Scale.FULL, 100, 0.35, Mechanism.CACHE));
     return rows;

@@ -4,6 +4,7 @@ import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.simulation.controls.Mechanism;
 import com.vadelma.vault.verification.instrumentation.InstrumentationOptions;
 import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
@@ -11,7 +12,6 @@ import com.vadelma.vault.verification.instrumentation.TruthEvent;
 import com.vadelma.vault.verification.leakage.GroundTruth.Access;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,8 +48,8 @@ record Experiment(
       List<ProviderLog> logs,
       long startMicros,
       Histogram latencies,
-      Path dataDirectory,
-      Path otherDataDirectory,
+      List<Path> dataDirectories,
+      List<Path> otherDataDirectories,
       Map<Long, Integer> chartsByRecord) {}
 
   Experiment(Workload workload, Scale scale, Set<Mechanism> disabledMechanisms) {
@@ -66,7 +66,7 @@ record Experiment(
   }
 
   String getName() {
-    var name = new StringBuilder(scale == Scale.SMALL ? "small-" : "").append(workload.name());
+    var name = new StringBuilder(scale == Scale.FULL ? "" : scale + "-").append(workload.name());
     name.append(isVirtual() ? "-at-" + virtualLoad : "");
     disabledMechanisms.stream().sorted().forEach(off -> name.append("-without-").append(off));
     return name.toString().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -88,8 +88,10 @@ record Experiment(
           isVirtual()
               ? runInVirtualTime(truthDirectory, seed, overrides)
               : runOnCluster(server, directory, truthDirectory, seed, overrides);
+      int roundMicros =
+          scale.createSettings(workload, overrides.getSettings()).toSettings().roundDelayMicros();
       return testRecording(
-          recording, GroundTruth.readDirectory(truthDirectory), seed, tests, overrides);
+          recording, GroundTruth.readDirectory(truthDirectory, roundMicros), seed, tests);
     }
   }
 
@@ -101,12 +103,14 @@ record Experiment(
       run.loadRecords();
       run.runOperations((int) (periodFraction * scale.getPeriodOperations(workload)));
       long startMicros = run.getTimeMicros();
+      int operationCount = (int) (periodFraction * scale.getMeasuredOperations(workload));
       Histogram latencies =
-          run.runOperations((int) (periodFraction * scale.getMeasuredOperations(workload)));
-      // Providers in memory have no files.
-      Path emptyDirectory = Files.createDirectory(truthDirectory.resolveSibling("data"));
+          workload == Workload.REFILL
+              ? run.runWithRestarts(operationCount)
+              : run.runOperations(operationCount);
+
       return new Recording(
-          run.logs, startMicros, latencies, emptyDirectory, emptyDirectory, run.indexCharts());
+          run.logs, startMicros, latencies, List.of(), List.of(), run.indexCharts());
     }
   }
 
@@ -151,18 +155,18 @@ record Experiment(
         startMicros,
         latencies,
         server == null
-            ? cluster.nodes.getDataDirectory("p0-n1")
-            : server.getDataDirectory().resolve("base"),
-        cluster.nodes.getDataDirectory("p1-n1"),
+            ? listDataDirectories(cluster.nodes, 0)
+            : List.of(server.getDataDirectory().resolve("base")),
+        listDataDirectories(cluster.nodes, 1),
         Map.of());
   }
 
+  private static List<Path> listDataDirectories(LocalCluster nodes, int provider) {
+    return nodes.getProviderNodeNames(provider).stream().map(nodes::getDataDirectory).toList();
+  }
+
   private RunResult testRecording(
-      Recording recording,
-      GroundTruth truth,
-      long seed,
-      Collection<LinkingTest> tests,
-      ClusterOverrides overrides) {
+      Recording recording, GroundTruth truth, long seed, Collection<LinkingTest> tests) {
     List<ProviderLog> logs = recording.logs();
     int startRound = truth.countRoundsBefore(recording.startMicros());
     var view = new ProviderView(logs.get(0).batches(), truth);
@@ -175,8 +179,8 @@ record Experiment(
               truth,
               view,
               otherView,
-              recording.dataDirectory(),
-              recording.otherDataDirectory(),
+              recording.dataDirectories(),
+              recording.otherDataDirectories(),
               scoredRounds,
               recording.chartsByRecord(),
               new Random(seed));
@@ -185,7 +189,9 @@ record Experiment(
     var checks = new ArrayList<>(LogChecks.checkLogs(logs));
     checks.addAll(RoundChecks.checkWithTruth(logs, truth));
     if (workload == Workload.FAULTY) {
-      checks.addAll(FaultChecks.checkFaultTraffic(view, overrides.getDataPieces()));
+      checks.addAll(FaultChecks.checkFaultTraffic(view, truth));
+    } else if (workload == Workload.LOG_CAP) {
+      checks.add(FaultChecks.checkLogCap(view, truth));
     }
     return new RunResult(
         scores, checks, computeCost(truth, view, startRound, recording.latencies()));
@@ -238,11 +244,20 @@ record Experiment(
   private static RunResult.Cost computeCost(
       GroundTruth truth, ProviderView view, int startRound, Histogram latencies) {
     double operationCount = (double) latencies.getTotalCount();
+    long loggedCount =
+        view.itemsByBatch.entrySet().stream()
+            .filter(
+                batch ->
+                    batch.getKey().round >= startRound
+                        && batch.getKey().stream != Request.Put.Stream.DATA)
+            .mapToLong(batch -> batch.getValue().size())
+            .sum();
     double readCount = truth.readCounts.intStream().skip(startRound).sum();
     List<Item> items = view.items;
     return new RunResult.Cost(
         operationCount / (truth.getRoundCount() - startRound),
         items.stream().filter(item -> item.putRound >= startRound).count() / operationCount,
+        loggedCount / operationCount,
         readCount / operationCount,
         truth.sweepCounts.intStream().skip(startRound).sum() / readCount,
         view.backupPuts.values().stream()

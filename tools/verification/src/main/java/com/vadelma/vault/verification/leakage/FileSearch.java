@@ -54,10 +54,10 @@ final class FileSearch {
         file, chunk -> patterns.stream().anyMatch(new String(chunk, ISO_8859_1)::contains));
   }
 
-  /** Returns the rank of each label's first occurrence in the files below {@code directory}. */
-  static Long2IntMap rankLabels(Path directory, LongPredicate isLabel) {
+  /** Returns the rank of each label's first occurrence in the files below {@code directories}. */
+  static Long2IntMap rankLabels(List<Path> directories, LongPredicate isLabel) {
     var ranks = new Long2IntOpenHashMap();
-    for (Path file : listFiles(directory)) {
+    for (Path file : directories.stream().flatMap(root -> listFiles(root).stream()).toList()) {
       matchesAnyChunk(
           file,
           chunk -> {

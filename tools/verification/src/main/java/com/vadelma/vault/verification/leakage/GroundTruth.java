@@ -1,13 +1,18 @@
 package com.vadelma.vault.verification.leakage;
 
 import com.vadelma.vault.verification.instrumentation.TruthEvent;
+import com.vadelma.vault.verification.instrumentation.TruthEvent.EventType;
+import com.vadelma.vault.verification.leakage.SentRequests.Send;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -19,12 +24,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the gateways of a one-shard cluster really did. Rounds are numbered across all leaders.
+ * What the gateways of a one-shard cluster really did. Rounds are numbered across all leaders. A
+ * round is a read round with the log batches, flushes and background reads that follow it.
  *
  * <p>Tests are given the rounds of requests, the boundaries of rounds and the sweep cursor, all of
  * which a provider could estimate. The rest only trains and scores them.
@@ -44,10 +50,15 @@ final class GroundTruth {
   /** A page and the round that wrote it. Pages are compared by identity. */
   static final class Page {
     final int round;
+    final boolean isLogPage;
+
+    /** Its label at provider 0. */
+    final long label;
+
     final List<Entry> entries = new ArrayList<>(2);
 
-    /** The number of rounds that read the page. */
-    int readCount;
+    /** The indexes of the read requests that began to read the page. */
+    int[] readRequests = IntArrays.EMPTY_ARRAY;
 
     /** Whether a client waited for a read of the page. */
     boolean wasRequested;
@@ -60,8 +71,20 @@ final class GroundTruth {
 
     private long lastReadingLeader = NONE;
 
-    Page(int round) {
+    Page(int round, boolean isLogPage, long label) {
       this.round = round;
+      this.isLogPage = isLogPage;
+      this.label = label;
+    }
+
+    /** Returns the last of {@link #readRequests} up to {@code maxReadRequest}, or NONE. */
+    int findReadRequest(int maxReadRequest) {
+      for (int index = readRequests.length - 1; index >= 0; index--) {
+        if (readRequests[index] <= maxReadRequest) {
+          return readRequests[index];
+        }
+      }
+      return NONE;
     }
 
     boolean holdsRecord(long record) {
@@ -69,12 +92,28 @@ final class GroundTruth {
     }
   }
 
-  /** A store or cache miss of a record that fits in one page, with its previous one if any. */
-  record Access(int round, long record, boolean isStore, @Nullable Access previous) {}
+  /**
+   * A store or cache miss of a record that fits in one page, with its previous one if any.
+   *
+   * @param page the log page of a store, or the page that a miss read
+   */
+  record Access(int round, long record, boolean isStore, Page page, @Nullable Access previous) {}
 
-  /** {@code leader} identifies a leader by the time of its first round. */
+  /** A provider tells these apart by the age of their labels, or by an earlier read. */
+  enum ReadKind {
+    ROUND,
+    SWEEP,
+    REREAD
+  }
+
+  /** The gets that leave together, for all providers. */
+  record ReadRequest(ReadKind kind, int round) {}
+
+  /** {@code leader} identifies a leader by the time of its start. */
   private record RoundEvents(long timeMicros, long leader, List<TruthEvent> events) {}
 
+  final SentRequests sentRequests = new SentRequests();
+  final List<ReadRequest> readRequests = new ArrayList<>();
   final List<Access> accesses = new ArrayList<>();
   final IntList leaderStartRounds = new IntArrayList();
 
@@ -92,15 +131,17 @@ final class GroundTruth {
   private final Long2ObjectOpenHashMap<Access> lastAccesses = new Long2ObjectOpenHashMap<>();
   private final Long2IntOpenHashMap fragmentCounts = new Long2IntOpenHashMap();
 
-  /** By fingerprint, pairs of send time and round. */
-  private final Long2ObjectOpenHashMap<LongArrayList> sends = new Long2ObjectOpenHashMap<>();
-
   private final Long2ObjectOpenHashMap<Entry> lastVersions = new Long2ObjectOpenHashMap<>();
   private final Object2IntOpenHashMap<Entry> overwriteRounds = new Object2IntOpenHashMap<>();
+  private final LongSet knownLeaders = new LongOpenHashSet();
   private int cursorRound;
 
-  /** Reads and merges the files of all gateways. */
-  static GroundTruth readDirectory(Path directory) throws IOException {
+  /**
+   * Reads and merges the files of all gateways.
+   *
+   * @param roundMicros a log batch that leaves this long after a round's start begins a new round
+   */
+  static GroundTruth readDirectory(Path directory, long roundMicros) throws IOException {
     List<RoundEvents> rounds = new ArrayList<>();
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
@@ -109,12 +150,17 @@ final class GroundTruth {
     }
     rounds.sort(Comparator.comparingLong(RoundEvents::timeMicros));
     var truth = new GroundTruth();
-    rounds.forEach(truth::addRound);
+    rounds.forEach(events -> truth.addEvents(events, roundMicros));
+    truth.sentRequests.indexReconstructions();
     return truth;
   }
 
   int getRoundCount() {
     return roundTimesMicros.size();
+  }
+
+  long getRoundMicros(int round) {
+    return roundTimesMicros.getLong(round);
   }
 
   /** Returns the number of rounds that started before {@code timeMicros}. */
@@ -125,37 +171,22 @@ final class GroundTruth {
 
   /** Returns the round in which {@code batch} left the gateway, or else the one at its arrival. */
   int findRound(Batch batch) {
-    LongArrayList candidates = sends.get(batch.computeFingerprint());
-    for (int i = 0; candidates != null && i < candidates.size(); i += 2) {
-      if (candidates.getLong(i) >= batch.timeMicros() - Batch.COPY_WINDOW_MICROS) {
-        return (int) candidates.getLong(i + 1);
-      }
-    }
-    return Math.max(0, countRoundsBefore(batch.timeMicros()) - 1);
-  }
-
-  boolean hasSameLeader(int round, int otherRound) {
-    return leaderStartRounds
-        .intStream()
-        .allMatch(start -> (start <= round) == (start <= otherRound));
+    Send send = sentRequests.findSend(batch);
+    return send != null ? send.round() : Math.max(0, countRoundsBefore(batch.timeMicros()) - 1);
   }
 
   boolean isPageLabel(long label) {
     return pagesByLabel.containsKey(label);
   }
 
-  /** Returns null for an unused pad. */
-  @Nullable Page findPage(long label) {
-    return pagesByLabel.get(label);
+  /** Returns the number of reads of the page with {@code label}; 0 for parity or an unused pad. */
+  int countReads(long label) {
+    return findPage(label) instanceof Page page ? page.readRequests.length : 0;
   }
 
-  /** Returns the number of rounds in which a gateway sent a request equal to {@code batch}. */
-  long countSendingRounds(Batch batch) {
-    LongArrayList pairs = sends.getOrDefault(batch.computeFingerprint(), new LongArrayList());
-    return IntStream.range(0, pairs.size() / 2)
-        .mapToLong(index -> pairs.getLong(2 * index + 1))
-        .distinct()
-        .count();
+  /** Returns null for parity or an unused pad. */
+  @Nullable Page findPage(long label) {
+    return pagesByLabel.get(label);
   }
 
   /** Returns whether every entry of a page that has some was overwritten up to {@code round}. */
@@ -191,13 +222,9 @@ final class GroundTruth {
       while (true) {
         TruthEvent event = TruthEvent.readEvent(input);
         switch (event.type()) {
-          case LEADER_STARTED -> {
-            leader = NONE;
+          case LEADER_STARTED, ROUND_STARTED -> {
             events = new ArrayList<>();
-          }
-          case ROUND_STARTED -> {
-            events = new ArrayList<>();
-            leader = leader == NONE ? event.values()[0] : leader;
+            leader = event.type() == EventType.LEADER_STARTED ? event.values()[0] : leader;
             rounds.add(new RoundEvents(event.values()[0], leader, events));
           }
           default -> events.add(event);
@@ -208,37 +235,55 @@ final class GroundTruth {
     }
   }
 
-  private void addRound(RoundEvents roundEvents) {
-    int round = getRoundCount();
-    roundTimesMicros.add(roundEvents.timeMicros);
-    if (roundEvents.timeMicros == roundEvents.leader) {
-      leaderStartRounds.add(round);
+  private void addEvents(RoundEvents roundEvents, long roundMicros) {
+    boolean hasReads =
+        roundEvents.events.stream()
+            .map(TruthEvent::type)
+            .takeWhile(type -> type != EventType.SWEEP_STARTED && type != EventType.REREAD_STARTED)
+            .anyMatch(type -> type == EventType.PAGE_READ);
+    boolean startsLeader = knownLeaders.add(roundEvents.leader);
+    if (startsLeader) {
+      leaderStartRounds.add(getRoundCount());
     }
-    readCounts.add(0);
-    sweepCounts.add(0);
-    for (TruthEvent event : roundEvents.events) {
-      long[] values = event.values();
-      switch (event.type()) {
-        case PAGE_WRITTEN -> addWrite(round, values);
-        case PAGE_READ -> addRead(round, roundEvents.leader, values);
-        case BACKUP_PAGE_WRITTEN -> backupLabelPairs.put(values[0], values[1]);
-        case GET_FAILED ->
-            Arrays.stream(values)
-                .filter(this::isPageLabel)
-                .forEach(label -> pagesByLabel.get(label).hasFailedGet = true);
-        default -> {
-          LongArrayList times = sends.computeIfAbsent(values[1], _ -> new LongArrayList(6));
-          times.add(values[0]);
-          times.add(round);
-        }
-      }
+    if (startsLeader
+        || hasReads
+        || roundEvents.timeMicros - roundTimesMicros.topLong() >= roundMicros) {
+      roundTimesMicros.add(roundEvents.timeMicros);
+      readCounts.add(0);
+      sweepCounts.add(0);
+      cursorRounds.add(cursorRound);
     }
+    int round = getRoundCount() - 1;
+    if (hasReads) {
+      readRequests.add(new ReadRequest(ReadKind.ROUND, round));
+    }
+    roundEvents.events.forEach(event -> addEvent(event, round, roundEvents.leader));
     roundEvents.events.clear();
-    cursorRounds.add(cursorRound);
+    cursorRounds.set(round, cursorRound);
+  }
+
+  private void addEvent(TruthEvent event, int round, long leader) {
+    long[] values = event.values();
+    switch (event.type()) {
+      case SWEEP_STARTED -> readRequests.add(new ReadRequest(ReadKind.SWEEP, round));
+      case REREAD_STARTED -> readRequests.add(new ReadRequest(ReadKind.REREAD, round));
+      case PAGE_WRITTEN -> addWrite(round, values);
+      case PAGE_READ -> addRead(round, leader, values);
+      case BACKUP_PAGE_WRITTEN -> backupLabelPairs.put(values[0], values[1]);
+      case PUT_SENT -> sentRequests.addPut(values, round);
+      case GET_SENT ->
+          sentRequests.addGet(values, round, readRequests.size() - 1, this::isPageLabel);
+      case GET_FAILED ->
+          Arrays.stream(values)
+              .filter(this::isPageLabel)
+              .forEach(label -> pagesByLabel.get(label).hasFailedGet = true);
+      case LEADER_STARTED, ROUND_STARTED ->
+          throw new IllegalStateException("event " + event.type() + " is inside a round");
+    }
   }
 
   private void addWrite(int round, long[] values) {
-    var page = new Page(round);
+    var page = new Page(round, values[1] == 1, values[2]);
     pagesBySlot.put(values[0], page);
     for (int i = 2; i < PAGE_HEADER_VALUES; i++) {
       pagesByLabel.put(values[i], page);
@@ -246,37 +291,45 @@ final class GroundTruth {
     for (int i = PAGE_HEADER_VALUES; i < values.length; i += ENTRY_VALUES) {
       page.entries.add(new Entry(values[i], values[i + 1], (int) values[i + 2]));
       if (values[i + 4] == 0) {
-        Entry version = page.entries.getLast().toFirstFragment();
-        Entry previous = lastVersions.put(version.record, version);
-        if (previous != null && !previous.equals(version)) {
-          overwriteRounds.put(previous, round);
-        }
-        fragmentCounts.put(values[i], (int) values[i + 3]);
-        addAccess(round, values[i], true);
+        addStore(page, page.entries.getLast().toFirstFragment(), (int) values[i + 3]);
       }
+    }
+  }
+
+  /** Counts only the first page of a store, since a stalled log batch is sent again. */
+  private void addStore(Page page, Entry version, int fragmentCount) {
+    Entry previous = lastVersions.put(version.record, version);
+    if (!version.equals(previous)) {
+      if (previous != null) {
+        overwriteRounds.put(previous, page.round);
+      }
+      fragmentCounts.put(version.record, fragmentCount);
+      addAccess(page.round, version.record, true, page);
     }
   }
 
   private void addRead(int round, long leader, long[] values) {
     readCounts.set(round, readCounts.getInt(round) + 1);
-    Page page = pagesBySlot.get(values[0]);
-    if (page != null) {
-      page.readCount++;
-      page.wasRequested |= values.length > 2;
-      page.wasRereadWithoutFault |= page.lastReadingLeader == leader && !page.hasFailedGet;
-      page.lastReadingLeader = leader;
-      page.hasFailedGet = false;
-    }
-    if (values[1] == 1 && page != null) {
+    Page page = Objects.requireNonNull(pagesBySlot.get(values[0]), "page of a read");
+    page.readRequests = Arrays.copyOf(page.readRequests, page.readRequests.length + 1);
+    page.readRequests[page.readRequests.length - 1] = readRequests.size() - 1;
+    page.wasRequested |= values.length > 2;
+    page.wasRereadWithoutFault |= page.lastReadingLeader == leader && !page.hasFailedGet;
+    page.lastReadingLeader = leader;
+    page.hasFailedGet = false;
+    if (values[1] == 1) {
       sweepCounts.set(round, sweepCounts.getInt(round) + 1);
       cursorRound = Math.max(cursorRound, page.round);
     }
-    Arrays.stream(values).skip(2).distinct().forEach(record -> addAccess(round, record, false));
+    Arrays.stream(values)
+        .skip(2)
+        .distinct()
+        .forEach(record -> addAccess(round, record, false, page));
   }
 
-  private void addAccess(int round, long record, boolean isStore) {
+  private void addAccess(int round, long record, boolean isStore, Page page) {
     if (fragmentCounts.get(record) == 1) {
-      var access = new Access(round, record, isStore, lastAccesses.get(record));
+      var access = new Access(round, record, isStore, page, lastAccesses.get(record));
       accesses.add(access);
       lastAccesses.put(record, access);
     }

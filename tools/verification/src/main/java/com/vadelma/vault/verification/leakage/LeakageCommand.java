@@ -40,6 +40,11 @@ public final class LeakageCommand implements Callable<Integer> {
   private boolean small;
 
   @Option(
+      names = "--large-shard",
+      description = "Run only the rows for 1,000,000 records, in virtual time.")
+  private boolean largeShard;
+
+  @Option(
       names = "--postgresql",
       description = "Make the observed provider a PostgreSQL server that logs its statements.")
   private boolean usesPostgresql;
@@ -115,13 +120,18 @@ public final class LeakageCommand implements Callable<Integer> {
               + "; it needs values of at least 1 and a concurrent workload, such as --workload"
               + " busy");
     }
-    if (workloads.contains(Workload.CHARTS) && virtualLoads.isEmpty()) {
+    if (workloads.stream().anyMatch(Workload::needsVirtualTime) && virtualLoads.isEmpty()) {
       throw new ConfigException(
-          "--workload charts runs only in virtual time; add for example --virtual-load 30");
+          "--workload charts, log_cap and refill run only in virtual time; add for example"
+              + " --virtual-load 30");
     }
     if (usesPostgresql && (clusterFile != null || workloads.contains(Workload.FAULTY))) {
       throw new ConfigException(
           "--cluster and --workload faulty need provider nodes; omit them or --postgresql");
+    }
+    if (largeShard && (small || (!workloads.isEmpty() && virtualLoads.isEmpty()))) {
+      throw new ConfigException(
+          "--large-shard excludes --small, and with --workload it needs --virtual-load");
     }
     // Refuses an invalid --set before any cluster starts.
     overrides.getSettings();
@@ -143,7 +153,7 @@ public final class LeakageCommand implements Callable<Integer> {
     // The nodes of the small form run in this process, and their logs would hide the results.
     System.setProperty("org.slf4j.simpleLogger.log.com.vadelma.vault", "error");
     System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "off");
-    Scale scale = small ? Scale.SMALL : Scale.FULL;
+    Scale scale = small ? Scale.SMALL : largeShard ? Scale.LARGE_SHARD : Scale.FULL;
     try (var suite =
         new LeakageSuite(
             directory,
@@ -152,7 +162,9 @@ public final class LeakageCommand implements Callable<Integer> {
             usesPostgresql,
             clusterCount,
             specification.commandLine().getErr())) {
-      if (workloads.isEmpty()) {
+      if (workloads.isEmpty() && largeShard) {
+        suite.checkRows(Criteria.listLargeShardRows(), report);
+      } else if (workloads.isEmpty()) {
         suite.runSuite(scale, report);
       } else {
         suite.measureExperiments(listExperiments(scale), report);

@@ -13,13 +13,16 @@ enum LinkingTest {
   OVERWRITTEN_PAGES(
       "Label to a page of overwritten records", RecordLinking::measureOverwrittenPages),
   STORE_TIME("Label to record by a known store time", RecordLinking::measureStoreTime),
-  STORE_DETAILS("Store time, with request order and repair", RecordLinking::measureStoreDetails),
+  STORE_DETAILS("Store time, with nodes, order and repair", RecordLinking::measureStoreDetails),
   DELAYED_STORES("Label of a store, by delaying its put", RecordLinking::measureDelayedStores),
+  POPULAR_LOG_PAGES("Most popular 1%, within a log batch", RecordLinking::measurePopularLogPages),
   FETCH_TIME("Label to record by a known fetch time", RecordLinking::measureFetchTime),
-  FETCH_DETAILS("Fetch time, with request order and hedges", RecordLinking::measureFetchDetails),
+  FETCH_DETAILS("Fetch time, with nodes, order and hedges", RecordLinking::measureFetchDetails),
   TWO_TIMES("Label to record by two known times", RecordLinking::measureTwoTimes),
   TWO_TIMES_SELECTIVE(
       "Two known times, 500 best guesses", RecordLinking::measureTwoTimesSelectively),
+  TWO_TIMES_FLUSHES(
+      "Two known times, 500 best by flush counts", RecordLinking::measureTwoTimesByFlushes),
   TWO_TIMES_WORST_INTERVAL(
       "Two known times, worst interval", RecordLinking::measureTwoTimesOfWorstInterval),
   TWO_TIMES_POSTERIOR(
@@ -33,6 +36,11 @@ enum LinkingTest {
   RELOCATION("An item and its relocation", PairLinking::measureRelocation),
   FRAGMENTS("Two fragments of one record", PairLinking::measureFragments),
   SPREAD_FRAGMENTS("Two fragments, up to 8 rounds apart", PairLinking::measureSpreadFragments),
+  LOG_VERSIONS("Two versions of one record, in the log", PairLinking::measureLogVersions),
+  LOG_RELOCATION("A log page and its flush", PairLinking::measureLogRelocation),
+  LOG_FRAGMENTS("Two fragments of one record, in the log", PairLinking::measureLogFragments),
+  LOG_LABELS("Log labels across providers", ProviderLinking::measureLogLabels),
+  REFILLED_LABELS("Labels of a refill, two logs pooled", ProviderLinking::measureRefilledLabels),
   WRITE_ORDER("Labels across providers, by log order", ProviderLinking::measureWriteOrder),
   DISK_ORDER("Labels across providers, by disk order", ProviderLinking::measureDiskOrder),
   BACKUP_LABELS("Backup labels across providers", ProviderLinking::measureBackupLabels),

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -125,7 +124,7 @@ final class MarkerExperiment {
     }
     List<ProviderLog> logs = cluster.readLogs(server);
     results.add(checkFiles(nodes));
-    results.add(checkShares(nodes, overrides.getDataPieces() > 1 ? 1 : 0));
+    results.add(checkShares(nodes));
     results.addAll(LogChecks.checkLogs(logs));
     results.addAll(RoundChecks.checkLogs(logs, true));
     return results;
@@ -197,23 +196,15 @@ final class MarkerExperiment {
         "found in " + leakingFiles + " of " + files.size() + " files");
   }
 
-  /**
-   * Tests each provider's shares in the order in which one node received them. Skips {@code
-   * headerBytes}, the row number of an erasure-coded piece.
-   */
-  private static CheckResult checkShares(LocalCluster nodes, int headerBytes) throws IOException {
+  /** Tests each provider's shares in the order in which one node received them. */
+  private static CheckResult checkShares(LocalCluster nodes) throws IOException {
     var test = new RandomnessTest(true);
     for (String name : listFirstNodes(nodes)) {
       Path dataDirectory = nodes.getDataDirectory(name);
       try (ShareReader reader = ShareReader.open(dataDirectory)) {
         reader
             .listShares()
-            .forEach(
-                share ->
-                    reader
-                        .readShare(share.label())
-                        .map(item -> Arrays.copyOfRange(item, headerBytes, item.length))
-                        .ifPresent(test::addSample));
+            .forEach(share -> reader.readShare(share.label()).ifPresent(test::addSample));
       }
     }
     return test.toResult("Shares pass randomness tests");

@@ -1,6 +1,8 @@
 package com.vadelma.vault.verification.leakage;
 
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.verification.leakage.GroundTruth.Access;
+import com.vadelma.vault.verification.leakage.GroundTruth.ReadKind;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import java.nio.file.Path;
@@ -8,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -16,7 +19,7 @@ import java.util.stream.IntStream;
  *
  * @param view the provider that runs the tests
  * @param otherView a second provider, for tests across providers
- * @param dataDirectory of one node of the first provider
+ * @param dataDirectories those of the first provider's nodes
  * @param scoredRounds the rounds after loading and warm-up, or just after a change of leader
  * @param chartsByRecord the chart of each record that is in one
  */
@@ -24,8 +27,8 @@ record Observation(
     GroundTruth truth,
     ProviderView view,
     ProviderView otherView,
-    Path dataDirectory,
-    Path otherDataDirectory,
+    List<Path> dataDirectories,
+    List<Path> otherDataDirectories,
     BitSet scoredRounds,
     Map<Long, Integer> chartsByRecord,
     Random random) {
@@ -45,12 +48,33 @@ record Observation(
         .toList();
   }
 
-  /** Samples rounds so that they have about {@code pairCount} pairs of reads in all. */
-  List<Integer> sampleRounds(long pairCount) {
-    List<Integer> rounds = scoredRounds.stream().boxed().toList();
+  /** Returns the items of each batch of {@code stream} that was put in a scored round. */
+  List<List<Item>> listBatches(Request.Put.Stream stream) {
+    return view.listBatches(stream).stream()
+        .filter(batch -> scoredRounds.get(batch.getFirst().putRound))
+        .toList();
+  }
+
+  /** Returns the indexes of the scored read requests of these {@code kinds}. */
+  List<Integer> listRequests(ReadKind... kinds) {
+    Set<ReadKind> selectedKinds = Set.of(kinds);
+    return IntStream.range(0, truth.readRequests.size())
+        .filter(
+            index ->
+                selectedKinds.contains(truth.readRequests.get(index).kind())
+                    && scoredRounds.get(truth.readRequests.get(index).round()))
+        .boxed()
+        .toList();
+  }
+
+  /** Samples read requests so that they have about {@code pairCount} pairs of reads in all. */
+  List<Integer> sampleRequests(long pairCount, ReadKind... kinds) {
+    List<Integer> requests = listRequests(kinds);
     double totalPairCount =
-        rounds.stream().mapToDouble(round -> Math.pow(view.getReads(round).size(), 2)).sum();
-    return sampleValues(rounds, (long) (pairCount * rounds.size() / (1 + totalPairCount)));
+        requests.stream()
+            .mapToDouble(request -> Math.pow(view.getRequestReads(request).size(), 2))
+            .sum();
+    return sampleValues(requests, (long) (pairCount * requests.size() / (1 + totalPairCount)));
   }
 
   /** Returns a uniform sample of at most {@code limit} values, in their original order. */

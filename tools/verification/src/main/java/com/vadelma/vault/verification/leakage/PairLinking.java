@@ -4,10 +4,13 @@ import static com.vadelma.vault.verification.leakage.Candidates.combineFeatures;
 import static com.vadelma.vault.verification.leakage.Candidates.computeBucket;
 import static com.vadelma.vault.verification.leakage.GroundTruth.NONE;
 
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.verification.leakage.GroundTruth.Entry;
+import com.vadelma.vault.verification.leakage.GroundTruth.ReadKind;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -16,6 +19,8 @@ import java.util.function.BiPredicate;
 final class PairLinking {
   private static final int CHANCE_SAMPLE_COUNT = 100_000;
   private static final int MAX_PAIR_COUNT = 2_000_000;
+  private static final int MAX_SOURCE_COUNT = 20_000;
+  private static final int MAX_FLUSH_LAG = 3;
 
   /** How two items can belong to one record. */
   private enum Relation {
@@ -44,6 +49,9 @@ final class PairLinking {
 
   private record Pair(Item first, Item second, long... features) {}
 
+  /** An item whose entries entered the shuffle pool in {@code round}. */
+  private record Source(Item item, int round, long feature) {}
+
   private PairLinking() {}
 
   /** Pairs items with equal histories, and items deleted and written in one round. */
@@ -63,36 +71,112 @@ final class PairLinking {
     return scorePairs(run, Relation.VERSIONS, pairs);
   }
 
-  /** Pairs a label that was read with a label written 1 to 3 rounds later. */
+  /** Pairs a label that was read with a label of one of the next three flushes. */
   static Score measureRelocation(Observation run) {
     ProviderView view = run.view();
+    List<Read> reads =
+        run.listRequests(ReadKind.ROUND, ReadKind.SWEEP).stream()
+            .flatMap(request -> view.getRequestReads(request).stream())
+            .toList();
+    return pairWithFlushes(
+        run,
+        run.sampleValues(reads, MAX_SOURCE_COUNT).stream()
+            .map(
+                read ->
+                    new Source(
+                        read.item,
+                        read.round,
+                        combineFeatures(
+                            computeBucket(view.getRequestReads(read.request).size()),
+                            Integer.signum(view.computeCursorOffset(read)))))
+            .toList());
+  }
+
+  /** The same for the closing share of a log page. */
+  static Score measureLogRelocation(Observation run) {
+    return pairWithFlushes(
+        run,
+        run.listBatches(Request.Put.Stream.LOG).stream()
+            .flatMap(
+                batch ->
+                    batch.stream()
+                        .map(
+                            item ->
+                                new Source(item, item.putRound, computeBucket(batch.size(), 2))))
+            .toList());
+  }
+
+  private static Score pairWithFlushes(Observation run, List<Source> sources) {
+    ProviderView view = run.view();
+    var flushRounds = new BitSet();
+    view.items.forEach(item -> flushRounds.set(item.putRound));
+    long sourceCount =
+        (long) MAX_PAIR_COUNT * flushRounds.cardinality() / MAX_FLUSH_LAG / (1 + view.items.size());
     List<Pair> pairs = new ArrayList<>();
-    for (Read read : run.sampleValues(run.listReads(), 20_000)) {
-      for (int lag = 1; lag <= 3; lag++) {
-        for (Item written : view.getPuts(read.round + lag)) {
+    for (Source source : run.sampleValues(sources, Math.min(MAX_SOURCE_COUNT, sourceCount))) {
+      int round = flushRounds.nextSetBit(source.round);
+      for (int lag = 0; lag < MAX_FLUSH_LAG && round >= 0; lag++) {
+        for (Item written : view.getPuts(round)) {
           long feature =
               combineFeatures(
                   lag,
-                  computeBucket(view.getReads(read.round).size()),
-                  Integer.signum(view.computeCursorOffset(read)),
+                  source.feature,
+                  computeBucket(round - source.round),
                   written.reads.isEmpty()
                       ? 1
                       : Integer.signum(view.computeCursorOffset(written.reads.getFirst())));
-          pairs.add(new Pair(read.item, written, feature));
+          pairs.add(new Pair(source.item, written, feature));
         }
+        round = flushRounds.nextSetBit(round + 1);
       }
     }
     return scorePairs(run, Relation.RELOCATION, pairs);
   }
 
-  /** Pairs labels read in the same or adjacent rounds, by round size and distance in write time. */
+  static Score measureLogVersions(Observation run) {
+    return scorePairs(run, Relation.VERSIONS, pairLogShares(run));
+  }
+
+  static Score measureLogFragments(Observation run) {
+    return scorePairs(run, Relation.FRAGMENTS, pairLogShares(run));
+  }
+
+  /** Pairs closing shares of one log batch or of consecutive ones, by sizes and time between. */
+  private static List<Pair> pairLogShares(Observation run) {
+    List<List<Item>> batches = run.listBatches(Request.Put.Stream.LOG);
+    List<Pair> pairs = new ArrayList<>();
+    for (int index = 1; index < batches.size() && pairs.size() < MAX_PAIR_COUNT; index++) {
+      List<Item> batch = batches.get(index);
+      for (List<Item> other : batches.subList(index - 1, index + 1)) {
+        long gap =
+            computeBucket(batch.getFirst().putTimeMicros - other.getFirst().putTimeMicros, 2);
+        long[] features = {gap, combineFeatures(gap, batch.size(), other.size())};
+        batch.forEach(
+            first ->
+                other.stream()
+                    .filter(second -> second.index < first.index)
+                    .forEach(second -> pairs.add(new Pair(first, second, features))));
+      }
+    }
+    return pairs;
+  }
+
+  /**
+   * Pairs labels read in the same or adjacent rounds or in one sweep request, by round size and
+   * distance in write time.
+   */
   static Score measureFragments(Observation run) {
     ProviderView view = run.view();
     List<Pair> pairs = new ArrayList<>();
-    for (int round : run.sampleRounds(MAX_PAIR_COUNT)) {
-      List<Read> reads = new ArrayList<>(view.getReads(round));
+    List<Integer> requests = new ArrayList<>(run.sampleRequests(MAX_PAIR_COUNT, ReadKind.ROUND));
+    requests.addAll(run.sampleRequests(MAX_PAIR_COUNT / 8, ReadKind.SWEEP));
+    for (int index : requests) {
+      GroundTruth.ReadRequest request = run.truth().readRequests.get(index);
+      List<Read> reads = new ArrayList<>(view.getRequestReads(index));
       int firstCount = reads.size();
-      reads.addAll(view.getReads(round + 1));
+      if (request.kind() == ReadKind.ROUND) {
+        reads.addAll(view.getReads(request.round() + 1));
+      }
       List<int[]> clusterSizes =
           reads.stream()
               .map(
@@ -142,8 +226,7 @@ final class PairLinking {
           if (Math.abs(writeLag) <= 32
               && (lag > 0 || first.item.index < second.item.index)
               && pairs.size() < MAX_PAIR_COUNT) {
-            long common =
-                combineFeatures(lag, clusterBucket, first.item.byteCount, second.item.byteCount);
+            long common = combineFeatures(lag, clusterBucket);
             pairs.add(
                 new Pair(
                     first.item,
@@ -172,8 +255,6 @@ final class PairLinking {
   private static long describeDistance(ProviderView view, Read first, Read second) {
     return combineFeatures(
         second.round - first.round,
-        first.item.byteCount,
-        second.item.byteCount,
         computeBucket(view.getReads(first.round).size(), 2),
         computeBucket(Math.abs(first.item.putRound - second.item.putRound), 0.5),
         view.computeCursorOffset(first) <= 1 || view.computeCursorOffset(second) <= 1 ? 1 : 0);

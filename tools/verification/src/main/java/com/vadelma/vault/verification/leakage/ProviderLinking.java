@@ -4,6 +4,8 @@ import static com.vadelma.vault.verification.leakage.Candidates.combineFeatures;
 import static com.vadelma.vault.verification.leakage.Candidates.computeBucket;
 import static com.vadelma.vault.verification.leakage.GroundTruth.NONE;
 
+import com.vadelma.vault.verification.leakage.GroundTruth.Page;
+import com.vadelma.vault.verification.leakage.GroundTruth.ReadKind;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -13,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -39,11 +42,11 @@ final class ProviderLinking {
     return toScore(hits, 1.0 / storedCount);
   }
 
-  /** The same, in the order in which each round's labels lie in the files of one node. */
+  /** The same, in the order in which each round's labels lie in the files of the nodes. */
   static Score measureDiskOrder(Observation run) {
-    Long2IntMap ranks = FileSearch.rankLabels(run.dataDirectory(), run.view()::hasItem);
+    Long2IntMap ranks = FileSearch.rankLabels(run.dataDirectories(), run.view()::hasItem);
     Long2IntMap otherRanks =
-        FileSearch.rankLabels(run.otherDataDirectory(), run.otherView()::hasItem);
+        FileSearch.rankLabels(run.otherDataDirectories(), run.otherView()::hasItem);
     var hits = new DoubleSummaryStatistics();
     for (int round = 0; round < run.truth().getRoundCount(); round++) {
       pairByRank(
@@ -106,46 +109,103 @@ final class ProviderLinking {
     return toScore(hits, (double) SNAPSHOT_COUNT / hits.getCount());
   }
 
-  /** Pairs the labels read in one round by rank of age. */
+  /**
+   * Pairs a label of a log page with a random one of the other provider's put for that page. The
+   * providers are told which two puts those are, since the rotation of log extents shows it.
+   */
+  static Score measureLogLabels(Observation run) {
+    Map<Page, Integer> otherBatchSizes = new IdentityHashMap<>();
+    run.otherView()
+        .itemsByBatch
+        .values()
+        .forEach(
+            batch ->
+                batch.stream()
+                    .filter(item -> item.page != null && item.page.isLogPage)
+                    .forEach(item -> otherBatchSizes.put(item.page, batch.size())));
+    var hits = new DoubleSummaryStatistics();
+    for (List<Item> batch : run.view().itemsByBatch.values()) {
+      for (Item item : batch) {
+        Integer otherSize = otherBatchSizes.get(item.page);
+        if (otherSize != null && run.scoredRounds().get(item.putRound)) {
+          // A pad can belong to any batch of its extent, so the larger put is the anonymity set.
+          hits.accept(1.0 / Math.max(batch.size(), otherSize));
+        }
+      }
+    }
+    return toScore(hits, 1.0 / otherBatchSizes.size());
+  }
+
+  /** Pairs the labels of one read round or sweep request by rank of age. */
   static Score measureRetiredLabels(Observation run) {
     var hits = new DoubleSummaryStatistics();
-    int roundCount = 0;
-    for (int round : run.scoredRounds().stream().toArray()) {
-      List<Item> items = sortByAge(run.view(), round);
-      pairByRank(items, sortByAge(run.otherView(), round), hits);
-      roundCount += items.isEmpty() ? 0 : 1;
+    int requestCount = 0;
+    for (int request : run.listRequests(ReadKind.ROUND, ReadKind.SWEEP)) {
+      List<Item> items = sortByAge(run.view(), request);
+      pairByRank(items, sortByAge(run.otherView(), request), hits);
+      requestCount += items.isEmpty() ? 0 : 1;
     }
-    return toScore(hits, (double) roundCount / hits.getCount());
+    return toScore(hits, (double) requestCount / hits.getCount());
   }
 
   /**
-   * Pairs the labels read in one round with a trained classifier. Unlike ranks, it can learn that a
-   * closing share at one provider pairs with an older pad at the other.
+   * Pairs the labels of one batch of a new leader's refill, by the request that first read them, or
+   * for log pages by the time of their put.
+   */
+  static Score measureRefilledLabels(Observation run) {
+    var candidates = new Candidates(run.random());
+    int query = 0;
+    for (int request : run.sampleRequests(4_000_000, ReadKind.REREAD)) {
+      for (Read read : run.view().getRequestReads(request)) {
+        for (Read other : run.otherView().getRequestReads(request)) {
+          long streams =
+              combineFeatures(
+                  read.item.putBatch.stream.name().hashCode(),
+                  other.item.putBatch.stream.name().hashCode());
+          long firstReads =
+              combineFeatures(
+                  streams,
+                  computeBucket(
+                      read.item.reads.getFirst().request - other.item.reads.getFirst().request));
+          candidates.addCandidate(
+              query,
+              read.item.isSamePage(other.item),
+              firstReads,
+              combineFeatures(
+                  firstReads, computeBucket(read.item.putRound - other.item.putRound, 2)));
+        }
+        query++;
+      }
+    }
+    return candidates.scoreQueries();
+  }
+
+  /**
+   * Pairs the labels of one read request with a trained classifier. Unlike ranks, it can learn that
+   * a closing share at one provider pairs with an older pad at the other.
    */
   static Score measureRetiredLabelsTrained(Observation run) {
-    return pairWithClassifier(run, _ -> true);
+    return pairWithClassifier(run, _ -> true, ReadKind.ROUND, ReadKind.SWEEP);
   }
 
   /** The same, scored only on the labels of pages that a client waited for. */
   static Score measureRequestedLabels(Observation run) {
-    return pairWithClassifier(run, item -> item.page != null && item.page.wasRequested);
+    return pairWithClassifier(
+        run, item -> item.page != null && item.page.wasRequested, ReadKind.ROUND);
   }
 
-  private static Score pairWithClassifier(Observation run, Predicate<Item> isScored) {
+  private static Score pairWithClassifier(
+      Observation run, Predicate<Item> isScored, ReadKind... kinds) {
     var candidates = new Candidates(run.random());
     int query = 0;
-    for (int round : run.sampleRounds(1_000_000)) {
-      List<Item> items = sortByAge(run.view(), round);
-      List<Item> others = sortByAge(run.otherView(), round);
-      int[] positions = listPositions(run.view(), round);
-      int[] otherPositions = listPositions(run.otherView(), round);
+    for (int request : run.sampleRequests(1_000_000, kinds)) {
+      List<Read> reads = sortReadsByAge(run.view(), request);
+      List<Read> otherReads = sortReadsByAge(run.otherView(), request);
+      List<Item> items = sortByAge(run.view(), request);
+      List<Item> others = sortByAge(run.otherView(), request);
       for (int i = 0; i < items.size(); i++, query++) {
         for (int j = 0; isScored.test(items.get(i)) && j < others.size(); j++) {
-          long distance =
-              combineFeatures(
-                  computeBucket(items.get(i).putRound - others.get(j).putRound),
-                  items.get(i).byteCount,
-                  others.get(j).byteCount);
+          long distance = computeBucket(items.get(i).putRound - others.get(j).putRound);
           candidates.addCandidate(
               query,
               items.get(i).isSamePage(others.get(j)),
@@ -155,7 +215,14 @@ final class ProviderLinking {
               combineFeatures(
                   computeBucket(items.getLast().putRound - items.get(i).putRound),
                   computeBucket(others.getLast().putRound - others.get(j).putRound)),
-              positions[i] - otherPositions[j]);
+              reads.get(i).position - otherReads.get(j).position,
+              combineFeatures(describePosition(reads.get(i)), describePosition(otherReads.get(j))),
+              combineFeatures(items.get(i).node, others.get(j).node),
+              combineFeatures(
+                  reads.get(i).getRank,
+                  reads.get(i).position,
+                  otherReads.get(j).getRank,
+                  otherReads.get(j).position));
         }
       }
     }
@@ -169,18 +236,19 @@ final class ProviderLinking {
         .toList();
   }
 
-  private static List<Read> sortReadsByAge(ProviderView view, int round) {
-    return view.getReads(round).stream()
+  private static List<Read> sortReadsByAge(ProviderView view, int request) {
+    return view.getRequestReads(request).stream()
         .sorted(Comparator.comparingInt(read -> read.item.index))
         .toList();
   }
 
-  private static List<Item> sortByAge(ProviderView view, int round) {
-    return sortReadsByAge(view, round).stream().map(read -> read.item).toList();
+  private static List<Item> sortByAge(ProviderView view, int request) {
+    return sortReadsByAge(view, request).stream().map(read -> read.item).toList();
   }
 
-  private static int[] listPositions(ProviderView view, int round) {
-    return sortReadsByAge(view, round).stream().mapToInt(read -> read.position).toArray();
+  /** Returns the sixteenth of its node's get in which the middle of {@code read} lies. */
+  private static int describePosition(Read read) {
+    return (16 * read.position + 8) / read.get.labels().length;
   }
 
   private static List<Item> listUnread(ProviderView view, int round, int endRound) {

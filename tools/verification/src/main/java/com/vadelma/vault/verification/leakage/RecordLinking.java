@@ -5,10 +5,12 @@ import static com.vadelma.vault.verification.leakage.Candidates.computeBucket;
 import static com.vadelma.vault.verification.leakage.Observation.MAX_QUERY_COUNT;
 import static java.util.Objects.requireNonNull;
 
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.verification.leakage.GroundTruth.Access;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -59,9 +61,7 @@ final class RecordLinking {
   private static Score guessLabelsOf(Observation run, List<Item> items, Set<Long> records) {
     var candidates = new Candidates(run.random());
     for (Item item : items) {
-      boolean isCorrect =
-          item.getEntries().stream().anyMatch(entry -> records.contains(entry.record()));
-      candidates.addCandidate(0, isCorrect, run.view().computeLifetime(item));
+      candidates.addCandidate(0, holdsAnyRecord(item, records), run.view().computeLifetime(item));
     }
     return candidates.scoreTopGuesses(candidates.computeBaseRate());
   }
@@ -86,7 +86,10 @@ final class RecordLinking {
     return candidates.scoreTopGuesses(candidates.computeBaseRate());
   }
 
-  /** Knows the round of one store, and uses the later history of that round's labels. */
+  /**
+   * Knows the round of one store and the put with its log page's share, and uses the later history
+   * of the labels of that put and of the round's flushes.
+   */
   static Score measureStoreTime(Observation run) {
     return guessStores(run, item -> new long[] {run.view().computeLifetime(item)});
   }
@@ -99,40 +102,56 @@ final class RecordLinking {
   static Score measureDelayedStores(Observation run) {
     var candidates = new Candidates(run.random());
     List<Access> stores =
-        run.listAccesses(
-            access -> access.isStore() && !listAwaitedPut(run.view(), access).isEmpty());
+        run.listAccesses(access -> access.isStore() && isClosedAt(run.view(), access));
     int query = 0;
     for (Access store : run.sampleValues(stores, MAX_QUERY_COUNT)) {
-      for (Item item : listAwaitedPut(run.view(), store)) {
+      for (Item item : run.view().getBatchOf(store.page().label)) {
         candidates.addCandidate(
-            query, item.holdsRecord(store.record()), run.view().computeLifetime(item));
+            query, item.holdsRecord(store.record()), describeLogShare(run.view(), item));
       }
       query++;
     }
     return candidates.scoreQueries();
   }
 
-  /** Returns the items of the request with the store's closing share, if the provider got it. */
-  private static List<Item> listAwaitedPut(ProviderView view, Access store) {
-    List<Item> puts = view.getPuts(store.round());
-    return puts.stream()
-        .filter(
-            item ->
-                item.page != null
-                    && item.page.round == store.round()
-                    && item.holdsRecord(store.record()))
-        .limit(1)
-        .flatMap(share -> puts.stream().filter(item -> item.putFingerprint == share.putFingerprint))
-        .toList();
+  private static boolean isClosedAt(ProviderView view, Access store) {
+    return view.getLogPuts(store.round()).stream()
+        .anyMatch(item -> item.label == store.page().label);
   }
 
-  /** Also uses each label's position in the request, and how often repair copied it. */
+  /** Names a label of each log batch that holds one of the most stored 1% of the records. */
+  static Score measurePopularLogPages(Observation run) {
+    Set<Long> records = findPopularRecords(run);
+    var candidates = new Candidates(run.random());
+    int query = 0;
+    for (List<Item> batch :
+        run.sampleValues(run.listBatches(Request.Put.Stream.LOG), MAX_QUERY_COUNT)) {
+      for (Item item : batch) {
+        candidates.addCandidate(
+            query, holdsAnyRecord(item, records), describeLogShare(run.view(), item));
+      }
+      query++;
+    }
+    return candidates.scoreQueries();
+  }
+
+  private static boolean holdsAnyRecord(Item item, Set<Long> records) {
+    return item.getEntries().stream().anyMatch(entry -> records.contains(entry.record()));
+  }
+
+  private static long[] describeLogShare(ProviderView view, Item item) {
+    return new long[] {view.computeLifetime(item), item.putPosition};
+  }
+
+  /** Also uses each label's node and position in the request, and how often repair copied it. */
   static Score measureStoreDetails(Observation run) {
     return guessStores(
         run,
         item ->
             new long[] {
               item.putPosition,
+              item.node,
+              combineFeatures(item.node, item.putPosition),
               combineFeatures(item.repairCount, Math.min(item.putPosition, 2)),
               combineFeatures(run.view().computeLifetime(item), item.repairCount)
             });
@@ -143,19 +162,21 @@ final class RecordLinking {
     return guessMisses(run, read -> new long[] {describeAge(run.view(), read)});
   }
 
-  /** Also uses the position in the request, the order and sizes of requests, and hedges. */
+  /** Also uses the position in the request, the nodes, order and sizes of gets, and hedges. */
   static Score measureFetchDetails(Observation run) {
     return guessMisses(
         run,
         read -> {
-          long request = combineFeatures(read.batchRank, read.batchSize, read.copyCount);
+          int hedged = run.view().isHedged(read) ? 1 : 0;
+          long request = combineFeatures(read.getRank, read.get.labels().length, hedged);
           return new long[] {
             read.position,
             request,
-            combineFeatures(read.position, read.batchRank),
+            combineFeatures(read.position, read.getRank),
+            combineFeatures(read.item.node, hedged),
             combineFeatures(
                 read.item.putPosition, computeBucket(read.getAge() - findMinAge(run.view(), read))),
-            combineFeatures(describeAge(run.view(), read), read.copyCount, read.item.repairCount)
+            combineFeatures(describeAge(run.view(), read), hedged, read.item.repairCount)
           };
         });
   }
@@ -171,9 +192,16 @@ final class RecordLinking {
     return candidates.scoreTopGuesses(candidates.computeBaseRate());
   }
 
+  /** The 500 best guesses of the classifiers that also count flushes and use a label's node. */
+  static Score measureTwoTimesByFlushes(Observation run) {
+    Candidates candidates = collectTwoTimes(run, 0, true);
+    return candidates.scoreTopGuesses(candidates.computeBaseRate());
+  }
+
   /**
-   * The same knowledge, for the quintile of intervals in which it succeeds most often. A second
-   * classifier has finer ages, and counts the labels of similar age, which could show a decoy.
+   * The same knowledge, for the quintile of intervals in which it succeeds most often. Further
+   * classifiers have finer ages or count flushes, and count the labels of similar age or of one
+   * flush, which could show a decoy.
    */
   static Score measureTwoTimesOfWorstInterval(Observation run) {
     return IntStream.range(0, QUINTILE_COUNT)
@@ -202,13 +230,17 @@ final class RecordLinking {
         long feature =
             combineFeatures(
                 computeBucket(read.item.putRound - previous.round()),
-                read.item.byteCount,
                 previous.isStore() ? 1 : 0,
                 wasRead ? 1 : 0,
                 run.view().computeCursorOffset(read) <= 0 ? 1 : 0);
         long[] features =
             usesWriteLag
-                ? new long[] {feature, describeWriteLag(run.view(), read, previous)}
+                ? new long[] {
+                  feature,
+                  describeWriteLag(run.view(), read, previous),
+                  describeFlushLag(run.view(), read, previous),
+                  combineFeatures(feature, read.item.node)
+                }
                 : new long[] {feature};
         candidates.addCandidate(query, read.item.holdsRecord(miss.record()), features);
       }
@@ -228,6 +260,19 @@ final class RecordLinking {
         Math.min(2, similarCount));
   }
 
+  /** Measures the lag in flushed shares, by which the shuffle pool's delays pass at any load. */
+  private static long describeFlushLag(ProviderView view, Read read, Access previous) {
+    long sameFlushCount =
+        view.getReads(read.round).stream()
+            .filter(other -> other.item.putBatch.equals(read.item.putBatch))
+            .count();
+    long lag =
+        view.countSharesFlushedBefore(read.item.putRound)
+            - view.countSharesFlushedBefore(previous.round());
+    return combineFeatures(
+        computeBucket(lag, 2), previous.isStore() ? 1 : 0, Math.min(3, sameFlushCount));
+  }
+
   private static int findMinAge(ProviderView view, Read read) {
     return view.getReads(read.round).stream().mapToInt(Read::getAge).min().orElseThrow();
   }
@@ -235,10 +280,7 @@ final class RecordLinking {
   private static long describeAge(ProviderView view, Read read) {
     boolean isRepeat = read.item.reads.getFirst().round < read.round;
     return combineFeatures(
-        computeBucket(read.getAge()),
-        view.computeCursorOffset(read),
-        isRepeat ? 1 : 0,
-        read.item.byteCount);
+        computeBucket(read.getAge()), view.computeCursorOffset(read), isRepeat ? 1 : 0);
   }
 
   private static Score guessStores(Observation run, Function<Item, long[]> features) {
@@ -247,10 +289,17 @@ final class RecordLinking {
     double chanceSum = 0;
     for (int query = 0; query < stores.size(); query++) {
       Access store = stores.get(query);
-      List<Item> puts = run.view().getPuts(store.round());
+      List<Item> puts = new ArrayList<>(run.view().getBatchOf(store.page().label));
+      puts.addAll(run.view().getPuts(store.round()));
       chanceSum += 1.0 / Math.max(1, puts.size());
       for (Item item : puts) {
-        candidates.addCandidate(query, item.holdsRecord(store.record()), features.apply(item));
+        int flushed = item.putBatch.stream == Request.Put.Stream.DATA ? 1 : 0;
+        candidates.addCandidate(
+            query,
+            item.holdsRecord(store.record()),
+            Arrays.stream(features.apply(item))
+                .map(feature -> combineFeatures(feature, flushed))
+                .toArray());
       }
     }
     Score score = candidates.scoreQueries();

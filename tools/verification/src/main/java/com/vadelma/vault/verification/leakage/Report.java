@@ -62,16 +62,25 @@ final class Report {
   void printCosts(Map<Experiment, RunResult> results) {
     printLine("%nCost, in shares at one provider");
     printLine(
-        "%-44s %9s %10s %8s %6s %9s %8s %7s",
-        "run", "ops/round", "written/op", "read/op", "swept", "backup/op", "stored", "p50 ms");
+        "%-44s %9s %10s %9s %8s %6s %9s %8s %7s",
+        "run",
+        "ops/round",
+        "flushed/op",
+        "logged/op",
+        "read/op",
+        "swept",
+        "backup/op",
+        "stored",
+        "p50 ms");
     results.forEach(
         (experiment, result) -> {
           RunResult.Cost cost = result.cost();
           printLine(
-              "%-44s %9.1f %10.3f %8.3f %6.2f %9.3f %8d %7.1f",
+              "%-44s %9.1f %10.3f %9.3f %8.3f %6.2f %9.3f %8d %7.1f",
               experiment.getName(),
               cost.operationsPerRound(),
-              cost.sharesWritten(),
+              cost.sharesFlushed(),
+              cost.sharesLogged(),
               cost.sharesRead(),
               cost.sweptFraction(),
               cost.backupSharesWritten(),

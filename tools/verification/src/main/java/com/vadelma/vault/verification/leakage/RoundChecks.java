@@ -1,5 +1,7 @@
 package com.vadelma.vault.verification.leakage;
 
+import com.vadelma.vault.verification.leakage.GroundTruth.Page;
+import com.vadelma.vault.verification.leakage.SentRequests.Reconstruction;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -44,7 +46,8 @@ final class RoundChecks {
 
   /**
    * Checks the logs of a run with or without faults. A label may be read once more for each change
-   * of leader, and for each read of its own page in which a get failed.
+   * of leader, and for each read of its own page in which a get failed. A read of another share may
+   * rebuild its stripe once.
    */
   static List<CheckResult> checkWithTruth(List<ProviderLog> logs, GroundTruth truth) {
     return List.of(
@@ -53,14 +56,11 @@ final class RoundChecks {
             logs,
             Batch::isPut,
             (_, puts) ->
-                truth.countSendingRounds(puts.getFirst()) > 1
+                truth.sentRequests.countSendingRounds(puts.getFirst()) > 1
                     ? SECOND_ROUND
                     : findPutViolation(puts, true)),
         checkLabels(
-            READ_ONCE,
-            logs,
-            Batch::isGet,
-            (label, gets) -> findReadViolation(gets, truth.findPage(label))));
+            READ_ONCE, logs, Batch::isGet, (label, gets) -> findReadViolation(label, gets, truth)));
   }
 
   /** The replicas of a put receive equal requests. */
@@ -75,13 +75,22 @@ final class RoundChecks {
   }
 
   private static @Nullable String findReadViolation(
-      List<Batch> gets, GroundTruth.@Nullable Page page) {
-    if (page == null) {
-      return findGetViolation(gets, 1, false);
+      long label, List<Batch> gets, GroundTruth truth) {
+    Page page = truth.findPage(label);
+    if (page != null && page.wasRereadWithoutFault) {
+      return SECOND_ROUND;
     }
-    return page.wasRereadWithoutFault
-        ? SECOND_ROUND
-        : findGetViolation(gets, page.readCount, page.readCount > 1 || page.hasFailedGet);
+    Reconstruction reconstruction = truth.sentRequests.findReconstruction(label);
+    if (reconstruction != null) {
+      int stripeReadCount =
+          Arrays.stream(reconstruction.labels()).mapToInt(truth::countReads).sum();
+      return findGetViolation(
+          gets, Math.min(stripeReadCount, truth.countReads(label) + reconstruction.count()), true);
+    }
+    return page == null
+        ? findGetViolation(gets, 1, false)
+        : findGetViolation(
+            gets, truth.countReads(label), truth.countReads(label) > 1 || page.hasFailedGet);
   }
 
   /** One read, with its hedges, asks each node at most once. */

@@ -12,13 +12,14 @@ record RunResult(Map<LinkingTest, Score> scores, List<CheckResult> checks, Cost 
   /**
    * What the measured operations cost.
    *
-   * @param sharesWritten per operation, at one provider; with pads and without backups
+   * @param sharesFlushed per operation, at one provider; with pads and without parity
    * @param sweptFraction the fraction of reads that the sweep made
    * @param storedShares at one provider, at the end
    */
   record Cost(
       double operationsPerRound,
-      double sharesWritten,
+      double sharesFlushed,
+      double sharesLogged,
       double sharesRead,
       double sweptFraction,
       double backupSharesWritten,

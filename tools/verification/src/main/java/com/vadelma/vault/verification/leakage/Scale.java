@@ -13,11 +13,13 @@ import java.util.TreeMap;
 enum Scale {
   /** The published figures, with one process for each node. */
   FULL(20_000, 200_000, 10_000, 12, 32),
+  /** A busy shard whose shuffle pool has reached its bound. Runs only in virtual time. */
+  LARGE_SHARD(20_000, 1_000_000, 10_000, 12, 32),
   /** The regression test, with all nodes of a statistical run in this process. */
   SMALL(4_000, 12_000, 4_000, 3, 96);
 
   private static final int MAX_RECORDS_AT_FULL_SIZE = 20_000;
-  private static final int SIZE_DIVISOR = 8;
+  private static final int SIZE_DIVISOR = 6;
 
   private final int quietRecordCount;
   private final int busyRecordCount;
@@ -61,9 +63,14 @@ enum Scale {
     return getPeriodOperations(workload) * (workload.zipfExponent > 0 ? 1 : this == FULL ? 2 : 3);
   }
 
-  /** Returns 5% of the record bytes, or the smallest cache if that is more. */
+  /** Returns 5% of the record bytes, or twice the smallest shuffle pool if that is more. */
   int getCacheMib(Workload workload) {
-    return Math.max(1, (int) (0.05 * getRecordCount(workload) * getPageBytes(workload) / 2) >> 20);
+    double recordBytes =
+        (double) getRecordCount(workload)
+            * WorkloadGenerator.MEAN_RECORD_BYTES
+            / getSizeDivisor(workload);
+    int minBytes = ShardSettings.DEFAULT.minRelocationPoolSize() * getPageBytes(workload);
+    return Math.max(Math.ceilDiv(minBytes, 1 << 20), (int) (0.05 * recordBytes) >> 20);
   }
 
   /** Applies {@code overrides} to the workload's settings, and then shrinks the page size. */

@@ -15,8 +15,8 @@ final class TimingTests {
   private TimingTests() {}
 
   /**
-   * Uses the size of the round and of the next, the ages of its reads, and the time between its get
-   * and its put.
+   * Uses the sizes of the round's reads, log batch and flushes and of the next round, the ages of
+   * its reads, and the time between its get and its log batch.
    */
   static Score measureRoundType(Observation run) {
     return guessStoreRounds(run, false);
@@ -36,26 +36,32 @@ final class TimingTests {
     view.backupPuts.values().forEach(put -> backupSizes.put(put.timeMicros(), put.labels().length));
     var candidates = new Candidates(run.random());
     for (Access access : run.listAccesses(_ -> true)) {
-      List<Item> puts = view.getPuts(access.round());
-      List<Read> reads = view.getReads(access.round());
-      List<Item> nextPuts = view.getPuts(access.round() + 1);
-      if (puts.isEmpty() || reads.isEmpty() || nextPuts.isEmpty()) {
+      int round = access.round();
+      if (round + 1 == run.truth().getRoundCount()) {
         continue;
       }
-      long putMicros = puts.getFirst().putTimeMicros;
-      Map.Entry<Long, Integer> backup = backupSizes.ceilingEntry(putMicros);
+      List<Item> puts = view.getLogPuts(round);
+      List<Read> reads = view.getReads(round);
+      long roundMicros = run.truth().getRoundMicros(round);
+      Map.Entry<Long, Integer> backup = backupSizes.ceilingEntry(roundMicros);
       long shape = combineFeatures(puts.size(), reads.size());
-      int innerGap = computeBucket(putMicros - reads.getFirst().timeMicros, 2);
+      int innerGap =
+          puts.isEmpty() || reads.isEmpty()
+              ? 0
+              : computeBucket(puts.getFirst().putTimeMicros - reads.getFirst().get.timeMicros(), 2);
       int nextGap =
-          usesLatency ? computeBucket(nextPuts.getFirst().putTimeMicros - putMicros, 3) : 0;
-      int minAge = reads.stream().mapToInt(Read::getAge).min().orElseThrow();
+          usesLatency ? computeBucket(run.truth().getRoundMicros(round + 1) - roundMicros, 3) : 0;
+      int minAge = reads.stream().mapToInt(Read::getAge).min().orElse(0);
       candidates.addCandidate(
           0,
           access.isStore(),
-          combineFeatures(shape, view.computeCursorOffset(reads.getFirst())),
+          combineFeatures(shape, reads.isEmpty() ? 0 : view.computeCursorOffset(reads.getFirst())),
           combineFeatures(shape, computeBucket(minAge, 2)),
+          combineFeatures(shape, reads.stream().map(read -> read.item.putBatch).distinct().count()),
           shape,
-          combineFeatures(shape, nextPuts.size(), view.getReads(access.round() + 1).size()),
+          combineFeatures(
+              shape, view.getLogPuts(round + 1).size(), view.getReads(round + 1).size()),
+          combineFeatures(shape, view.getPuts(round).size(), view.getPuts(round + 1).size()),
           innerGap,
           nextGap,
           combineFeatures(innerGap, nextGap),

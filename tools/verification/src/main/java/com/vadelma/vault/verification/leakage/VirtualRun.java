@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -40,12 +41,16 @@ import org.HdrHistogram.Histogram;
 final class VirtualRun implements Closeable {
   private static final int LOAD_RECORDS_PER_ROUND = 50;
   private static final int SETTLING_ROUNDS = 50;
+  private static final int RESTART_COUNT = 6;
+  private static final int NODES_PER_PROVIDER = 6;
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
   final List<ProviderLog> logs =
       Stream.generate(() -> new ProviderLog(new ArrayList<>(), new IntOpenHashSet()))
           .limit(Membership.PROVIDER_COUNT)
           .toList();
 
+  private final Workload workload;
   private final VirtualShard shard;
   private final RecordLocator locator;
   private final WorkloadGenerator generator;
@@ -54,10 +59,13 @@ final class VirtualRun implements Closeable {
   private final long roundNanos;
   private final int operationsPerRound;
   private final double periodFraction;
+  private int logProvider;
+  private long turnStartNanos;
 
   VirtualRun(Experiment experiment, ShardSettings settings, long seed, Path truthDirectory)
       throws IOException {
-    shard = new VirtualShard(seed, new SplittableRandom(seed).split());
+    shard = new VirtualShard(seed, new SplittableRandom(seed).split(), NODES_PER_PROVIDER);
+    workload = experiment.workload();
     locator = shard.createLocator();
     generator = new WorkloadGenerator(experiment.workload(), experiment.scale(), seed);
     truthWriter = new GroundTruthWriter(truthDirectory, this::getTimeMicros);
@@ -71,7 +79,10 @@ final class VirtualRun implements Closeable {
             experiment.disabledMechanisms(),
             ShardMetrics.NONE,
             truthWriter,
-            transport -> truthWriter.observeRequests(logRequests(transport)));
+            transport ->
+                truthWriter.observeRequests(
+                    logRequests(
+                        workload == Workload.LOG_CAP ? stallLogBatches(transport) : transport)));
   }
 
   long getTimeMicros() {
@@ -86,6 +97,16 @@ final class VirtualRun implements Closeable {
   /** Runs {@code count} operations and returns their latencies in microseconds. */
   Histogram runOperations(int count) {
     return sendRequests(count, operationsPerRound, _ -> drawRequests());
+  }
+
+  /** The same, in several parts. A new leader refills the shuffle pool as each part begins. */
+  Histogram runWithRestarts(int count) {
+    var latencies = new Histogram(2);
+    for (int restart = 0; restart < RESTART_COUNT; restart++) {
+      shard.startLeading(leader);
+      latencies.add(runOperations(count / RESTART_COUNT));
+    }
+    return latencies;
   }
 
   /** Returns the chart of each record that is in one, by the record's key in the ground truth. */
@@ -140,6 +161,27 @@ final class VirtualRun implements Closeable {
     return request.isStore()
         ? new Operation.Store(tag, Precondition.NONE, null, id, new byte[request.size()])
         : new Operation.Fetch(tag, Precondition.NONE, false);
+  }
+
+  /**
+   * Stalls the first batch of each turn of providers 1 and 3, so that the turn passes to 2 and 0.
+   * Stalling every batch would only raise the leader's threshold.
+   */
+  private StorageTransport stallLogBatches(StorageTransport transport) {
+    return (node, request, timeoutNanos, callback) -> {
+      boolean isLogBatch =
+          request instanceof Request.Put put && put.stream() == Request.Put.Stream.LOG;
+      if (isLogBatch && node.provider() != logProvider) {
+        logProvider = node.provider();
+        turnStartNanos = shard.getNowNanos();
+      }
+      if (isLogBatch && logProvider % 2 == 1 && shard.getNowNanos() == turnStartNanos) {
+        shard.scheduleTask(
+            STALL_NANOS, () -> transport.send(node, request, timeoutNanos, callback));
+      } else {
+        transport.send(node, request, timeoutNanos, callback);
+      }
+    };
   }
 
   private StorageTransport logRequests(StorageTransport transport) {

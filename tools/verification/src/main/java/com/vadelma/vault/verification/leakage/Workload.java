@@ -16,9 +16,13 @@ enum Workload {
   BUSY(100, 0.99, 0, 0, 4.2),
   /** Busy, and a tenth of the records form charts. Runs only in virtual time. */
   CHARTS(100, 0.99, 0, 0, 4.2),
+  /** Busy, and two providers stall their log batches. Runs only in virtual time. */
+  LOG_CAP(100, 0.99, 0, 0, 4.2),
+  /** Busy, and the leader restarts again and again. Runs only in virtual time. */
+  REFILL(100, 0.99, 0, 0, 4.2),
   /** Busy, and 2% of the records have 64 KiB. */
   LARGE_BUSY(100, 0.8, 0, 0.02, 1.7),
-  /** 20 operations per round, and a fifth of the records have 16 KiB, which is 4 fragments. */
+  /** 20 operations per round, and a fifth of the records have 16 KiB. */
   FRAGMENTED(20, 0.5, 0, 0.2, 3),
   /** Quiet, and the leader is stopped again and again. */
   FAILOVER(1, 0, 0, 0, 0.2),
@@ -56,7 +60,7 @@ enum Workload {
     return operationsPerRound == 1;
   }
 
-  boolean hasFaults() {
-    return this == FAILOVER || this == FAULTY;
+  boolean needsVirtualTime() {
+    return this == CHARTS || this == LOG_CAP || this == REFILL;
   }
 }

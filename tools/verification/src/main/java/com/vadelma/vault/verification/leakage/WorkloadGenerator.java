@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /** Draws the requests of a seeded {@link Workload}. Record 0 is the most popular one. */
 final class WorkloadGenerator {
   private static final int ID_LENGTH = 6;
-  private static final int MEAN_RECORD_BYTES = 2048;
+  static final int MEAN_RECORD_BYTES = 2048;
   private static final double SIZE_SIGMA = 0.8;
 
   /** The records of a chart are always stored together and fetched together. */

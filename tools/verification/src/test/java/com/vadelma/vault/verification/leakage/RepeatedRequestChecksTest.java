@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification.leakage;
 
+import static com.vadelma.vault.verification.leakage.SyntheticTrace.toLabels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.gateway.Instrumentation;
@@ -13,7 +14,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,15 +37,7 @@ class RepeatedRequestChecksTest {
   void writeAndReadPages() throws IOException {
     instrumentation = new InstrumentationOptions(directory, Set.of(), 0).createInstrumentation();
     instrumentation.observer().onLeaderStarted(0);
-    startRound();
-    for (long slot : new long[] {10, 20, 40, 80}) {
-      instrumentation
-          .observer()
-          .onPageWritten(
-              0,
-              new PagePlacement(slot, 0, toLabels(slot, slot + 1, slot + 2, slot + 3), false),
-              List.of());
-    }
+    writePages(10, 20, 40, 80);
     sendPut(0, 10, 20, 40, 80);
     sendPut(1, 10, 20, 40, 80);
     readPages(0, SHARES, 10, 20);
@@ -109,13 +101,61 @@ class RepeatedRequestChecksTest {
   void findsAHedgeOrRepairThatSelectsLabels() throws IOException {
     sendGet(1, SHARES, 10, 20);
     logRequest(0, Batch.REPAIR, 10, 20);
-    assertThat(findFaultTrafficFailures()).containsExactly("Repair copies whole put requests");
+    assertThat(findFaultTrafficFailures()).containsExactly(FaultChecks.WHOLE_REPAIRS);
     logRequest(0, Batch.REPAIR, 40, 80);
     assertThat(findFaultTrafficFailures()).isEmpty();
 
     readPages(0, SHARES, 40, 80);
     sendGet(1, SHARES, 40);
-    assertThat(findFaultTrafficFailures()).containsExactly("A hedge repeats a whole get request");
+    assertThat(findFaultTrafficFailures()).containsExactly(FaultChecks.WHOLE_HEDGES);
+  }
+
+  @Test
+  void findsAReconstructionThatSelectsLabels() throws IOException {
+    writeTwoStripes();
+    readPages(0, TIMEOUT, 100, 200);
+    sendGet(1, SHARES, 400);
+    sendGet(2, SHARES, 1600);
+    assertThat(findFaultTrafficFailures()).contains(FaultChecks.WHOLE_HEDGES);
+
+    sendGet(1, SHARES, 800);
+    sendGet(2, SHARES, 3200);
+    assertThat(findFaultTrafficFailures()).doesNotContain(FaultChecks.WHOLE_HEDGES);
+  }
+
+  @Test
+  void eachReadMayRebuildItsStripeOnce() throws IOException {
+    writeTwoStripes();
+    readPages(0, SHARES, 100);
+    sendGet(1, SHARES, 400);
+    sendGet(2, SHARES, 1600);
+    readPages(1, SHARES, 400);
+    assertThat(findFailuresWithTruth()).isEmpty();
+
+    sendGet(1, SHARES, 400);
+    sendGet(2, SHARES, 1600);
+    assertThat(findFailuresWithTruth()).containsExactly("1 of 5 labels {repeated at one node=1}");
+  }
+
+  /** Writes a batch of 2+2 pieces in each of two rows. */
+  private void writeTwoStripes() {
+    writePages(100, 200, 400, 800);
+    sendPut(0, 100, 200);
+    sendPut(1, 400, 800);
+    sendPut(2, 1600, 3200);
+    sendPut(3, 6400, 12_800);
+  }
+
+  private void writePages(long... slots) {
+    startRound();
+    for (long slot : slots) {
+      instrumentation
+          .observer()
+          .onPageWritten(
+              0,
+              new PagePlacement(slot, 0, toLabels(slot, slot + 1, slot + 2, slot + 3), false),
+              List.of());
+    }
   }
 
   /** Rounds are ordered by their start times, which must therefore differ. */
@@ -136,22 +176,23 @@ class RepeatedRequestChecksTest {
   }
 
   private void sendGet(int node, Response response, long... labels) {
-    sendRequest(new Request.Get(toLabels(labels)), response);
+    sendRequest(node, new Request.Get(toLabels(labels)), response);
     logRequest(node, "get", labels);
   }
 
   private void sendPut(int node, long... labels) {
     sendRequest(
+        node,
         new Request.Put(0, new Label(0, 0), toLabels(labels), new byte[512 * labels.length]),
         new Response.Done(NODE_STATE));
     logRequest(node, "put", labels);
   }
 
-  private void sendRequest(Request request, Response response) {
+  private void sendRequest(int node, Request request, Response response) {
     instrumentation
         .transportDecorator()
         .apply((_, _, _, callback) -> callback.accept(response))
-        .send(null, request, 0, _ -> {});
+        .send(SyntheticTrace.createNode(node), request, 0, _ -> {});
   }
 
   private void logRequest(int node, String operation, long... labels) {
@@ -160,17 +201,13 @@ class RepeatedRequestChecksTest {
         new Batch(node, timeMicros, operation, "", "", 0, 512, labels, labels, new long[0]));
   }
 
-  private static List<Label> toLabels(long... prefixes) {
-    return Arrays.stream(prefixes).mapToObj(prefix -> new Label(prefix, 0)).toList();
-  }
-
   private List<String> findFailuresWithTruth() throws IOException {
-    return listFailures(RoundChecks.checkWithTruth(logs, GroundTruth.readDirectory(directory)));
+    return listFailures(RoundChecks.checkWithTruth(logs, GroundTruth.readDirectory(directory, 0)));
   }
 
   private List<String> findFaultTrafficFailures() throws IOException {
-    var view = new ProviderView(batches, GroundTruth.readDirectory(directory));
-    return FaultChecks.checkFaultTraffic(view, 1).stream()
+    GroundTruth truth = GroundTruth.readDirectory(directory, 0);
+    return FaultChecks.checkFaultTraffic(new ProviderView(batches, truth), truth).stream()
         .filter(check -> !check.passed())
         .map(CheckResult::name)
         .toList();

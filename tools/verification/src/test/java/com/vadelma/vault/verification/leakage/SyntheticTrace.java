@@ -1,13 +1,17 @@
 package com.vadelma.vault.verification.leakage;
 
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.PagePlacement;
 import com.vadelma.vault.shard.api.ShardObserver.EntryTruth;
 import com.vadelma.vault.verification.instrumentation.GroundTruthWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Builds one provider's requests and their ground truth, for a write path with a known leak. */
@@ -70,17 +75,25 @@ final class SyntheticTrace {
         timeMicros += ROUND_MICROS;
         writer.onRoundStarted(0, 0);
         round.events.forEach(event -> event.accept(writer));
-        addBatch(batches, "put", round.storeLabels);
-        addBatch(batches, "put", round.flushLabels);
-        addBatch(batches, "get", round.readLabels);
+        sendRequest(
+            writer,
+            batches,
+            round.storeLabels,
+            labels -> createPut(labels, Request.Put.Stream.LOG));
+        sendRequest(
+            writer,
+            batches,
+            round.flushLabels,
+            labels -> createPut(labels, Request.Put.Stream.DATA));
+        sendRequest(writer, batches, round.readLabels, Request.Get::new);
       }
     }
-    GroundTruth truth = GroundTruth.readDirectory(directory);
+    GroundTruth truth = GroundTruth.readDirectory(directory, 0);
     var view = new ProviderView(batches, truth);
     var scoredRounds = new BitSet();
-    scoredRounds.set(0, ROUND_COUNT);
+    scoredRounds.set(0, truth.getRoundCount());
     return new Observation(
-        truth, view, view, directory, directory, scoredRounds, chartsByRecord, random);
+        truth, view, view, List.of(), List.of(), scoredRounds, chartsByRecord, random);
   }
 
   /** Each requested label is put with fillers, and read with cover of uniformly random ages. */
@@ -106,8 +119,8 @@ final class SyntheticTrace {
     }
     for (int index = 1; index < LABELS_PER_REQUEST; index++) {
       rounds.get(storeRound).storeLabels.add(random.nextLong());
-      long coverLabel = random.nextLong();
-      rounds.get(fetchRound - drawAge()).flushLabels.add(coverLabel);
+      long coverLabel = writePage(fetchRound - drawAge(), new RecordTag(0, 0), true);
+      reading.events.add(writer -> writer.onPageRead(0, coverLabel, List.of(), false));
       reading.readLabels.add(coverLabel);
     }
   }
@@ -125,15 +138,44 @@ final class SyntheticTrace {
     var entry = new EntryTruth(tag, 1, 0, 1, isFlush);
     round.events.add(
         writer ->
-            writer.onPageWritten(0, new PagePlacement(label, 0, labels, false), List.of(entry)));
+            writer.onPageWritten(0, new PagePlacement(label, 0, labels, !isFlush), List.of(entry)));
     return label;
   }
 
-  private void addBatch(List<Batch> batches, String operation, List<Long> labels) {
+  private static Request createPut(List<Label> labels, Request.Put.Stream stream) {
+    return new Request.Put(0, new Label(0, 0), labels, new byte[labels.size()], stream);
+  }
+
+  private void sendRequest(
+      GroundTruthWriter writer,
+      List<Batch> batches,
+      List<Long> labels,
+      Function<List<Label>, Request> factory) {
     if (!labels.isEmpty()) {
       long[] sorted = labels.stream().mapToLong(Long::longValue).sorted().toArray();
+      Request request = factory.apply(toLabels(sorted));
+      writer.observeRequests((_, _, _, _) -> {}).send(createNode(0), request, 0, _ -> {});
       batches.add(
-          new Batch(0, timeMicros + 1, operation, "", "", 0, 512, sorted, sorted, new long[0]));
+          new Batch(
+              0,
+              timeMicros + 1,
+              request instanceof Request.Put ? "put" : "get",
+              "",
+              "",
+              0,
+              512,
+              sorted,
+              sorted,
+              new long[0]));
     }
+  }
+
+  static StorageMember createNode(int id) {
+    return new StorageMember(
+        id, "p0-n" + id, 0, "operator", StorageKind.NATIVE, "m" + id, "localhost", 1, false);
+  }
+
+  static List<Label> toLabels(long... prefixes) {
+    return Arrays.stream(prefixes).mapToObj(prefix -> new Label(prefix, 0)).toList();
   }
 }

@@ -59,7 +59,10 @@ public final class PageReader {
   private final Long2ObjectLinkedOpenHashMap<PageRead> failedReads =
       new Long2ObjectLinkedOpenHashMap<>();
 
+  private int activeInheritedCount;
+
   public interface Listener {
+    /** {@code plaintext} is empty for an inherited page without a live entry. */
     void onPageOpened(long slot, byte[] plaintext);
 
     /**
@@ -100,8 +103,9 @@ public final class PageReader {
     this.inventory = inventory;
   }
 
+  /** Returns the pages being read, apart from inherited ones. */
   public int getPagesInFlight() {
-    return activeReads.size();
+    return activeReads.size() - activeInheritedCount;
   }
 
   /**
@@ -109,15 +113,53 @@ public final class PageReader {
    * any rounds.
    */
   public void readShares(int provider, LongCollection slots, Listener listener) {
+    sendShareReads(provider, requestDeferredShares(provider, slots, listener, false), 0, () -> {});
+  }
+
+  /**
+   * Like {@link #readShares}, for pages that an earlier leader retired. It has the hedge delay of
+   * {@link #rereadPages}, and retains no share of a dead page.
+   *
+   * @param onAnswered runs in a later event, once each share has arrived or failed
+   */
+  public void readInheritedShares(
+      int provider, LongCollection slots, Listener listener, Runnable onAnswered) {
+    List<ShareRead> shares = requestDeferredShares(provider, slots, listener, true);
+    if (shares.isEmpty()) {
+      context.execute(onAnswered);
+    }
+    sendShareReads(provider, shares, LatencyThreshold.MAX_NANOS, onAnswered);
+  }
+
+  private List<ShareRead> requestDeferredShares(
+      int provider, LongCollection slots, Listener listener, boolean isInherited) {
     var shares = new ArrayList<ShareRead>(slots.size());
     for (long slot : slots) {
-      PageRead read =
-          activeReads.computeIfAbsent(slot, _ -> new PageRead(slot, listener, ShareState.DEFERRED));
+      if (isInherited && !context.pages.isStoredPage(slot)) {
+        removeActiveRead(slot);
+        continue;
+      }
+      PageRead read = activeReads.get(slot);
+      if (read == null) {
+        read = new PageRead(slot, listener, ShareState.DEFERRED);
+        read.isInherited = isInherited;
+        read.discardsShares = isInherited && !context.pages.hasLiveEntry(slot);
+        activeInheritedCount += isInherited ? 1 : 0;
+        activeReads.put(slot, read);
+      }
       if (read.states[provider] == ShareState.DEFERRED) {
         shares.add(read.requestShare(provider));
       }
     }
-    sendShareReads(provider, shares, 0);
+    return shares;
+  }
+
+  private void removeActiveRead(long slot) {
+    PageRead read = activeReads.remove(slot);
+    if (read != null && read.isInherited) {
+      read.isInherited = false;
+      activeInheritedCount--;
+    }
   }
 
   /**
@@ -139,7 +181,7 @@ public final class PageReader {
         shares.add(read.requestShare(provider));
       }
     }
-    sendShareReads(provider, shares, LatencyThreshold.MAX_NANOS);
+    sendShareReads(provider, shares, LatencyThreshold.MAX_NANOS, () -> {});
   }
 
   private PageRead resumeRead(long slot, Listener listener) {
@@ -147,19 +189,21 @@ public final class PageReader {
     return retained != null ? retained : new PageRead(slot, listener, ShareState.FAILED);
   }
 
-  private void sendShareReads(int provider, List<ShareRead> shares, long minHedgeNanos) {
+  private void sendShareReads(
+      int provider, List<ShareRead> shares, long minHedgeNanos, Runnable onAnswered) {
     if (shares.isEmpty()) {
       return;
     }
     long startNanos = context.nanoTime();
-    Runnable recordLatency =
+    Runnable finishRead =
         () -> {
           long latencyNanos = context.nanoTime() - startNanos;
           hedgeDelays.get(provider).recordLatency(latencyNanos);
           context.metrics.recordProviderLatency(provider, false, latencyNanos);
+          onAnswered.run();
         };
 
-    new HedgedRead(context, nodes, shares, labelOrder, recordLatency)
+    new HedgedRead(context, nodes, shares, labelOrder, finishRead)
         .sendRequests(Math.max(minHedgeNanos, hedgeDelays.get(provider).getNanos()));
   }
 
@@ -172,6 +216,8 @@ public final class PageReader {
 
     private final ShareState[] states = new ShareState[Slots.SHARE_COUNT];
     private final byte[][] shares = new byte[Slots.SHARE_COUNT][];
+    private boolean isInherited;
+    private boolean discardsShares;
 
     PageRead(long slot, Listener listener, ShareState initialState) {
       this.slot = slot;
@@ -224,17 +270,21 @@ public final class PageReader {
         listener.onPageFailed(slot, damaged);
       } else {
         enterState(provider, ShareState.RECEIVED);
-        shares[provider] = keys.expandShare(share, context.settings.pageBytes());
+        if (!discardsShares) {
+          shares[provider] = keys.expandShare(share, context.settings.pageBytes());
+        }
       }
       if (hasShareIn(ShareState.DEFERRED) || hasShareIn(ShareState.REQUESTED)) {
         return;
       }
-      activeReads.remove(slot);
+      removeActiveRead(slot);
       if (hasShareIn(ShareState.FAILED)) {
         failedReads.put(slot, this);
         if (failedReads.size() > MAX_FAILED_READS) {
           failedReads.removeFirst();
         }
+      } else if (discardsShares) {
+        listener.onPageOpened(slot, new byte[0]);
       } else {
         openPage();
       }
