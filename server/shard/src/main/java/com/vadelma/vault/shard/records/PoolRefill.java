@@ -32,8 +32,6 @@ public final class PoolRefill {
    */
   private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
 
-  private record SentRead(long sentNanos, int pagesInFlight) {}
-
   /** For each page that has not been read, the number of pages that were retired after it. */
   private final Long2IntMap ages = new Long2IntOpenHashMap();
 

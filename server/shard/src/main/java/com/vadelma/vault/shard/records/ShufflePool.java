@@ -93,7 +93,7 @@ public class ShufflePool {
   }
 
   /** Returns the ready bytes above which a full flush is due. */
-  protected long getFlushThresholdBytes() {
+  private long getFlushThresholdBytes() {
     int flushPages = getFlushPages();
     return (long) (flushPages + Math.min(flushPages, PACKING_SLACK_PAGES)) * context.pageCapacity;
   }

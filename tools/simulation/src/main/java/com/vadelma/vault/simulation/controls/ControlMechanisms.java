@@ -116,11 +116,6 @@ public final class ControlMechanisms implements Mechanisms {
         return delaysEntries ? super.getMaxWaitingBytes() : 0;
       }
 
-      @Override
-      protected long getFlushThresholdBytes() {
-        return delaysEntries ? super.getFlushThresholdBytes() : 0;
-      }
-
       // Without READ_ONCE, a page that was read keeps its entries.
       @Override
       protected boolean addEntry(

@@ -112,11 +112,6 @@ final class Criteria {
           createRow(FRAGMENTS, LARGE_QUIET, 0.05),
           createRow(FRAGMENTS, BUSY, 0.05),
           createRow(SPREAD_FRAGMENTS, BUSY, 0.05),
-          // A small store has too few records of 2 to 4 fragments for this control.
-          new Row(
-              SPREAD_FRAGMENTS,
-              new Experiment(BUSY, Scale.FULL, Set.of(Mechanism.FRAGMENT_SPREADING)),
-              0.05),
           createRow(FRAGMENTS, LARGE_BUSY, 0.05),
           createRow(SPREAD_FRAGMENTS, LARGE_QUIET, 0.05),
           createRow(SPREAD_FRAGMENTS, LARGE_BUSY, 0.25),
@@ -181,17 +176,13 @@ final class Criteria {
 
   private static final List<Row> CONTROLS =
       List.of(
-          createControl(Mechanism.CACHE, POPULAR_RECORDS, ZIPFIAN),
           createControl(Mechanism.READ_ONCE, TWO_TIMES, ZIPFIAN),
-          createControl(Mechanism.RELOCATION_FLOOR, RELOCATION, QUIET),
           createControl(Mechanism.PAD_POOL, WRITE_ORDER, QUIET),
           createControl(Mechanism.PAD_POOL, DISK_ORDER, QUIET),
           createControl(Mechanism.PAD_POOL, LIVE_LABELS, QUIET),
           createControl(Mechanism.PAD_POOL, BACKUP_LABELS, QUIET),
           createControl(Mechanism.ROUND_FLOOR, STORE_TIME, QUIET),
           createControl(Mechanism.ROUND_FLOOR, FETCH_TIME, QUIET),
-          createControl(Mechanism.LABEL_ORDER, RETIRED_LABELS_TRAINED, ZIPFIAN),
-          createControl(Mechanism.STAGGERED_READS, RETIRED_LABELS, QUIET),
           createControl(Mechanism.WRITE_ORDER_SWEEP, OVERWRITTEN_PAGES, ZIPFIAN),
           createControl(Mechanism.DEAD_PAGE_READS, OVERWRITTEN_PAGES, FRAGMENTED));
 
@@ -200,19 +191,28 @@ final class Criteria {
 
   private static final List<Row> SMALL_LOAD_ROWS =
       List.of(
-          createLoadRow(TWO_TIMES, Scale.SMALL, WORST_LOAD, 0.33),
-          createLoadRow(TWO_TIMES, Scale.SMALL, WORST_LOAD, 0.33, Mechanism.DECOY_READS),
+          createLoadRow(TWO_TIMES, Scale.SMALL, WORST_LOAD, 0.29),
+          createLoadRow(TWO_TIMES, Scale.SMALL, WORST_LOAD, 0.29, Mechanism.DECOY_READS),
           createLoadRow(RETIRED_LABELS, Scale.SMALL, WORST_LOAD, 0.12),
-          createLoadRow(RETIRED_LABELS, Scale.SMALL, WORST_LOAD, 0.12, Mechanism.STAGGERED_READS),
           new Row(
               REFILLED_LABELS,
               new Experiment(Workload.REFILL, Scale.SMALL, Set.of(), WORST_LOAD),
-              0.27),
+              0.10),
           new Row(
               REFILLED_LABELS,
               new Experiment(
                   Workload.REFILL, Scale.SMALL, Set.of(Mechanism.REFILL_ORDERS), WORST_LOAD),
-              0.27),
+              0.10),
+          createLoadRow(TWO_TIMES_SELECTIVE, Scale.SMALL, WORST_LOAD, 0.40),
+          createLoadRow(
+              TWO_TIMES_SELECTIVE, Scale.SMALL, WORST_LOAD, 0.40, Mechanism.RELOCATION_FLOOR),
+          createLoadRow(FETCH_DETAILS, Scale.SMALL, 1, 0.20),
+          createLoadRow(FETCH_DETAILS, Scale.SMALL, 1, 0.20, Mechanism.LABEL_ORDER),
+          createLoadRow(RETIRED_LABELS, Scale.SMALL, 1, 0.12),
+          createLoadRow(RETIRED_LABELS, Scale.SMALL, 1, 0.12, Mechanism.STAGGERED_READS),
+          createLoadRow(RELOCATION, Scale.SMALL, 1, 0.03),
+          createLoadRow(
+              RELOCATION, Scale.SMALL, 1, 0.03, Mechanism.RELOCATION_FLOOR, Mechanism.PAD_POOL),
           createFragmentRow(Set.of()),
           createFragmentRow(Set.of(Mechanism.FRAGMENT_SPREADING)));
 
