@@ -71,8 +71,8 @@ public class RoundPlanner {
   }
 
   /**
-   * Plans a batch. A record's fragments are spread over batches, or two labels of one batch would
-   * often belong to one record.
+   * Plans a batch whose floor hides a record of a few fragments, and over which larger ones are
+   * spread.
    */
   public LogPlan planLogBatch(LogPlan.Inputs inputs) {
     int spreadQuota = computeFragmentQuota(inputs.storePages());
@@ -83,7 +83,12 @@ public class RoundPlanner {
         GROUP_PAGES,
         Math.min(
             inputs.freeSlots(), Math.clamp(inputs.freePoolPages(), GROUP_PAGES, MAX_ROUND_PAGES)),
-        fragmentCount -> fragmentCount <= BULK_FRAGMENTS ? spreadQuota : bulkQuota);
+        fragmentCount -> {
+          if (fragmentCount <= MAX_FRAGMENTS_PER_ROUND) {
+            return fragmentCount;
+          }
+          return fragmentCount <= BULK_FRAGMENTS ? spreadQuota : bulkQuota;
+        });
   }
 
   /** Returns the most pages of a flush. It leaves up to half of its slots to missing pads. */

@@ -69,7 +69,7 @@ class RoundPlannerTest {
       textBlock =
           """
           free slots, credit, store pages, fragments, max pages, quota
-          256,        1000,   1,           2,         128,       1
+          256,        1000,   1,           4,         128,       4
           256,        1000,   1,           5,         128,       1
           256,        1000,   24,          32,        128,       3
           256,        1000,   1,           33,        128,       64
@@ -77,7 +77,7 @@ class RoundPlannerTest {
           256,        20,     1,           5000,      20,        1
           11,         1000,   50,          1,         11,        4
           """)
-  void logBatchesSpreadFragmentsUnlessTheRecordMovesInBulk(
+  void logBatchTakesSmallRecordsWholeAndSpreadsLargerOnes(
       int freeSlots, int credit, int storePages, int fragments, int maxPages, int quota) {
     LogPlan plan = planner.planLogBatch(new LogPlan.Inputs(freeSlots, credit, storePages));
     assertThat(plan.minPages()).isEqualTo(8);
