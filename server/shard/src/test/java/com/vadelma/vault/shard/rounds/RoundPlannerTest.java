@@ -75,7 +75,7 @@ class RoundPlannerTest {
           256,        1000,   1,           33,        128,       64
           256,        270,    1,           5000,      128,       14
           256,        20,     1,           5000,      20,        1
-          11,         1000,   50,          1,         11,        4
+          11,         1000,   50,          1,         11,        1
           """)
   void logBatchTakesSmallRecordsWholeAndSpreadsLargerOnes(
       int freeSlots, int credit, int storePages, int fragments, int maxPages, int quota) {

@@ -3,7 +3,6 @@ package com.vadelma.vault.verification.leakage;
 import static com.vadelma.vault.verification.leakage.GroundTruth.NONE;
 
 import com.vadelma.vault.protocol.Request;
-import com.vadelma.vault.verification.leakage.GroundTruth.Page;
 import com.vadelma.vault.verification.leakage.ProviderView.Item;
 import com.vadelma.vault.verification.leakage.ProviderView.Read;
 import com.vadelma.vault.verification.leakage.SentRequests.Reconstruction;
@@ -70,10 +69,11 @@ final class FaultChecks {
     Reconstruction reconstruction = truth.sentRequests.findReconstruction(item.label);
     return reconstruction != null
         && Arrays.stream(reconstruction.labels())
+            .mapToObj(truth::findPage)
             .anyMatch(
-                label ->
-                    truth.findPage(label) instanceof Page page
-                        && (label == item.label
+                page ->
+                    page != null
+                        && (page.label == item.label
                             ? page.readRequests.length > 1
                             : page.findReadRequest(reconstruction.firstReadRequest()) != NONE));
   }

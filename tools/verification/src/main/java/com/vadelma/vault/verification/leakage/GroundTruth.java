@@ -181,7 +181,8 @@ final class GroundTruth {
 
   /** Returns the number of reads of the page with {@code label}; 0 for parity or an unused pad. */
   int countReads(long label) {
-    return findPage(label) instanceof Page page ? page.readRequests.length : 0;
+    Page page = findPage(label);
+    return page != null ? page.readRequests.length : 0;
   }
 
   /** Returns null for parity or an unused pad. */

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,6 +44,13 @@ public final class LeakageCommand implements Callable<Integer> {
       names = "--large-shard",
       description = "Run only the rows for 1,000,000 records, in virtual time.")
   private boolean largeShard;
+
+  @Option(
+      names = "--runs",
+      paramLabel = "REGEX",
+      description =
+          "Check only the rows of the runs with such a name, for example 'busy-at-(1|5)'.")
+  private @Nullable Pattern runPattern;
 
   @Option(
       names = "--postgresql",
@@ -162,8 +170,8 @@ public final class LeakageCommand implements Callable<Integer> {
             usesPostgresql,
             clusterCount,
             specification.commandLine().getErr())) {
-      if (workloads.isEmpty() && largeShard) {
-        suite.checkRows(Criteria.listLargeShardRows(), report);
+      if (workloads.isEmpty() && (largeShard || runPattern != null)) {
+        suite.checkRows(selectRows(scale), report);
       } else if (workloads.isEmpty()) {
         suite.runSuite(scale, report);
       } else {
@@ -174,6 +182,22 @@ public final class LeakageCommand implements Callable<Integer> {
     if (FileSearch.listFiles(directory).isEmpty()) {
       DurableFiles.deleteRecursively(directory);
     }
+  }
+
+  private List<Criteria.Row> selectRows(Scale scale) {
+    List<Criteria.Row> rows =
+        (largeShard ? Criteria.listLargeShardRows() : Criteria.listRows(scale))
+            .stream()
+                .filter(
+                    row ->
+                        runPattern == null
+                            || runPattern.matcher(row.experiment().getName()).matches())
+                .toList();
+    if (rows.isEmpty()) {
+      throw new ConfigException(
+          "--runs is " + runPattern + ", which matches no run; try for example busy-at-30");
+    }
+    return rows;
   }
 
   private List<Experiment> listExperiments(Scale scale) {

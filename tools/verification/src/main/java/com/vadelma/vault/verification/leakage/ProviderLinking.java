@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -114,7 +113,7 @@ final class ProviderLinking {
    * providers are told which two puts those are, since the rotation of log extents shows it.
    */
   static Score measureLogLabels(Observation run) {
-    Map<Page, Integer> otherBatchSizes = new IdentityHashMap<>();
+    Map<Page, Integer> otherBatchSizes = new HashMap<>();
     run.otherView()
         .itemsByBatch
         .values()

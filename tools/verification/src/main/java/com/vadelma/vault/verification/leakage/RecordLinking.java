@@ -266,7 +266,7 @@ final class RecordLinking {
         view.getReads(read.round).stream()
             .filter(other -> other.item.putBatch.equals(read.item.putBatch))
             .count();
-    long lag =
+    int lag =
         view.countSharesFlushedBefore(read.item.putRound)
             - view.countSharesFlushedBefore(previous.round());
     return combineFeatures(

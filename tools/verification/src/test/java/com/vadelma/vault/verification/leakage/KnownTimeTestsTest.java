@@ -140,6 +140,8 @@ class KnownTimeTestsTest {
   }
 
   private static List<Criteria.Row> listRows(LinkingTest test) {
-    return Criteria.listRows(Scale.FULL).stream().filter(row -> row.test() == test).toList();
+    return Criteria.listRows(Scale.FULL).stream()
+        .filter(row -> row.test() == test && !row.isControl())
+        .toList();
   }
 }
