@@ -67,6 +67,13 @@ final class DecoySelector {
     }
   }
 
+  /** Adds the unread page at {@code slot} and a decoy, which look like a miss at their provider. */
+  void addCoverPair(long slot) {
+    consumer.addDecoy(
+        slot, context.pages.getExtentOf(slot).findClosingProvider(Slots.getOffset(slot)));
+    tryAddDecoy(slot, true);
+  }
+
   /**
    * Adds a decoy for {@code miss} and returns whether it found one. It takes the nearest of the
    * candidates with fewest live entries.

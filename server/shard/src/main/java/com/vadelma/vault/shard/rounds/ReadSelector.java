@@ -56,7 +56,21 @@ final class ReadSelector implements FetchTable.PageRequester {
     requestLimit = plan.maxRequestedPages();
     fetches.requestPages(plan.fragmentQuota(), this);
     decoys.selectDecoys(plan.minAnonymousPages() - batch.size());
+    if (shape.hasDecoys()) {
+      addCoverPairs();
+    }
     addCoverPages(shape.floorPages());
+  }
+
+  /** Gives cover its own decoys, or two labels of one age would confirm the age of a miss. */
+  private void addCoverPairs() {
+    while (batch.size() + 2 <= shape.floorPages()) {
+      long slot = unreadPages.drawPage(batch);
+      if (slot == Slots.NONE) {
+        return;
+      }
+      decoys.addCoverPair(slot);
+    }
   }
 
   @Override
