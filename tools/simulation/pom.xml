@@ -32,4 +32,15 @@
       <artifactId>vadelma-deployment</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.2C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -13,6 +13,8 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.records.PoolCredit.Source;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -184,10 +186,22 @@ public class ShufflePool {
     memory.setUsedBytes(totalBytes);
   }
 
-  /** Makes the entries from extents up to {@code lastExtentNumber} leave at once. */
+  /**
+   * Makes the entries from extents up to {@code lastExtentNumber} leave at once, and those that
+   * keep the window of retired pages above twice the longest delay. A page that was read late, as
+   * after a fault, has such entries.
+   */
   public void flushEntriesThrough(long lastExtentNumber) {
+    int excessPages = context.pages.getRecentlyRetiredCount() - 2 * context.computeMaxPoolDelay();
+    LongSet oldestPages =
+        excessPages > 0
+            ? new LongOpenHashSet(context.pages.getRecentlyRetiredPages(), 0, excessPages)
+            : LongSet.of();
     Predicate<PooledEntry> isOverdue =
-        pooled -> !pooled.isUrgent && Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber;
+        pooled ->
+            !pooled.isUrgent
+                && (Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber
+                    || oldestPages.contains(pooled.sourceSlot));
     for (PooledEntry pooled : waiting.streamElements().filter(isOverdue).toList()) {
       tryEndWait(pooled);
       makeReady(pooled);

@@ -143,6 +143,18 @@ class ShufflePoolTest {
   }
 
   @Test
+  void entriesThatKeepTheWindowAboveTwiceTheLongestDelayLeaveAtOnce() {
+    IntStream.range(0, 2 * MAX_DELAY_PAGES + 3).forEach(id -> storeRecord(id, id + 1, 10));
+
+    pool.flushEntriesThrough(-1);
+
+    assertThat(pool.isFlushDue()).isTrue();
+    assertThat(PageCodec.decodeEntries(pool.packPage().encodePlaintext(PAGE_BYTES)))
+        .extracting(PageEntry::version)
+        .containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
+  @Test
   void backlogTakesTheCreditOfStores() {
     IntStream.range(0, 2500).forEach(id -> storeRecord(id, 1, 400));
 
