@@ -183,3 +183,21 @@ likely cause, not a proven one.
 | A leader elected in a joint configuration keeps the old member's appender, and cannot add that member again. | `removeFormerFollowers`. |
 
 As a last resort, a leader that commits nothing for 15 s is reopened.
+
+## A second checkpoint download
+
+`DiskFaultTest` once saw a wiped member load two checkpoints. An append request names the term of the previous entry, which
+Ratis looks up in the log or in the latest checkpoint. If a checkpoint ended at a segment's last entry, that entry was purged,
+and the next checkpoint removed the only record of its term. The leader still had every entry that the member needed, but
+could not send the first. An idle shard's checkpoint always ends there.
+
+`RatisStateMachine` now keeps the term and index of the last purged entry, so the purge limit needs no extra entry.
+
+| The test's scenario, with a load delay of 4 s | Runs with two loads |
+| --- | --- |
+| Before the fix | 12 of 49 |
+| Before the fix, with Ratis's metrics enabled (disabling them was the first suspect) | 2 of 21 |
+| After the fix | 0 of 56 |
+
+`LogErasureTest` forces this alignment, and failed 3 of 3 runs before the fix. Only the leader retains log for a follower, so
+a change of leader during a catch-up can still cause a second download.

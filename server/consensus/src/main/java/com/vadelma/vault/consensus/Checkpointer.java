@@ -162,6 +162,7 @@ final class Checkpointer implements AutoCloseable {
     for (Path segment : segments.values()) {
       storage.retainForErasure(segment);
     }
+    member.getStateMachine().setLastPurgedEntry(member.getLog().getTermIndex(segments.lastKey()));
     // Purges up to the end of a closed segment, not up to the limit. Ratis ignores an index that it
     // was given before, even if it could purge nothing then.
     member.getLog().purge(segments.lastKey()).get();

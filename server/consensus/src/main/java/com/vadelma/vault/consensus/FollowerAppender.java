@@ -95,10 +95,7 @@ final class FollowerAppender extends LogAppenderBase {
    */
   long getPurgeLimit(long checkpointIndex) {
     boolean isLive = System.nanoTime() - lastReplyNanos < LOG_RETENTION_TIMEOUT.toNanos();
-    // Keeps the entry before the follower's next one too, because an append request must name its
-    // term, unless the checkpoint ends there.
-    long previousIndex = getFollower().getNextIndex() - 1;
-    return isLive && previousIndex < checkpointIndex ? previousIndex - 1 : checkpointIndex;
+    return isLive ? Math.min(getFollower().getNextIndex() - 1, checkpointIndex) : checkpointIndex;
   }
 
   /**
@@ -156,6 +153,17 @@ final class FollowerAppender extends LogAppenderBase {
     var _ = super.stopAsync();
     closeConnection();
     return CompletableFuture.completedFuture(LifeCycle.State.CLOSING);
+  }
+
+  /**
+   * Returns the entry before {@code nextIndex}, or null if its term is unknown. Ratis searches only
+   * the log and the latest checkpoint, so it loses the last purged entry at the next checkpoint.
+   */
+  @Override
+  public @Nullable TermIndex getPrevious(long nextIndex) {
+    TermIndex previous = super.getPrevious(nextIndex);
+    TermIndex purged = ((RatisStateMachine) getServer().getStateMachine()).getLastPurgedEntry();
+    return purged != null && purged.getIndex() == nextIndex - 1 ? purged : previous;
   }
 
   @Override

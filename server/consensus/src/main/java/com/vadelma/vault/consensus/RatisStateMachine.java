@@ -40,6 +40,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final AtomicReference<@Nullable Throwable> logFailure = new AtomicReference<>();
   private final LogDirectorySync directorySync;
   private volatile @Nullable SnapshotInfo checkpoint;
+  private volatile @Nullable TermIndex lastPurgedEntry;
   private volatile long syncingIndex = -1;
 
   RatisStateMachine(
@@ -52,6 +53,7 @@ final class RatisStateMachine extends BaseStateMachine {
     this.driver = driver;
     this.directorySync = directorySync;
     this.leaderReadyListener = leaderReadyListener;
+    lastPurgedEntry = checkpointEntry;
     if (checkpointEntry != null) {
       setCheckpointEntry(checkpointEntry);
       setLastAppliedTermIndex(checkpointEntry);
@@ -60,6 +62,15 @@ final class RatisStateMachine extends BaseStateMachine {
 
   void setCheckpointEntry(TermIndex entry) {
     checkpoint = new FileListSnapshotInfo(List.of(), entry.getTerm(), entry.getIndex());
+  }
+
+  /** Returns the last entry of the latest purge, or else that of the initial checkpoint. */
+  @Nullable TermIndex getLastPurgedEntry() {
+    return lastPurgedEntry;
+  }
+
+  void setLastPurgedEntry(@Nullable TermIndex entry) {
+    lastPurgedEntry = entry;
   }
 
   /** Returns the volume of the entries applied since this server started. */

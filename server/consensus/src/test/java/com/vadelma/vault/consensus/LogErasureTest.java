@@ -73,6 +73,35 @@ class LogErasureTest {
   }
 
   @Test
+  void catchUpFromTheLastPurgedEntryLoadsOneCheckpoint() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Duration defaultDeadline = cluster.erasureDeadline;
+      cluster.erasureDeadline = SHORT_DEADLINE;
+      cluster.startAll();
+      assertThat(cluster.findLostValues()).isEmpty();
+      // Each log now starts directly after its checkpoint.
+      waitUntilLogsAreErased(cluster);
+      cluster.nodes.forEach(Node::stop);
+      cluster.erasureDeadline = defaultDeadline;
+      cluster.startAll();
+      assertThat(cluster.findLostValues()).isEmpty();
+      waitUntil("g0 leads", () -> cluster.nodes.get(0).isLeading(0));
+      Node wiped = cluster.nodes.get(2);
+      wiped.stop();
+      DurableFiles.deleteRecursively(wiped.directory);
+      wiped.loadDelay = Duration.ofSeconds(3);
+
+      wiped.start();
+      waitUntil("g2 has a checkpoint", () -> Files.exists(wiped.getStorage().getCheckpointFile()));
+      // Makes the leader write a new checkpoint while g2 loads the old one.
+      cluster.appendValues(100);
+
+      assertThat(cluster.findLostValues()).isEmpty();
+      assertThat(wiped.replicas.get(0).loadCount).hasValue(1);
+    }
+  }
+
+  @Test
   void restartDoesNotPostponeTheErasure() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       cluster.startAll();
