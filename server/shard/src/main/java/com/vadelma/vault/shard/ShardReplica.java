@@ -13,6 +13,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.store.backup.BackupTail;
@@ -156,7 +157,7 @@ public final class ShardReplica implements Shard {
 
   @Override
   public void startLeading(ReplicatedLog log, long term) {
-    stopLeading();
+    stopEpoch();
     leader =
         new Leader(environment, directory, backupTail, log, term, () -> restartLeader(log, term));
     leader.start();
@@ -166,7 +167,7 @@ public final class ShardReplica implements Shard {
    * Begins a new epoch, whose first log entry makes the directory ignore what is left of this one.
    */
   private void restartLeader(ReplicatedLog log, long term) {
-    stopLeading();
+    stopEpoch();
     long expectedChanges = leadershipChanges;
     environment
         .scheduler()
@@ -181,6 +182,15 @@ public final class ShardReplica implements Shard {
 
   @Override
   public void stopLeading() {
+    stopEpoch();
+    // Only a leader invalidates cached records, so a follower would retain deleted bodies.
+    environment
+        .cache()
+        .removeIf(
+            tag -> RecordLocator.selectShard(tag, environment.shardCount()) == environment.shard());
+  }
+
+  private void stopEpoch() {
     leadershipChanges++;
     Leader stopped = leader;
     leader = null;

@@ -12,6 +12,7 @@ import com.vadelma.vault.shard.api.TinyLfuCache;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway that runs the production replica of one shard. */
@@ -49,6 +50,11 @@ final class SimulatedGateway implements SimulatedNode {
     @Override
     public void remove(RecordTag tag) {
       records.remove(tag);
+    }
+
+    @Override
+    public void removeIf(Predicate<RecordTag> filter) {
+      records.keySet().removeIf(filter);
     }
   }
 

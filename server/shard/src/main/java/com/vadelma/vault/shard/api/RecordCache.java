@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.api;
 
 import com.vadelma.vault.directory.RecordTag;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,4 +27,7 @@ public interface RecordCache {
   void put(RecordTag tag, Outcome.Found record);
 
   void remove(RecordTag tag);
+
+  /** Removes the records whose tag matches {@code filter}. Scans the whole cache. */
+  void removeIf(Predicate<RecordTag> filter);
 }

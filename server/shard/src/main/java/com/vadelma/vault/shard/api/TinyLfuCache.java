@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.vadelma.vault.directory.RecordTag;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A W-TinyLFU cache that the shards of one gateway share. Thread-safe. */
@@ -61,6 +62,11 @@ public final class TinyLfuCache implements RecordCache {
   @Override
   public void remove(RecordTag tag) {
     cache.invalidate(tag);
+  }
+
+  @Override
+  public void removeIf(Predicate<RecordTag> filter) {
+    cache.asMap().keySet().removeIf(filter);
   }
 
   @Override
