@@ -236,6 +236,12 @@ final class ConnectionPool {
       }
     }
 
+    /** Omits the stack trace that the default logs. The closed channel fails the requests. */
+    @Override
+    protected void handshakeFailure(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       removeChannel(

@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 /** The simulated clock and its pending events. Events of one instant run in submission order. */
 final class EventQueue {
   /** A run that needs more events has a livelock. */
-  private static final long MAX_EVENTS = 20_000_000;
+  private final long maxEventCount;
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private long nowNanos;
@@ -19,6 +19,10 @@ final class EventQueue {
       int order = Long.compare(dueNanos, other.dueNanos);
       return order != 0 ? order : Long.compare(sequence, other.sequence);
     }
+  }
+
+  EventQueue(long maxEventCount) {
+    this.maxEventCount = maxEventCount;
   }
 
   long getNowNanos() {
@@ -44,7 +48,7 @@ final class EventQueue {
       }
       Event event = events.remove();
       nowNanos = event.dueNanos();
-      Invariant.MAKES_PROGRESS.check(++executedCount < MAX_EVENTS, () -> "too many events");
+      Invariant.MAKES_PROGRESS.check(++executedCount < maxEventCount, () -> "too many events");
       event.task().run();
     }
     return true;

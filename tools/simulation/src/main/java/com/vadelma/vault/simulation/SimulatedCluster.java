@@ -24,7 +24,7 @@ import java.util.random.RandomGenerator;
 
 /** Creates and connects the nodes, the network, the log and the checkers of one seed. */
 final class SimulatedCluster {
-  final EventQueue events = new EventQueue();
+  final EventQueue events = new EventQueue(20_000_000);
   final SplittableRandom random;
   final SecureRandom secureRandom;
   final Scenario scenario;

@@ -22,7 +22,7 @@ import java.util.function.UnaryOperator;
 
 /** Hosts one production shard in virtual time, with a log and providers that never fail. */
 public final class VirtualShard {
-  final EventQueue events = new EventQueue();
+  final EventQueue events = new EventQueue(500_000_000);
   long commitLatencyNanos = 2_000_000;
 
   private final Membership membership;
