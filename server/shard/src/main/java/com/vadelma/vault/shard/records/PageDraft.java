@@ -2,12 +2,14 @@ package com.vadelma.vault.shard.records;
 
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.shard.api.PagePlacement;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.store.pages.OutgoingPage;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The entries chosen for one page of a log batch or a flush. */
 public final class PageDraft implements OutgoingPage {
@@ -27,6 +29,16 @@ public final class PageDraft implements OutgoingPage {
     Invariants.checkAtMost("the size of an entry", size, "its page's free space", freeBytes);
     entries.add(entry);
     freeBytes -= size;
+  }
+
+  /** Returns the first entry that is a fragment of a larger record, if there is one. */
+  public @Nullable PageEntry findFragment() {
+    for (OutgoingEntry outgoing : entries) {
+      if (outgoing.getEntry().fragmentIndex() != RecordLocation.WHOLE_RECORD) {
+        return outgoing.getEntry();
+      }
+    }
+    return null;
   }
 
   @Override

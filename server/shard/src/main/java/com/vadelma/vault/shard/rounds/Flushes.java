@@ -42,7 +42,10 @@ final class Flushes {
         return;
       }
       context.observer.onBackgroundRequestStarted(context.shard, BackgroundRequest.FLUSH);
-      writer.writeFlush(pages, slotCount);
+      writer.writeFlush(
+          pages,
+          page -> planner.chooseClosingProvider(page.findFragment(), context.random),
+          slotCount);
     }
   }
 

@@ -6,8 +6,12 @@ import static com.vadelma.vault.shard.core.RoundSizes.GROUP_PAGES;
 import static com.vadelma.vault.shard.core.RoundSizes.MAX_FRAGMENTS_PER_ROUND;
 import static com.vadelma.vault.shard.core.RoundSizes.MAX_ROUND_PAGES;
 
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.store.pages.WriteCapacity;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The privacy policy: how many pages of each kind a read round, a log batch and a flush have. Each
@@ -107,5 +111,17 @@ public class RoundPlanner {
     int maxPadSlots = needsPads ? capacity.maxSlots() : pageCount;
     int padSlots = RoundSizes.roundDownToGroups(Math.clamp(capacity.missingPads(), 0, maxPadSlots));
     return Math.min(capacity.maxSlots(), RoundSizes.roundUpToGroups(pageCount) + padSlots);
+  }
+
+  /**
+   * Returns the provider of a page's closing share. Consecutive fragments close at different
+   * providers, so that none sees a run of equal age.
+   *
+   * @param fragment the page's first fragment of a larger record, if it has one
+   */
+  public int chooseClosingProvider(@Nullable PageEntry fragment, RandomGenerator random) {
+    return fragment == null
+        ? random.nextInt(Membership.PROVIDER_COUNT)
+        : Math.floorMod(fragment.version() + fragment.fragmentIndex(), Membership.PROVIDER_COUNT);
   }
 }

@@ -2,7 +2,11 @@ package com.vadelma.vault.shard.rounds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.shard.store.pages.WriteCapacity;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -103,5 +107,16 @@ class RoundPlannerTest {
     var capacity = new WriteCapacity(256, availablePads, missingPads);
     assertThat(planner.planFlushPages(capacity)).isEqualTo(maxPages);
     assertThat(planner.planFlushSlots(capacity, pages, needsPads)).isEqualTo(slots);
+  }
+
+  @Test
+  void consecutiveFragmentsCloseAtDifferentProviders() {
+    assertThat(
+            IntStream.range(0, 4)
+                .map(
+                    index ->
+                        planner.chooseClosingProvider(
+                            new PageEntry(new byte[1], -7, index, new byte[1]), new Random(1))))
+        .containsExactlyInAnyOrder(0, 1, 2, 3);
   }
 }

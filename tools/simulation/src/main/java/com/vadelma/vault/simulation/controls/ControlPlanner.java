@@ -1,11 +1,14 @@
 package com.vadelma.vault.simulation.controls;
 
+import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.rounds.LogPlan;
 import com.vadelma.vault.shard.rounds.ReadPlan;
 import com.vadelma.vault.shard.rounds.RoundPlanner;
 import com.vadelma.vault.shard.rounds.RoundShape;
 import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Plans rounds without the disabled mechanisms. */
 final class ControlPlanner extends RoundPlanner {
@@ -54,5 +57,10 @@ final class ControlPlanner extends RoundPlanner {
   @Override
   protected int computeFragmentQuota(int roundPages) {
     return spreadsFragments ? super.computeFragmentQuota(roundPages) : RoundSizes.FULL_ROUND_PAGES;
+  }
+
+  @Override
+  public int chooseClosingProvider(@Nullable PageEntry fragment, RandomGenerator random) {
+    return super.chooseClosingProvider(spreadsFragments ? fragment : null, random);
   }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,14 +123,14 @@ public final class FlushWriter {
    * Writes {@code pages}, and only pads in the rest of {@code slotCount} slots. Call it directly
    * after {@link #findCapacity}.
    */
-  public void writeFlush(List<? extends OutgoingPage> pages, int slotCount) {
+  public <P extends OutgoingPage> void writeFlush(
+      List<P> pages, ToIntFunction<P> closingProviders, int slotCount) {
     OpenExtent target = readyExtents.element();
     SlotRange range = target.beginBatch(slotCount);
     var placedPages = new ArrayList<PlacedPage>(pages.size());
-    for (OutgoingPage page : pages) {
+    for (P page : pages) {
       placedPages.add(
-          takePads(
-              page, context.random.nextInt(Slots.SHARE_COUNT), range.getSlot(placedPages.size())));
+          takePads(page, closingProviders.applyAsInt(page), range.getSlot(placedPages.size())));
     }
     slotsInFlight += slotCount;
 
