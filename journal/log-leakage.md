@@ -61,8 +61,9 @@ All of this was tuned on the seed that the suite reports, and several rows are w
 | Mechanism | Without it | Decision |
 | --- | --- | --- |
 | Page groups for large records | Fragments 0.006 → 0.038, limit 0.05; 3.2 → 1.4 pages per operation with 2% at 64 KiB | Deleted |
-| Second and third decoy; fragments closing at different providers | No limit exceeded at a load of 20 | Deleted |
-| `WriteCauses` | With the row above, 6% more pages | Kept: it saves bytes |
+| Second and third decoy | No limit exceeded at a load of 20 | Deleted |
+| Fragments closing at different providers | No change at a load of 20, but fragments 8 rounds apart 0.018 → 0.060 at 100 | Deleted, then restored; part of the control of spreading |
+| `WriteCauses` | With the two rows above, 6% more pages | Kept: it saves bytes |
 | Decoys | 500 best guesses 0.32 → 0.47, two known times 0.25 → 0.335 | Control |
 | Staggering | Retired labels 0.03 → 0.17 (small) | Control |
 | The pool's delay | 500 best guesses 0.52, confirming 0.034 (small) | Control |
@@ -79,10 +80,17 @@ A record of up to 4 fragments takes one batch, so two labels of a full batch of 
 One fragment per batch gave 0.034, 0.046 and 0.054 in three builds, but took a store of three pages from 19 to 39 ms in `BusyRoundTest`. Spreading only in batches
 that are at least half full still took 34 ms. The pair is a guess at the base rate, of labels that no fetch reads, so the latency won and the row fails.
 
+## Other misses
+
+- Confirming a fetch at a load of 1 scored 0.013, 0.010, 0.013 and 0.017 in four builds with the chosen policy, each on about 700 fetches. The mean is just over 0.012.
+- On 1,000,000 records the pool's delay is at its bound, and a chart is confirmed 0.18 of the time. A deployed shard of 3.75 million was not run.
+- No control shows the tests of log versions, log labels, popular log pages and a log page's flush failing.
+
 ## Wrong guesses
 
 - **Stalling two providers' log batches by 100 ms does not reach the cap.** The share stayed 0.25, probably because the one threshold of all providers
   adapted. Rejecting the batches made the shard refuse stores. Stalling only the first batch of each turn gives 0.43.
+- **The rotation of closing providers was judged at one load.** It matters only where a round takes several fragments of a record.
 - **Young cover looked free.** It does not help the sweep, and it made the miss the oldest label: a known fetch time rose from 0.14 to 0.20.
 - **Flushing each entry at once was no control of the pool.** Every flush of one page wrote 8 slots, and the sweep's 130 reads per operation hid everything.
 - **Unsorted requests no longer pair labels across providers** (0.075), because staggering and stripes reorder them. They show the real read instead.
