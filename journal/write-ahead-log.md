@@ -42,6 +42,17 @@ shortly before. KB are share bytes with 4+2 stripes, and stored bytes are per li
 The smaller page writes less for all three, because a miss rewrites fewer neighbors. Records of exactly 2 KiB fill only two thirds of it,
 and take 45% more space. A store of such records should set `page_bytes = 4608`.
 
+## Share bytes
+
+The same method at 600742d. Deleting page groups ([log-leakage.md](log-leakage.md)) is most of the change from the table above, and took
+`uniform` from 32.0 KB. The figures include the backup. A device writes 3 to 6% more ([write-streams.md](write-streams.md)).
+
+| KB per operation | Three copies | 4+2 | 8+2 | Targets for 4+2 and 8+2 |
+| --- | --- | --- | --- | --- |
+| `hospital`, 100 operations per round | 18.6 | 10.3 | 8.9 | 10.5, 9 |
+| `hospital`, 30 | 26.9 | 15.1 | 13.1 | 15.5, 13.5 |
+| `uniform`, 100 | 55.0 | 28.8 | 24.4 | 30 |
+
 ## Timings
 
 `hospital` with 300,000 or 310,000 records on an otherwise idle 32-vCPU machine, a different one for each comparison. Each has three alternating runs
