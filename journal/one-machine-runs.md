@@ -1,11 +1,55 @@
-# Runs on one machine up to release 0.1.0
+# Runs on one machine
 
-[docs/performance.md](../docs/performance.md) has the machine, the commands and the latest result for each figure. This
-page has all the runs. The tuning runs, and the sustained runs of `bd5fb10`, are in [throughput.md](throughput.md).
-In the docs, build A is `d5232c4` and `351aaf0`, B is `dd85322`, and C is `bd5fb10` or earlier. Every section here but the
-first is from build C.
+[docs/performance.md](../docs/performance.md) has the machine, the commands and the current figures. This page has all the runs.
+Each comparison had its own host. Pairs are fetch / store, and steal is the mean number of cores that the hypervisor withheld.
 
-## Sustained load
+## The log against release 0.1.0
+
+Three alternating runs of 6c01109 (three nodes per provider, `--cache-mib 8`) and a82e109 (six, `--cache-mib 10`), with 310,000 records.
+Cells list the runs in order. Steal was at most 0.4, so none is void. None had an error. 0.1.0 did not run at 50,000/s.
+
+| Run | Build | Operations/s | p50 ms | p99 ms | Gateway + provider CPU µs | Disk KB | Network KB | Stored |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Load | 0.1.0 | 21,455, 19,969, 20,670 | | | | | | |
+| | a82e109 | 20,153, 18,107, 18,057 | | | | | | |
+| `hospital`, 1,024 clients, 10 s | 0.1.0 | 52,637, 25,042, 25,307 | 14 / 23, 30 / 60, 29 / 59 | 46 / 91, 82 / 233, 64 / 129 | 138+131, 144+85, 141+82 | 14.4, 16.1, 15.5 | 19.9, 21.9, 21.7 | 43.2, 46.3, 45.9 |
+| | a82e109 | 71,066, 46,267, 47,333 | 12 / 17, 16 / 22, 16 / 24 | 26 / 35, 60 / 84, 50 / 69 | 151+106, 183+133, 171+122 | 11.1, 11.2, 11.0 | 16.6, 16.7, 16.5 | 24.6, 22.6, 22.9 |
+| `uniform`, 1,024 clients, 10 s | 0.1.0 | 8,634, 20,995, 22,587 | 79 / 220, 30 / 53, 29 / 50 | 179 / 341, 155 / 310, 129 / 284 | 390+382, 329+234, 309+212 | 53.9, 53.6, 53.1 | 72.9, 73.1, 72.3 | 52.8, 55.9, 60.3 |
+| | a82e109 | 25,510, 28,855, 26,179 | 28 / 37, 30 / 41, 30 / 41 | 127 / 163, 63 / 79, 122 / 151 | 366+286, 378+292, 368+287 | 31.9, 31.5, 31.6 | 49.0, 47.9, 48.3 | 27.3, 26.7, 27.4 |
+| `hospital`, 24,000/s, 120 s | 0.1.0 | 23,990, 23,956, 23,984 | 8.1 / 10.0, 8.6 / 10.8, 8.3 / 10.2 | 37.9 / 71.6, 82.7 / 148.9, 31.7 / 52.0 | 224+141, 230+142, 225+138 | 17.9, 18.0, 17.8 | 23.5, 23.5, 23.3 | 64.9, 63.5, 63.3 |
+| | a82e109 | 23,932, 23,996, 23,995 | 6.3 / 8.9, 7.3 / 10.6, 6.2 / 8.7 | 17.9 / 25.6, 21.1 / 30.9, 19.6 / 29.9 | 288+161, 323+178, 283+152 | 13.9, 13.7, 14.0 | 18.6, 18.4, 18.5 | 28.5, 27.7, 28.6 |
+| `hospital`, 50,000/s, 10 s | a82e109 | 49,889, 49,603, 49,791 | 8.4 / 11.2, 8.7 / 11.7, 8.0 / 10.8 | 20.2 / 28.2, 19.5 / 27.5, 17.9 / 25.5 | 191+109, 192+105, 184+105 | 11.6, 11.4, 11.5 | 17.0, 16.7, 16.8 | 29.0, 28.6, 29.3 |
+
+The open-loop runs and the first `uniform` run of a82e109 were in steady state.
+
+- The median `hospital` saturation is 1.87 times that of 0.1.0, but lies inside its range, so these runs alone do not establish the gain.
+  That of `uniform` is 1.25 times, and above the range.
+- **The log costs more CPU time:** 23% at 24,000/s, by the medians, with 27 processes against 15. Loading is 12% slower.
+- The guess that 24,000/s would hold 25 ms was wrong. The store p99 does not fall with the rate.
+- The providers held 3.54 to 3.60 slots' bytes per live byte in the open-loop runs. With four shares and 4+2 stripes that is 21.2 to 21.6
+  of the 28 to 29 stored bytes. The rest was not attributed.
+
+## Share MACs on the connection's thread
+
+Three alternating runs of d2f8eb7 and 3c4519a, which has the change f6ce07a. Both have six nodes per provider and page groups.
+Steal was at most 0.6. Only the `uniform` runs were in steady state.
+
+| Run | Build | Operations/s | p99 ms | Gateway + provider CPU µs | Disk KB |
+| --- | --- | --- | --- | --- | --- |
+| `hospital`, 1,024 clients, 10 s | d2f8eb7 | 41,102, 56,305, 56,602 | 52 / 72, 39 / 54, 38 / 53 | 185+154, 174+124, 169+122 | 12.5, 11.9, 11.7 |
+| | 3c4519a | 54,020, 47,821, 46,131 | 43 / 58, 52 / 69, 49 / 70 | 188+138, 174+120, 194+140 | 11.6, 11.9, 12.3 |
+| `hospital`, 33,000/s, 8 s | 3c4519a | 32,897, 32,814, 32,730 | 71 / 96, 30 / 41, 21 / 29 | 262+170, 262+152, 280+164 | 12.2, 12.8, 13.0 |
+| `uniform`, 8,000/s, 7 s | 3c4519a | 7,994, 7,873, 8,023 | 19.7 / 20.4, 19.4 / 18.4, 20.1 / 23.0 | 866+657, 794+546, 888+619 | 48.9, 48.1, 47.4 |
+
+**The change shows no gain.** Its median rate is 15% lower, inside the earlier range. The shard threads took 46, 40 and 48 µs per operation
+against 51, 48 and 44, and the storage connections' threads 44, 40 and 48 against 41, 37 and 35.
+
+## Up to release 0.1.0
+
+The tuning runs, and the sustained runs of `bd5fb10`, are in [throughput.md](throughput.md). Every section below but the first is from
+build C, which is `bd5fb10` or earlier. It has no decoy reads, and its generator let the dataset shrink by up to 12%, so its figures are optimistic.
+
+### Sustained load
 
 Every run, in order, with one host for each commit. The first row is `dd85322` with the change of `b2f6397` and timing
 probes, and predates the shares' MACs.
@@ -34,7 +78,7 @@ at 15 KB each. `uniform` reached 11,742 for 35 s at 56 KB each, with a steal of 
 
 A run with a steal of over one core is void by the benchmark's rules, which leaves three of the 15 runs of 120 s.
 
-## Latency by rate
+### Latency by rate
 
 One run of 10 s at each rate of `hospital`, so the disk's cache absorbs the bursts. Only a plot of these runs was kept;
 the latencies are read from its coordinates.
@@ -47,7 +91,7 @@ the latencies are read from its coordinates.
 | 50,000 | 9.5 / 33 | 14 / 61 | |
 | 60,000 | 69 / 1,150 | 790 / refused | 54,429 |
 
-## Roofline
+### Roofline
 
 Each page is written 12 times. An operation of `hospital` writes 0.24 pages, and one of `uniform` 0.91.
 
@@ -76,7 +120,7 @@ At saturation, with 1,024 clients and `fio` run just before:
 The device wrote 1.10 bytes per share byte for `hospital` and 1.06 for `uniform`. That includes the
 gateways' logs and the file system's metadata.
 
-## Slow providers
+### Slow providers
 
 Either each provider node is frozen for 200 ms, 1% of the time (60 s), or 1% of the requests to providers
 are 200 ms late (50 s). Cells are fetch / store.
@@ -88,7 +132,7 @@ are 200 ms late (50 s). Cells are fetch / store.
 | Delays | `hospital` | 18,162 | 59 / 92 | 0.004% / 0.057% |
 | Delays | `uniform` | 3,499 | 37 / 61 | 0.007% / 0.042% |
 
-## Interfaces
+### Interfaces
 
 | Measure | Result |
 | --- | --- |
@@ -112,7 +156,7 @@ HTTP/1.1 / HTTP/2.
 | Store | 20 / 20 | 16 / 20 | 145 / 103 | 478 / 430 | 3,755 / 3,476 |
 | Fetch | 14 / 16 | 12 / 16 | 13 / 15 (cached) | 522 / 400 | 2,168 / 2,737 |
 
-## Against the baseline
+### Against the baseline
 
 Three alternating runs each, with 1,024 clients for 40 s on 120,000 records and `--cache-mib 3`:
 
