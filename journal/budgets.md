@@ -7,9 +7,9 @@
 | [The cost of the fixes to release 0.1.0](fault-fix-checks.md#the-cost-of-the-fixes) | one, 32 vCPUs | 10 |
 | [The write-ahead log](write-ahead-log.md#timings) | one, 32 vCPUs | 39 |
 | [Share MACs on the connection's thread](one-machine-runs.md#share-macs-on-the-connections-thread) | one, 32 vCPUs | 11 |
-| [The log against release 0.1.0](one-machine-runs.md#the-log-against-release-010) | one, 32 vCPUs | 26 |
+| [The log against release 0.1.0](one-machine-runs.md#the-log-against-release-010) | one, 32 vCPUs | 38 |
 
-Together these took about 142 of the 360 minutes allowed after release 0.1.0, builds included.
+Together these took about 154 of the 360 minutes allowed after release 0.1.0, builds included.
 
 ## Separate machines
 

@@ -25,9 +25,32 @@ The open-loop runs and the first `uniform` run of a82e109 were in steady state.
 - The median `hospital` saturation is 1.87 times that of 0.1.0, but lies inside its range, so these runs alone do not establish the gain.
   That of `uniform` is 1.25 times, and above the range.
 - **The log costs more CPU time:** 23% at 24,000/s, by the medians, with 27 processes against 15. Loading is 12% slower.
-- The guess that 24,000/s would hold 25 ms was wrong. The store p99 does not fall with the rate.
+- The guess that 24,000/s would hold 25 ms was wrong. The store p99 is no lower there than in the short windows at 50,000/s.
 - The providers held 3.54 to 3.60 slots' bytes per live byte in the open-loop runs. With four shares and 4+2 stripes that is 21.2 to 21.6
   of the 28 to 29 stored bytes. The rest was not attributed.
+
+## Low rates, charts, three nodes and large records
+
+a82e109 with 310,000 records and `--cache-mib 10`. Clusters with three and six nodes per provider alternated. Each with six ran the
+first four rows in order; the first serves to reach steady state. Steal was at most 0.2, and no run had an error.
+
+| Run | Warm-up + window, s | Steady | Operations/s | p99 ms | Gateway + provider CPU µs | Disk KB | Stored |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `uniform`, 1,024 clients | 20 + 2 | no | 22,116, 14,764, 21,773 | 104 / 192, 111 / 132, 66 / 109 | 408+306, 434+319, 393+320 | 33.1, 33.6, 34.0 | 24.0, 24.6, 24.1 |
+| `hospital`, 25,000/s with charts | 10 + 8 | yes | 24,936, 24,918, 24,157 | 50 / 65, 22 / 22, 65 / 81; charts 57, 39, 73 | 307+169, 301+166, 290+165 | 12.8, 13.5, 12.0 | 26.2, 27.1, 26.2 |
+| `hospital`, 15,000/s | 8 + 10 | yes | 15,013, 14,531, 14,917 | 15.3 / 17.1, 14.9 / 16.8, 15.2 / 18.0 | 433+242, 409+224, 441+253 | 18.7, 19.0, 18.9 | 26.5, 27.3, 27.2 |
+| `hospital`, 1,000/s | 3 + 7 | yes | 996, 990, 1,026 | 15.0 / 14.5, 16.8 / 16.2, 15.3 / 18.1 | 3,676+2,723, 3,715+2,631, 4,104+3,154 | 202, 199, 206 | 26.7, 27.5, 27.7 |
+| `hospital`, 1,024 clients, three nodes | 18 + 10 | no | 26,397, 21,955, 27,561 | 80 / 108, 96 / 128, 84 / 108 | 201+158, 187+152, 175+117 | 23.8, 22.7, 23.4 | 33.7, 36.5, 33.7 |
+
+At 1,000/s the cluster writes 200 MB/s. It sends about 400 log batches a second, each at the floor of 8 pages.
+
+Three records of 16 MiB on one idle default cluster of each build. Writes are the device's until 2 s after the reply, as multiples of the record.
+Each fetch follows its store by 2 s, so part of the record may still be in memory.
+
+| Build | Store, s | Writes | Fetch, s | Writes |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 5.34, 3.43, 4.02 | 118, 117, 116 | 0.83, 1.02, 0.65 | 22, 41, 22 |
+| a82e109 | 1.73, 1.13, 0.88 | 17, 17, 20 | 1.48, 1.13, 1.10 | 21, 20, 34 |
 
 ## Share MACs on the connection's thread
 
