@@ -84,6 +84,8 @@ that are at least half full still took 34 ms. The pair is a guess at the base ra
 
 - Confirming a fetch at a load of 1 scored 0.013, 0.010, 0.013 and 0.017 in four builds with the chosen policy, each on about 700 fetches. The mean is just over 0.012.
 - On 1,000,000 records the pool's delay is at its bound, and a chart is confirmed 0.18 of the time. A deployed shard of 3.75 million was not run.
+- That shard also confirms a fetch at 0.022 at a load of 5. **A four times longer bound hardly helps:** with `relocation_floor=4000` the chart at a load of 1
+  scored 0.156. The pool's memory may end the delays first; that was not traced. These runs take 16 to 45 minutes each on 8 cores.
 - No control shows the tests of log versions, log labels, popular log pages and a log page's flush failing.
 
 ## Wrong guesses

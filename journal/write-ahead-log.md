@@ -81,6 +81,14 @@ No change was timed alone; the figures by thread and stage are what tells them a
 `write_bytes` in `/proc/PID/io` gave 17 KB per operation for the providers while the device wrote 12. It counts whole large folios, so
 it cannot separate the providers' bytes from the gateways'.
 
+## Checks
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| Simulation seeds 1,000 to 10,999 | a82e109 | None failed. |
+| Power loss of all 27 nodes on one machine, stopped under load | a82e109 | 20,000 records read back without a wrong answer; 25 had writes with unknown outcomes. One run, and no control without syncs. |
+| The independent check of the promises, with 260,133 calls | fa9c7e1 | Passed. The longest request after a gateway's death took 1.3 s. It had no partitions, and wiped two nodes of each provider only between writes. |
+
 ## Not built
 
 - **Sweeping pages in the order of their oldest share,** as the model does. An extent could then be released as soon as the
