@@ -9,6 +9,7 @@ import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.consensus.ReplicaHost;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.monitoring.PrometheusShardMetrics;
+import com.vadelma.vault.gateway.monitoring.ShardTaskMetrics;
 import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
@@ -17,10 +18,10 @@ import com.vadelma.vault.shard.LeaderWarmUp;
 import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardReplica;
-import com.vadelma.vault.shard.api.RecordCache;
+import com.vadelma.vault.shard.api.CacheMemory;
+import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardStatus;
-import com.vadelma.vault.shard.api.TinyLfuCache;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,7 +45,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   private final PostgresqlStorageTransport postgresql;
   private final NettyStorageTransport probeTransport;
   private final ProviderMonitor providerMonitor;
-  private final RecordCache cache;
+  private final CacheMemory cacheMemory;
+  private final ShardTaskMetrics taskMetrics;
   private final ShardMetrics metrics;
   private final Map<Integer, Resources> replicas = new ConcurrentHashMap<>();
   private final AtomicBoolean isWarm = new AtomicBoolean();
@@ -59,7 +61,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     this.frontEnd = frontEnd;
     this.storageLoops = storageLoops;
     postgresql = new PostgresqlStorageTransport(config);
-    cache = new TinyLfuCache((long) config.cacheMib() << 20);
+    taskMetrics = new ShardTaskMetrics(frontEnd.getMetrics().getRegistry());
+    cacheMemory = new CacheMemory((long) config.cacheMib() << 20);
     metrics =
         new PrometheusShardMetrics(
             frontEnd.getMetrics().getRegistry(), frontEnd.getDocuments().getMembership().get());
@@ -85,7 +88,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     replicas.put(shard, resources);
     var transport = resources.add(new NettyStorageTransport(storageLoops, frontEnd.getTls()));
     var worker = resources.addThread("flush" + shard);
-    var scheduler = resources.addThread("shard" + shard);
+    var scheduler = taskMetrics.timeTasks(resources.addThread("shard" + shard));
     ClusterDocuments documents = frontEnd.getDocuments();
     var environment =
         new ShardEnvironment(
@@ -97,7 +100,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
             documents.getKeyring(),
             documents.getMembership(),
             instrumentation.transportDecorator().apply(postgresql.combineWith(transport)),
-            cache,
+            new SegmentedLruCache(cacheMemory),
             metrics,
             instrumentation.observer(),
             Mechanisms.DEFAULT,

@@ -100,7 +100,7 @@ final class FakeShard implements Shard {
   }
 
   @Override
-  public void submit(Operation operation, Consumer<Outcome> callback) {
+  public void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
     Outcome outcome =
         leading
             ? store.outcomeEditor.apply(store.applyOperation(operation))

@@ -13,9 +13,9 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
-import com.vadelma.vault.shard.api.TinyLfuCache;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -147,7 +147,7 @@ public final class LeaderWarmUp {
             () -> keyring,
             () -> membership,
             new MemoryProviders(scheduler),
-            new TinyLfuCache(CACHE_BYTES),
+            new SegmentedLruCache(CACHE_BYTES),
             ShardMetrics.NONE,
             ShardObserver.NONE));
   }

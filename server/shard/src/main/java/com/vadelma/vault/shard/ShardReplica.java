@@ -13,7 +13,6 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
-import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.store.backup.BackupTail;
@@ -57,9 +56,14 @@ public final class ShardReplica implements Shard {
     return directory;
   }
 
-  @Override
+  /** Submits an operation that has waited in no earlier queue. */
   public void submit(Operation operation, Consumer<Outcome> callback) {
-    submissions.add(new Submission(operation, callback, environment.scheduler().nanoTime()));
+    submit(operation, callback, environment.scheduler().nanoTime());
+  }
+
+  @Override
+  public void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
+    submissions.add(new Submission(operation, callback, submissionNanos));
     scheduleDrain();
   }
 
@@ -184,10 +188,7 @@ public final class ShardReplica implements Shard {
   public void stopLeading() {
     stopEpoch();
     // Only a leader invalidates cached records, so a follower would retain deleted bodies.
-    environment
-        .cache()
-        .removeIf(
-            tag -> RecordLocator.selectShard(tag, environment.shardCount()) == environment.shard());
+    environment.cache().clear();
   }
 
   private void stopEpoch() {

@@ -19,9 +19,9 @@ import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
-import com.vadelma.vault.shard.api.TinyLfuCache;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.backup.BackupName;
 import com.vadelma.vault.shard.store.backup.BackupRestorer;
@@ -131,7 +131,7 @@ public final class ShardFixture implements Scheduler {
         () -> keyring,
         this::getMembership,
         this::sendRequest,
-        new TinyLfuCache(4096),
+        new SegmentedLruCache(4096),
         ShardMetrics.NONE,
         ShardObserver.NONE);
   }

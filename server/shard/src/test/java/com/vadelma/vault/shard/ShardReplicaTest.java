@@ -6,10 +6,9 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Outcome;
-import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
-import com.vadelma.vault.shard.api.TinyLfuCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,13 +16,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ShardReplicaTest {
-  private static final int SHARD_COUNT = 2;
-  private static final int SHARD = SHARD_COUNT - 1;
+  private static final int SHARD = 1;
 
   @Test
   void cachedRecordsOfAShardAreRemovedOnStepDownButNotOnEpochRestart() throws Exception {
     var fixture = new ShardFixture(1);
-    var cache = new TinyLfuCache(64 << 20);
+    var cache = new SegmentedLruCache(64 << 20);
     var replica =
         new ShardReplica(
             new ShardEnvironment(
@@ -54,12 +52,6 @@ class ShardReplicaTest {
     assertThat(tags).allMatch(tag -> cache.get(tag) != null);
 
     replica.stopLeading();
-    assertThat(tags)
-        .filteredOn(tag -> cache.get(tag) == null)
-        .isNotEmpty()
-        .isEqualTo(
-            tags.stream()
-                .filter(tag -> RecordLocator.selectShard(tag, SHARD_COUNT) == SHARD)
-                .toList());
+    assertThat(tags).allMatch(tag -> cache.get(tag) == null);
   }
 }

@@ -139,6 +139,12 @@ public final class BenchOptions {
   double hotShare;
 
   @Option(
+      names = "--turnover",
+      paramLabel = "SECONDS",
+      description = "Time in which the whole working set is replaced (default: ${DEFAULT-VALUE}).")
+  int turnoverSeconds = KeyChooser.DEFAULT_TURNOVER_SECONDS;
+
+  @Option(
       names = "--burst-share",
       paramLabel = "FRACTION",
       description = "Share of the fetches that are sent in bursts (default: 0).")
@@ -223,6 +229,7 @@ public final class BenchOptions {
     requireRange("--load-clients", loadClientCount, 1, 100_000);
     requireRange("--duration", durationSeconds, 1, 86_400);
     requireRange("--trial-duration", trialSeconds, 1, 86_400);
+    requireRange("--turnover", turnoverSeconds, 1, 86_400);
     requireRange("--warmup", warmupSeconds, 0, 86_400);
     requireRange("--read-back", readBackCount, 0, Integer.MAX_VALUE);
     requireRange("--threads", threadCount, 1, 256);

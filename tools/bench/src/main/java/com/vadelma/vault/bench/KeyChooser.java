@@ -10,11 +10,12 @@ public final class KeyChooser {
   private static final double WORKING_SET_FRACTION = 0.02;
   private static final double WORKING_SET_TRAFFIC = 0.8;
   private static final double ZIPF_EXPONENT = 0.99;
-  private static final long TURNOVER_NANOS = TimeUnit.MINUTES.toNanos(10);
+  static final int DEFAULT_TURNOVER_SECONDS = 600;
 
   private final boolean hasWorkingSet;
   private final double hotShare;
   private final long seed;
+  private final long turnoverNanos;
   private final RandomGenerator random;
   private final int recordCount;
   private final DiscreteSampler ranks;
@@ -25,12 +26,24 @@ public final class KeyChooser {
         options.workload == Workload.HOSPITAL,
         options.hotShare,
         options.seed,
-        random);
+        random,
+        options.turnoverSeconds);
   }
 
   /** Record 0 takes {@code hotShare} of the requests; {@code seed} selects the working set. */
   public KeyChooser(
       int recordCount, boolean hasWorkingSet, double hotShare, long seed, RandomGenerator random) {
+    this(recordCount, hasWorkingSet, hotShare, seed, random, DEFAULT_TURNOVER_SECONDS);
+  }
+
+  private KeyChooser(
+      int recordCount,
+      boolean hasWorkingSet,
+      double hotShare,
+      long seed,
+      RandomGenerator random,
+      int turnoverSeconds) {
+    turnoverNanos = TimeUnit.SECONDS.toNanos(turnoverSeconds);
     this.recordCount = recordCount;
     this.hasWorkingSet = hasWorkingSet;
     this.hotShare = hotShare;
@@ -40,7 +53,9 @@ public final class KeyChooser {
     ranks = RejectionInversionZipfSampler.of(random::nextLong, workingSetSize, ZIPF_EXPONENT);
   }
 
-  /** Returns a record index. Each rank gets a new record every 10 minutes, at its own phase. */
+  /**
+   * Returns a record index. Each rank gets a new record once per turnover time, at its own phase.
+   */
   public int drawIndex(long nowNanos) {
     return drawIndex(nowNanos, recordCount);
   }
@@ -55,7 +70,7 @@ public final class KeyChooser {
     }
     long rankHash = Bodies.mixBits(Bodies.mixBits(seed) + ranks.sample());
     long generation =
-        Math.floorDiv(nowNanos + Math.floorMod(rankHash, TURNOVER_NANOS), TURNOVER_NANOS);
+        Math.floorDiv(nowNanos + Math.floorMod(rankHash, turnoverNanos), turnoverNanos);
     return Math.floorMod(Bodies.mixBits(rankHash + generation), recordCount);
   }
 }

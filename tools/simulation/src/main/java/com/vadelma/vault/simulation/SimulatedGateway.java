@@ -8,11 +8,10 @@ import com.vadelma.vault.shard.ShardReplica;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordCache;
-import com.vadelma.vault.shard.api.TinyLfuCache;
+import com.vadelma.vault.shard.api.SegmentedLruCache;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway that runs the production replica of one shard. */
@@ -26,12 +25,12 @@ final class SimulatedGateway implements SimulatedNode {
   private record Incarnation(
       SimulatedProcess process, ShardReplica replica, SimulatedLog.Member member) {}
 
-  /** Evicts in insertion order; the production cache draws from an unseeded generator. */
+  /** Holds a fixed number of records, and leaves the shuffle pool its least memory. */
   private record FifoCache(int capacity, SequencedMap<RecordTag, Outcome.Found> records)
       implements RecordCache {
     @Override
     public Reservation createReservation() {
-      return new TinyLfuCache(0).createReservation();
+      return new SegmentedLruCache(0).createReservation();
     }
 
     @Override
@@ -53,8 +52,8 @@ final class SimulatedGateway implements SimulatedNode {
     }
 
     @Override
-    public void removeIf(Predicate<RecordTag> filter) {
-      records.keySet().removeIf(filter);
+    public void clear() {
+      records.clear();
     }
   }
 

@@ -10,9 +10,9 @@ import com.vadelma.vault.shard.MemoryProviders;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardReplica;
 import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
-import com.vadelma.vault.shard.api.TinyLfuCache;
 import com.vadelma.vault.simulation.SimulatedCluster.SeededSecureRandom;
 import com.vadelma.vault.simulation.controls.ControlMechanisms;
 import com.vadelma.vault.simulation.controls.Mechanism;
@@ -95,7 +95,7 @@ public final class VirtualShard {
             () -> keyring,
             () -> membership,
             transport,
-            new TinyLfuCache(cacheBytes),
+            new SegmentedLruCache(cacheBytes),
             metrics,
             observer);
     return new ShardReplica(ControlMechanisms.disableMechanisms(environment, disabledMechanisms));

@@ -86,7 +86,7 @@ public final class HostedShard implements LogStateMachine {
   }
 
   /** Must be called on the shard thread, where it also calls {@code callback}. */
-  void submitOperation(Operation operation, Consumer<Outcome> callback) {
+  void submitOperation(Operation operation, Consumer<Outcome> callback, long submissionNanos) {
     if (suspended) {
       callback.accept(Router.NOT_LEADER);
       return;
@@ -97,7 +97,8 @@ public final class HostedShard implements LogStateMachine {
         outcome -> {
           pendingCount--;
           callback.accept(outcome);
-        });
+        },
+        submissionNanos);
   }
 
   void pollStatus() {

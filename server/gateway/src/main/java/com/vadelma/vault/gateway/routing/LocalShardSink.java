@@ -23,9 +23,12 @@ final class LocalShardSink implements OperationSink {
 
   @Override
   public void submitOperation(Operation operation, Consumer<Outcome> callback) {
+    long submissionNanos = shard.getScheduler().nanoTime();
     toShard.execute(
         () ->
             shard.submitOperation(
-                operation, outcome -> toLoop.execute(() -> callback.accept(outcome))));
+                operation,
+                outcome -> toLoop.execute(() -> callback.accept(outcome)),
+                submissionNanos));
   }
 }

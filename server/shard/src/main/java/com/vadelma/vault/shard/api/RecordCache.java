@@ -1,17 +1,16 @@
 package com.vadelma.vault.shard.api;
 
 import com.vadelma.vault.directory.RecordTag;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded cache of records, which shares its memory with the shuffle pools. The shard compares
+ * One shard's cache of records, which shares its memory with the shuffle pool. The shard compares
  * each hit's version with the directory.
  */
 public interface RecordCache {
   /** The part of the cache's memory that one shuffle pool uses. */
   interface Reservation {
-    /** Returns the cache's capacity, divided by the number of reservations. */
+    /** Returns the bytes that the cache and the pool may hold together. */
     long getFairShareBytes();
 
     /** Shrinks or grows the cache, so that it leaves {@code byteCount} bytes to the pool. */
@@ -28,6 +27,6 @@ public interface RecordCache {
 
   void remove(RecordTag tag);
 
-  /** Removes the records whose tag matches {@code filter}. Scans the whole cache. */
-  void removeIf(Predicate<RecordTag> filter);
+  /** Removes all records, in constant time. */
+  void clear();
 }

@@ -15,8 +15,10 @@ public interface Shard extends LogStateMachine {
   /**
    * Runs {@code operation} and calls {@code callback} exactly once, on the shard thread, where it
    * must not block. An operation that makes no progress for 1.5 s ends as refused or unknown.
+   *
+   * @param submissionNanos when the operation began to wait for the shard thread
    */
-  void submit(Operation operation, Consumer<Outcome> callback);
+  void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos);
 
   /**
    * Returns the tags of one partition, including those of all stores acknowledged before the call.

@@ -17,9 +17,9 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.ShardFixture;
+import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
-import com.vadelma.vault.shard.api.TinyLfuCache;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import java.util.ArrayList;
@@ -60,7 +60,10 @@ class ShufflePoolTest {
             () -> {});
     pool =
         new ShufflePool(
-            context, directory.getRecords(), proposer, new TinyLfuCache(0).createReservation());
+            context,
+            directory.getRecords(),
+            proposer,
+            new SegmentedLruCache(0).createReservation());
     applyCommands(
         new Command.OpenExtent(
             0,

@@ -7,7 +7,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.api.RecordCache;
-import com.vadelma.vault.shard.api.TinyLfuCache;
+import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.records.OperationTracker;
@@ -50,7 +50,7 @@ public final class ControlMechanisms implements Mechanisms {
     }
     return environment.replaceMechanisms(
         new ControlMechanisms(environment, disabled),
-        disabled.contains(Mechanism.CACHE) ? new TinyLfuCache(0) : environment.cache());
+        disabled.contains(Mechanism.CACHE) ? new SegmentedLruCache(0) : environment.cache());
   }
 
   @Override
