@@ -42,6 +42,7 @@ public final class PageTable {
   /** The log pages that the log entry being applied has added. */
   private final LongList newLogPages = new LongArrayList();
 
+  private final ExtentTotals totals = new ExtentTotals();
   private long nextExtentNumber;
   private long pageCount;
 
@@ -58,6 +59,17 @@ public final class PageTable {
   public @Nullable Extent findDataExtentFrom(long number) {
     Map.Entry<Long, Extent> entry = dataExtents.ceilingEntry(number);
     return entry == null ? null : entry.getValue();
+  }
+
+  /** Returns the oldest extent of either kind whose number is at least {@code number}. */
+  public @Nullable Extent findExtentFrom(long number) {
+    Extent data = findDataExtentFrom(number);
+    Map.Entry<Long, Extent> log = logExtents.ceilingEntry(number);
+    return log == null || (data != null && data.getNumber() < log.getKey()) ? data : log.getValue();
+  }
+
+  public ExtentTotals getTotals() {
+    return totals;
   }
 
   /** Returns the extents of flushed pages in write order. Do not modify the collection. */
@@ -164,12 +176,14 @@ public final class PageTable {
     extents.put(extent.getNumber(), extent);
     (extent.getFormat().isLog() ? logExtents : dataExtents).put(extent.getNumber(), extent);
     countPages(extent, extent.pageCount);
+    totals.countExtent(extent, 1);
   }
 
   private void removeExtent(Extent extent) {
     extents.remove(extent.getNumber());
     (extent.getFormat().isLog() ? logExtents : dataExtents).remove(extent.getNumber());
     countPages(extent, -extent.pageCount);
+    totals.countExtent(extent, -1);
   }
 
   private void countPages(Extent extent, int change) {
@@ -248,6 +262,7 @@ public final class PageTable {
     boolean isAdded = shareSlots == null || extent.isPage(offset) || addPage(slot, shareSlots);
     extent.setFlags(offset, Extent.WRITTEN_FLAG);
     extent.writtenSlotCount++;
+    totals.addWrittenSlots(1);
     return isAdded;
   }
 
@@ -297,6 +312,7 @@ public final class PageTable {
     for (int offset = 0; offset < extent.getCapacity(); offset++) {
       extent.setFlags(offset, padFlags | Extent.WRITTEN_FLAG);
     }
+    totals.addWrittenSlots(extent.getCapacity() - extent.writtenSlotCount);
     extent.writtenSlotCount = extent.getCapacity();
     return true;
   }
