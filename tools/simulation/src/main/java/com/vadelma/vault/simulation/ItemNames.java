@@ -57,13 +57,21 @@ final class ItemNames {
   /** Returns whether {@code label} names a parity piece of {@code extent}. */
   boolean isParityLabel(int provider, ItemId extent, Label label) {
     return keyring.get().getGenerations().stream()
-        .map(generation -> getShareCipher(provider, generation).decodeLabel(label.toBytes()))
+        .map(generation -> decodePieceLabel(provider, generation, label))
         .anyMatch(id -> id.kind() == ItemId.KIND_PARITY && id.epoch() == extent.epoch());
   }
 
   private Label computePieceLabel(int provider, Extent extent, int kind, long sequence) {
     var id = new ItemId(kind, SimulatedGateway.SHARD, extent.getEpoch(), sequence);
-    return Label.fromBytes(getShareCipher(provider, extent.getKeyGeneration()).computeLabel(id));
+    return computePieceLabel(provider, extent.getKeyGeneration(), id);
+  }
+
+  Label computePieceLabel(int provider, int generation, ItemId id) {
+    return Label.fromBytes(getShareCipher(provider, generation).computeLabel(id));
+  }
+
+  ItemId decodePieceLabel(int provider, int generation, Label label) {
+    return getShareCipher(provider, generation).decodeLabel(label.toBytes());
   }
 
   private LabelCipher getShareCipher(int provider, int generation) {
