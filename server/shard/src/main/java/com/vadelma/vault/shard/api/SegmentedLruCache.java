@@ -22,8 +22,10 @@ public final class SegmentedLruCache implements RecordCache {
   /** The size of a record's bookkeeping. As a least weight, it bounds the number of records. */
   private static final int MIN_WEIGHT = 128;
 
-  /** A cache that has lost much memory evicts this many records per call until it fits. */
-  private static final int MAX_EVICTIONS_PER_CALL = 1024;
+  /**
+   * A cache that has lost much memory demotes or evicts this many records per call until it fits.
+   */
+  private static final int MAX_EVICTIONS_PER_CALL = 2048;
 
   private final CacheMemory memory;
   private Segment probationary = new Segment();
