@@ -5,6 +5,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -25,6 +27,7 @@ public final class DataDirectory implements AutoCloseable {
 
   private final Path path;
   private final FileChannel lockChannel;
+  private final List<FileIdentity> ownerFiles = new ArrayList<>();
   private boolean wasEmpty;
 
   private record Identity(int formatVersion, String clusterId, String nodeName) {}
@@ -64,6 +67,8 @@ public final class DataDirectory implements AutoCloseable {
       Release.checkNoDowngrade(path);
       opened.claimDirectory(new Identity(FORMAT_VERSION, clusterId, nodeName));
       Release.recordVersionDurably(path);
+      opened.ownerFiles.add(FileIdentity.readFrom(path.resolve(LOCK_FILE)));
+      opened.ownerFiles.add(FileIdentity.readFrom(path.resolve(IDENTITY_FILE)));
       return opened;
     } catch (IOException | RuntimeException e) {
       opened.close();
@@ -78,6 +83,11 @@ public final class DataDirectory implements AutoCloseable {
   /** Returns whether the directory was new or wiped when it was opened. */
   public boolean wasEmpty() {
     return wasEmpty;
+  }
+
+  /** Throws {@link LostFileException} if the lock file or the identity file is not intact. */
+  public void checkOwnership() {
+    ownerFiles.forEach(FileIdentity::checkIntact);
   }
 
   @Override

@@ -12,6 +12,9 @@ public final class NodeExit {
   private static final int CONFIGURATION_MISTAKE = 2;
   private static final int INTERNAL_ERROR = 70;
 
+  /** The code of a {@link LostFileException}. A restart repairs the loss. */
+  private static final int LOST_FILE = 72;
+
   /**
    * The code after which systemd does not restart the node. After a failed fsync, the page cache
    * can hold bytes that the disk lacks, and a new process would read and sync them without an
@@ -44,7 +47,8 @@ public final class NodeExit {
       case KeyUnwrapException _ -> KEY_UNWRAP_FAILURE;
       case ConfigException _ -> CONFIGURATION_MISTAKE;
       case SocketException _ -> INTERNAL_ERROR;
-      case IOException _ -> DISK_ERROR;
+      case LostFileException _ -> LOST_FILE;
+      case IOException _ when getExitCode(failure.getCause()) != LOST_FILE -> DISK_ERROR;
       default -> getExitCode(failure.getCause());
     };
   }

@@ -1,6 +1,7 @@
 package com.vadelma.vault.common;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CRLException;
 import java.security.cert.CertificateException;
@@ -59,7 +60,7 @@ public final class RevocationStore {
       isSaved = false;
       LOG.info("Enforcing a list of {} certificate revocations", offered.getRevocations().size());
     }
-    if (!isSaved && file != null) {
+    if (file != null && (!isSaved || (!list.getRevocations().isEmpty() && Files.notExists(file)))) {
       try {
         list.writeDurably(file);
         isSaved = true;

@@ -35,6 +35,7 @@ final class Checkpointer implements AutoCloseable {
   private final long intervalBytes;
   private final Duration erasurePeriod;
   private final GroupStorage storage;
+  private final ImmutableFiles files;
   private final RatisMember member;
   private final StateMachineDriver driver;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -62,6 +63,7 @@ final class Checkpointer implements AutoCloseable {
         System.nanoTime()
             + TimeUnit.NANOSECONDS.convert(erasurePeriod.minus(storage.getCheckpointAge()));
     this.storage = storage;
+    files = new ImmutableFiles(storage);
     this.member = member;
     this.driver = driver;
     this.fatalErrorHandler = fatalErrorHandler;
@@ -89,6 +91,7 @@ final class Checkpointer implements AutoCloseable {
     while (!isClosed) {
       Thread.sleep(CHECK_INTERVAL);
       try {
+        files.checkSegments(member.getLog().getLastCommittedIndex());
         expireLog();
         if (isCheckpointDue()) {
           writeCheckpoint();
@@ -132,6 +135,7 @@ final class Checkpointer implements AutoCloseable {
     boolean isStateInLog = driver.getSubmittedIndex() <= member.getLog().getLastCommittedIndex();
     return isStateInLog
         && (isCheckpointRequested
+            || files.isCheckpointLost()
             || (getCheckpointIndex() < expiredIndex && driver.getAppliedIndex() >= expiredIndex)
             || (newBytes >= intervalBytes
                 && newBytes >= storage.getCheckpointFile().toFile().length()));
@@ -145,6 +149,7 @@ final class Checkpointer implements AutoCloseable {
       Capture capture = driver.captureCheckpoint().get();
       CheckpointFile.writeDurably(channel, capture.header(), capture.checkpoint());
       storage.publishCheckpointDurably(temporaryFile);
+      files.recordCheckpoint();
       member.getStateMachine().setCheckpointEntry(capture.header().lastEntry());
     } finally {
       FileEraser.eraseRecursively(temporaryFile);
@@ -159,6 +164,7 @@ final class Checkpointer implements AutoCloseable {
     if (segments.isEmpty()) {
       return;
     }
+    files.removeSegments(segments.lastKey());
     for (Path segment : segments.values()) {
       storage.retainForErasure(segment);
     }

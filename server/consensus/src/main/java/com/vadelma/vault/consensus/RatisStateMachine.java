@@ -1,6 +1,8 @@
 package com.vadelma.vault.consensus;
 
+import com.vadelma.vault.common.LostFileException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -125,7 +127,7 @@ final class RatisStateMachine extends BaseStateMachine {
     try {
       directorySync.syncChanges();
       return CompletableFuture.completedFuture(null);
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException | LostFileException e) {
       return CompletableFuture.failedFuture(e);
     }
   }

@@ -8,6 +8,7 @@ import com.vadelma.vault.consensus.TestCluster.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
@@ -16,6 +17,8 @@ import java.util.Random;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskFaultTest {
   @TempDir Path root;
@@ -177,6 +180,59 @@ class DiskFaultTest {
       stateMachine.notifyLogFailed(diskFull, entry);
       waitUntil("the host is told", () -> cluster.fatalErrors.size() == 1);
       cluster.fatalErrors.clear();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"log_inprogress_, false", "log_inprogress_, true", "log_0-, false", "log_0-, true"})
+  void lostSegmentOfARunningMemberIsFatal(String prefix, boolean isReplaced) throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.checkpointIntervalBytes = 128 << 10;
+      cluster.startAll();
+      cluster.appendValues(40);
+      assertThat(cluster.findLostValues()).isEmpty();
+      Node node = cluster.nodes.getLast();
+      // Lets the checkpointer, which runs every 100 ms, record the closed segment.
+      Thread.sleep(Duration.ofSeconds(1));
+      Path segment =
+          node.listSegments().stream()
+              .filter(file -> file.getFileName().toString().startsWith(prefix))
+              .findFirst()
+              .orElseThrow();
+
+      if (isReplaced) {
+        Files.move(
+            Files.copy(segment, root.resolve("copy")), segment, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.delete(segment);
+      }
+      cluster.appendValues(1);
+
+      waitUntil("the host is told", () -> !cluster.fatalErrors.isEmpty());
+      node.stop();
+      assertThat(cluster.fatalErrors.getFirst()).hasStackTraceContaining(segment + " was deleted");
+      cluster.fatalErrors.clear();
+      node.start();
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void deletedCheckpointsOfRunningMembersAreWrittenAgain() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      startAndPurgeLog(cluster);
+      // Lets a checkpoint in progress finish, which would replace the deleted one in any case.
+      Thread.sleep(Duration.ofSeconds(1));
+      for (Node node : cluster.nodes) {
+        Path checkpoint = node.getStorage().getCheckpointFile();
+        Files.delete(checkpoint);
+        waitUntil("the checkpoint exists again", () -> Files.exists(checkpoint));
+      }
+      for (Node node : cluster.nodes) {
+        node.stop();
+      }
+      cluster.startAll();
+      assertThat(cluster.findLostValues()).isEmpty();
     }
   }
 

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.DataDirectory;
+import com.vadelma.vault.common.FileMonitor;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.ConsensusServer;
@@ -28,9 +29,13 @@ public final class GatewayNode implements AutoCloseable {
   private GatewayNode(GatewayConfig config, Instrumentation instrumentation, Resources resources)
       throws IOException {
     this.resources = resources;
-    resources.add(DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
+    var directory =
+        resources.add(
+            DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
     frontEnd =
         new FrontEnd(config, MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()), resources);
+    resources.add(
+        new FileMonitor(directory::checkOwnership, frontEnd.getDocuments()::restoreLostFiles));
     var storageLoops = resources.addStorageLoops();
     var host = resources.add(new ShardHost(config, instrumentation, frontEnd, storageLoops));
     var credentialBackup =

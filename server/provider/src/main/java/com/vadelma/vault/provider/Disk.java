@@ -43,6 +43,7 @@ public interface Disk {
      * @throws java.io.UncheckedIOException on failure. Nobody catches it: the kernel may have
      *     dropped the dirty pages, so a retry could succeed without the data, and the process must
      *     stop.
+     * @throws com.vadelma.vault.common.LostFileException if the next start would not find the file
      */
     void sync();
   }

@@ -1,6 +1,8 @@
 package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.FileIdentity;
+import com.vadelma.vault.common.LostFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,20 +11,33 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Segment files in a directory, through the page cache, which then serves most reads. Callers must
  * not be interrupted, because that closes the file.
+ *
+ * <p>An open file stays usable after another program has unlinked it. So each sync, and {@link
+ * #checkNextFiles}, checks that the file still has its name.
  */
 final class FileDisk implements Disk {
   private static final Pattern FILE_NAME = Pattern.compile("segment-([0-9]{12})\\.log");
 
+  /** Covers 64 GiB of segments. */
+  private static final int FILES_PER_CHECK = 4096;
+
   private final Path directory;
   private final FileStore fileStore;
+
+  /** By number, the least recently checked first. Guarded by this. */
+  private final SequencedMap<Long, ChannelFile> openFiles = new LinkedHashMap<>();
 
   FileDisk(Path directory) throws IOException {
     this.directory = directory;
@@ -47,9 +62,29 @@ final class FileDisk implements Disk {
 
   @Override
   public File openFile(long number) throws IOException {
-    return new ChannelFile(
-        FileChannel.open(getPath(number), StandardOpenOption.READ, StandardOpenOption.WRITE),
-        new PageCacheReader(getPath(number), fileStore.type().equals("tmpfs")));
+    var file =
+        new ChannelFile(
+            FileIdentity.readFrom(getPath(number)),
+            FileChannel.open(getPath(number), StandardOpenOption.READ, StandardOpenOption.WRITE),
+            new PageCacheReader(getPath(number), fileStore.type().equals("tmpfs")));
+    synchronized (this) {
+      openFiles.put(number, file);
+    }
+    return file;
+  }
+
+  /** Checks the opened files in turn, and throws {@link LostFileException} for a lost one. */
+  void checkNextFiles() {
+    for (int checkedCount = 0; checkedCount < FILES_PER_CHECK; checkedCount++) {
+      synchronized (this) {
+        if (checkedCount >= openFiles.size()) {
+          return;
+        }
+        Map.Entry<Long, ChannelFile> next = openFiles.firstEntry();
+        next.getValue().checkIntact();
+        openFiles.putLast(next.getKey(), next.getValue());
+      }
+    }
   }
 
   @Override
@@ -65,6 +100,9 @@ final class FileDisk implements Disk {
 
   @Override
   public void deleteFile(long number) throws IOException {
+    synchronized (this) {
+      openFiles.remove(number);
+    }
     Files.deleteIfExists(getPath(number));
   }
 
@@ -73,7 +111,23 @@ final class FileDisk implements Disk {
     return fileStore.getUsableSpace();
   }
 
-  private record ChannelFile(FileChannel channel, PageCacheReader cacheReader) implements File {
+  private static final class ChannelFile implements File {
+    private final FileIdentity identity;
+    private final FileChannel channel;
+    private final PageCacheReader cacheReader;
+    private final AtomicLong writtenEndOffset;
+
+    ChannelFile(FileIdentity identity, FileChannel channel, PageCacheReader cacheReader) {
+      this.identity = identity;
+      this.channel = channel;
+      this.cacheReader = cacheReader;
+      writtenEndOffset = new AtomicLong(identity.minBytes());
+    }
+
+    void checkIntact() {
+      identity.withMinBytes(writtenEndOffset.get()).checkIntact();
+    }
+
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -98,6 +152,7 @@ final class FileDisk implements Disk {
       long origin = position - buffer.position();
       while (buffer.hasRemaining()) {
         channel.write(buffer, origin + buffer.position());
+        writtenEndOffset.accumulateAndGet(origin + buffer.position(), Math::max);
       }
     }
 
@@ -108,6 +163,7 @@ final class FileDisk implements Disk {
       } catch (IOException e) {
         throw new UncheckedIOException("fdatasync of a segment failed; check the disk", e);
       }
+      checkIntact();
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.vadelma.vault.provider;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.EventLoopScheduler;
+import com.vadelma.vault.common.FileMonitor;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.Scheduler;
@@ -86,19 +87,21 @@ public final class ProviderNode implements Closeable {
     ExecutorService readers =
         Executors.newFixedThreadPool(READER_THREAD_COUNT, new DefaultThreadFactory("reader", true));
     resources.addFirst(readers::close);
+    var disk = new FileDisk(directory.getPath());
     StorageService service =
         StorageService.open(
             new StorageEnvironment(
                 config.provider(),
                 RANDOM.nextLong(),
                 StorageSettings.fromConfig(config),
-                new FileDisk(directory.getPath()),
+                disk,
                 StorageEnvironment.createWriters(
                     stream -> startThread("writer-" + stream.name().toLowerCase(Locale.ROOT))),
                 startThread("maintenance"),
                 readers,
                 new NettyStorageTransport(network, tls)));
     resources.addLast(service);
+    resources.addFirst(new FileMonitor(directory::checkOwnership, disk::checkNextFiles));
     RequestLog requestLog = null;
     if (config.requestLog() != null) {
       requestLog = new RequestLog(config.requestLog(), service::getShareBytes);

@@ -1,17 +1,23 @@
 package com.vadelma.vault.provider;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.vadelma.vault.common.LostFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FileDiskTest {
   @Test
@@ -32,5 +38,50 @@ class FileDiskTest {
       assertThat(file.readIfCached(share, content.length - share.length + 1)).isFalse();
     }
     assertThat(file.readIfCached(share, 0)).isFalse();
+  }
+
+  enum Loss {
+    DELETION,
+    REPLACEMENT,
+    TRUNCATION,
+    DIRECTORY_RENAME
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void lostFileFailsItsSyncAndThePeriodicCheck(Loss loss, @TempDir Path root) throws IOException {
+    Path directory = Files.createDirectory(root.resolve("data"));
+    var disk = new FileDisk(directory);
+    try (var _ = disk.createFileDurably(1);
+        Disk.File file = disk.createFileDurably(2)) {
+      file.write(ByteBuffer.allocate(4096), 0);
+      file.sync();
+      disk.checkNextFiles();
+
+      Path path = disk.getPath(2);
+      switch (loss) {
+        case DELETION -> Files.delete(path);
+        case REPLACEMENT ->
+            Files.move(
+                Files.copy(path, root.resolve("copy")), path, StandardCopyOption.ATOMIC_MOVE);
+        case TRUNCATION -> Files.write(path, new byte[4095]);
+        case DIRECTORY_RENAME -> Files.move(directory, root.resolve("renamed"));
+      }
+
+      assertThatThrownBy(file::sync)
+          .isInstanceOf(LostFileException.class)
+          .hasMessageContaining(path.toString());
+      assertThatThrownBy(disk::checkNextFiles).isInstanceOf(LostFileException.class);
+    }
+  }
+
+  @Test
+  void fileThatTheNodeDeletedIsNoLoss(@TempDir Path directory) throws IOException {
+    var disk = new FileDisk(directory);
+    try (var _ = disk.createFileDurably(1)) {
+      disk.deleteFile(1);
+
+      assertThatCode(disk::checkNextFiles).doesNotThrowAnyException();
+    }
   }
 }

@@ -96,6 +96,11 @@ public final class ClusterDocuments implements AutoCloseable {
         timer, TICK_MILLIS, this::pullFromPeers, EventLoopScheduler::haltProcess);
   }
 
+  /** Writes each committed value again whose file is missing or outdated. */
+  public void restoreLostFiles() {
+    documents.forEach(ReplicatedDocument::restoreLostFile);
+  }
+
   /** Lets this gateway vote on changes although it has heard from only a majority. */
   public void overrideVoteThreshold() {
     catchUp.overrideQuorum();

@@ -32,6 +32,7 @@ final class DocumentReplica<T> {
       int formatVersion, long promisedBallot, @Nullable Proposal accepted) {}
 
   private final DocumentFormat<T> format;
+  private final DocumentFile<T> file;
   private final Path stateFile;
   private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
   private volatile T committed;
@@ -40,7 +41,8 @@ final class DocumentReplica<T> {
 
   DocumentReplica(DocumentFormat<T> format) throws IOException {
     this.format = format;
-    committed = format.readValue();
+    file = new DocumentFile<>(format);
+    committed = file.readValue();
     stateFile = format.getFile().resolveSibling(format.getFile().getFileName() + ".ballot");
     if (Files.exists(stateFile)) {
       state = Json.fromBytes(format.readProtectedFile(stateFile), AcceptorState.class);
@@ -86,7 +88,7 @@ final class DocumentReplica<T> {
     if (format.getVersion(value) <= format.getVersion(committed)) {
       return false;
     }
-    format.writeValueDurably(value);
+    file.writeValueDurably(value);
     committed = value;
     listeners.forEach(listener -> listener.accept(value));
     if (isOutdated(state.accepted())) {
@@ -104,6 +106,10 @@ final class DocumentReplica<T> {
           Math.max(vote.promisedBallot(), state.promisedBallot()),
           hasNewerProposal ? vote.accepted() : state.accepted());
     }
+  }
+
+  synchronized void restoreLostFile() {
+    file.restoreIfLost(committed);
   }
 
   synchronized void startVoting() {

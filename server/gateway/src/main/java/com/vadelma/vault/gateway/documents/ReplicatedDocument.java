@@ -63,6 +63,10 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     return replica.getCommitted();
   }
 
+  void restoreLostFile() {
+    replica.restoreLostFile();
+  }
+
   /** Calls {@code listener} with the current value and with each later one. */
   public void addListener(Consumer<T> listener) {
     replica.addListener(listener);
