@@ -8,6 +8,11 @@
   </parent>
   <artifactId>vadelma-client</artifactId>
   <description>The Java client library</description>
+  <properties>
+    <!-- Applications that use the client may run on Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
 
   <dependencies>
     <dependency>

@@ -11,6 +11,7 @@ import sys
 import time
 import urllib.parse
 import uuid
+import zlib
 from pathlib import Path
 
 MAX_ATTEMPTS = 8
@@ -35,7 +36,10 @@ class Vault:
         """Returns (status, ETag, body) for a success, 404 or 412, and raises otherwise."""
         path = "/v1/records/" + urllib.parse.quote(record_id, safe="")
         is_write = method in ("PUT", "DELETE")
-        headers = {"Authorization": f"Bearer {self.token}"}
+        headers = {
+            "Authorization": f"Bearer {self.token}",
+            "Vadelma-Id-CRC32": f"{zlib.crc32(record_id.encode()):08x}",
+        }
         if is_write:
             headers["Idempotency-Key"] = str(uuid.uuid4())
         if if_match:
@@ -48,12 +52,15 @@ class Vault:
                 connection.request(method, path, body, headers)
                 response = connection.getresponse()
                 content = response.read()
-                if response.status < 300 or response.status in (404, 412):
-                    return response.status, response.getheader("ETag"), content
-                cause = f"status {response.status}: {content.decode()}"
-                if response.status < 500 and response.status != 429:
+                status = response.status
+                # Only a gateway's answer for the record has this header. A proxy's 404 lacks it.
+                if response.getheader("Vadelma-Shard") and (status < 300 or status in (404, 412)):
+                    return status, response.getheader("ETag"), content
+                cause = f"status {status}: {content.decode(errors='replace')}"
+                is_gateway_error = b'"urn:vadelma:problem:' in content
+                if is_gateway_error and status < 500 and status != 429:
                     break
-                outcome_unknown |= is_write and response.status not in (429, 503)
+                outcome_unknown |= is_write and not (is_gateway_error and status in (429, 503))
             except (OSError, http.client.HTTPException) as error:
                 cause = repr(error)
                 outcome_unknown |= is_write

@@ -9,6 +9,11 @@
   </parent>
   <artifactId>vadelma-network</artifactId>
   <description>The Netty transport of nodes and clients</description>
+  <properties>
+    <!-- Applications that use the client may run on Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
 
   <dependencies>
     <dependency>

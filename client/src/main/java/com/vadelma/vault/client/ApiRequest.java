@@ -1,5 +1,8 @@
 package com.vadelma.vault.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.vadelma.vault.network.IdChecksum;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +36,14 @@ public record ApiRequest(
     return new ApiRequest(method, path, Map.of(), EMPTY_BODY, null);
   }
 
-  /** Creates a request for the record {@code id}, without headers or body. */
+  /**
+   * Creates a request for the record {@code id}, without a body. It carries the id's checksum, so a
+   * gateway refuses it if a proxy has changed the path to another id.
+   */
   public static ApiRequest forRecord(String method, String id) {
-    return new ApiRequest(method, RecordLimits.encodePath(id), Map.of(), EMPTY_BODY, id);
+    Map<String, String> headers =
+        Map.of(IdChecksum.HEADER_NAME, IdChecksum.computeChecksum(id.getBytes(UTF_8)));
+    return new ApiRequest(method, RecordLimits.encodePath(id), headers, EMPTY_BODY, id);
   }
 
   public ApiRequest withHeader(String name, String value) {
@@ -46,6 +54,10 @@ public record ApiRequest(
 
   public ApiRequest withBody(byte[] newBody) {
     return new ApiRequest(method, path, headers, newBody, recordId);
+  }
+
+  boolean isForRecord() {
+    return path.startsWith(RecordLimits.PATH_PREFIX);
   }
 
   boolean isReadOnly() {

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's HTTP response, whatever its status. */
 public final class ApiResponse {
+  static final String SHARD_HEADER = "vadelma-shard";
+  static final String PROBLEM_TYPE_PREFIX = "urn:vadelma:problem:";
+
   private final int status;
   private final Function<String, @Nullable CharSequence> headers;
   private final byte[] body;
@@ -47,20 +50,46 @@ public final class ApiResponse {
     }
   }
 
-  /** Returns the status and, for an RFC 9457 body, its cause and next step. */
+  /** Returns the status and, for a gateway's error, its cause and next step. */
   public String describeProblem() {
-    String contentType = getHeader("content-type");
-    // A record may have this media type too, and its body must not reach a message.
-    if (status < 400
-        || body.length == 0
-        || contentType == null
-        || !contentType.contains("problem+json")) {
-      return "status " + status;
+    JsonNode problem = findGatewayProblem();
+    return "status " + status + (problem == null ? "" : ": " + problem.path("detail").asText());
+  }
+
+  /**
+   * Returns whether a gateway gave this response to {@code request}. The status of a proxy's own
+   * response says nothing about a record, or about the effect of a write.
+   */
+  boolean isFromGateway(ApiRequest request) {
+    if (isFromShard()) {
+      return true;
     }
-    JsonNode problem = parseJson();
-    return "status "
-        + status
-        + ": "
-        + problem.path("detail").asText(problem.path("title").asText());
+    if (status < 400) {
+      return !request.isForRecord();
+    }
+    return request.method().equals("HEAD") ? hasProblemType() : findGatewayProblem() != null;
+  }
+
+  /** Returns whether a gateway admitted the request as one for a record. */
+  boolean isFromShard() {
+    return headers.apply(SHARD_HEADER) != null;
+  }
+
+  /** A record may have this media type too, and its body must not reach a message. */
+  private boolean hasProblemType() {
+    String contentType = getHeader("content-type");
+    return status >= 400 && contentType != null && contentType.contains("problem+json");
+  }
+
+  private @Nullable JsonNode findGatewayProblem() {
+    if (!hasProblemType()) {
+      return null;
+    }
+    try {
+      JsonNode problem = ClientConfig.JSON.readTree(body);
+      return problem.path("type").asText().startsWith(PROBLEM_TYPE_PREFIX) ? problem : null;
+    } catch (IOException e) {
+      return null;
+    }
   }
 }

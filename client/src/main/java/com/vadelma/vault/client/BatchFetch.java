@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts to fetch up to {@link #MAX_ID_COUNT} records with {@code /v1/batch/get}. Each
@@ -24,6 +25,7 @@ final class BatchFetch implements RetryingCall.Attempts {
 
   private final Map<String, Optional<StoredRecord>> results;
   private List<String> pendingIds;
+  private @Nullable String failedId;
 
   /** Adds each answer to {@code results}, except for the records that do not fit in a reply. */
   BatchFetch(List<String> ids, Map<String, Optional<StoredRecord>> results) {
@@ -33,6 +35,7 @@ final class BatchFetch implements RetryingCall.Attempts {
 
   @Override
   public ApiRequest createRequest() {
+    failedId = null;
     ObjectNode body = ClientConfig.JSON.createObjectNode();
     pendingIds.forEach(body.putArray("ids")::add);
     return new ApiRequest(
@@ -63,11 +66,8 @@ final class BatchFetch implements RetryingCall.Attempts {
         default -> {
           // The lowest status decides: 403 ends the call, and 429 waits longer than 503.
           if (failedIds.isEmpty() || status < outcome.getStatus()) {
-            outcome =
-                new ApiResponse(
-                    status,
-                    PROBLEM_HEADERS::get,
-                    record.toString().getBytes(StandardCharsets.UTF_8));
+            failedId = id;
+            outcome = toProblemResponse(status, (ObjectNode) record);
           }
           failedIds.add(id);
         }
@@ -75,6 +75,22 @@ final class BatchFetch implements RetryingCall.Attempts {
     }
     pendingIds = failedIds;
     return outcome;
+  }
+
+  @Override
+  public int countPendingParts() {
+    return pendingIds.size();
+  }
+
+  /** Returns the id whose result failed the last attempt; null if it failed as a whole. */
+  @Nullable String getFailedId() {
+    return failedId;
+  }
+
+  private static ApiResponse toProblemResponse(int status, ObjectNode result) {
+    result.put("type", ApiResponse.PROBLEM_TYPE_PREFIX + result.path("code").asText());
+    return new ApiResponse(
+        status, PROBLEM_HEADERS::get, result.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   private static StoredRecord parseRecord(JsonNode record) {

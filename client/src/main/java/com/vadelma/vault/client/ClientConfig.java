@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +23,7 @@ public final class ClientConfig {
   private final Path caFile;
   String token = "";
   boolean http2;
-  int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  int threadCount = Math.max(1, Math.min(Runtime.getRuntime().availableProcessors() / 2, 4));
   int connectionsPerGateway = 256;
   int maxQueuedRequests = 100_000;
   int routeCacheSize = 1 << 20;
@@ -62,7 +63,13 @@ public final class ClientConfig {
 
   /** Reads a bearer token, without surrounding white space. */
   public static String readToken(Path tokenFile) throws IOException {
-    return Files.readString(tokenFile).replace(BYTE_ORDER_MARK, "").strip();
+    try {
+      return Files.readString(tokenFile).replace(BYTE_ORDER_MARK, "").strip();
+    } catch (CharacterCodingException e) {
+      throw new IOException(
+          tokenFile + " is not UTF-8 (Windows PowerShell writes UTF-16); save the token as UTF-8",
+          e);
+    }
   }
 
   public List<URI> getGatewayUrls() {
@@ -115,7 +122,7 @@ public final class ClientConfig {
 
   /** Limits one attempt, including its wait for a connection. The default is 10 s. */
   public ClientConfig setAttemptTimeout(Duration timeout) {
-    if (!timeout.isPositive()) {
+    if (timeout.isNegative() || timeout.isZero()) {
       throw new IllegalArgumentException("attemptTimeout is " + timeout + "; it must be positive");
     }
     attemptTimeout = timeout;
@@ -135,6 +142,11 @@ public final class ClientConfig {
   /** Makes each operation one attempt, without a generated idempotency key. */
   public ClientConfig disableRetries() {
     return setRetryTimeout(Duration.ZERO);
+  }
+
+  /** Returns one I/O thread's part of {@code limit}, rounded up. */
+  int divideAmongThreads(int limit) {
+    return (limit - 1) / threadCount + 1;
   }
 
   private static int requirePositive(String name, int value) {

@@ -17,9 +17,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -42,7 +41,7 @@ final class ConnectionPool {
   private final long timeoutNanos;
   private final Map<Channel, Connection> connections = new HashMap<>();
   private final Set<Channel> connectingChannels = new HashSet<>();
-  private final SequencedSet<Exchange> queue = new LinkedHashSet<>();
+  private final Set<Exchange> queue = new LinkedHashSet<>();
   private final Set<Exchange> outstandingExchanges = new HashSet<>();
 
   /** One element for each further request that a connection can carry. */
@@ -62,7 +61,7 @@ final class ConnectionPool {
     bootstrap =
         EventLoops.createBootstrap(eventLoop, CONNECT_TIMEOUT_MILLIS).handler(new TlsInitializer());
     this.maxConnections = maxConnections;
-    maxQueuedRequests = Math.ceilDiv(config.maxQueuedRequests, config.threadCount);
+    maxQueuedRequests = config.divideAmongThreads(config.maxQueuedRequests);
     maxOnDemandHandshakes = config.http2 ? 1 : MAX_ON_DEMAND_HANDSHAKES;
     timeoutNanos = config.attemptTimeout.toNanos();
   }
@@ -75,14 +74,12 @@ final class ConnectionPool {
               : "maxQueuedRequests is reached; send fewer requests at once");
       return;
     }
-    Future<?> timer =
-        eventLoop.schedule(
-            () -> expireExchange(exchange), getTimeoutNanos(exchange), TimeUnit.NANOSECONDS);
+    startTimer(exchange);
     outstandingExchanges.add(exchange);
     gateway.recordExchangeStart();
     exchange.result.whenComplete(
         (response, failure) -> {
-          timer.cancel(false);
+          Objects.requireNonNull(exchange.timer).cancel(false);
           outstandingExchanges.remove(exchange);
           gateway.recordExchangeEnd(response != null);
         });
@@ -143,7 +140,9 @@ final class ConnectionPool {
     while (!queue.isEmpty() && !freeSlots.isEmpty()) {
       Connection connection = freeSlots.remove();
       if (connection.isUsable()) {
-        connection.sendRequest(queue.removeFirst());
+        Exchange oldest = queue.iterator().next();
+        queue.remove(oldest);
+        connection.sendRequest(oldest);
       }
     }
     if (connectingChannels.size() < Math.min(queue.size(), maxOnDemandHandshakes)
@@ -156,7 +155,17 @@ final class ConnectionPool {
     return timeoutNanos * exchange.timeoutFactor;
   }
 
+  private void startTimer(Exchange exchange) {
+    exchange.timer =
+        eventLoop.schedule(
+            () -> expireExchange(exchange), getTimeoutNanos(exchange), TimeUnit.NANOSECONDS);
+  }
+
   private void expireExchange(Exchange exchange) {
+    if (exchange.pollDownloadProgress()) {
+      startTimer(exchange);
+      return;
+    }
     exchange.timedOut = true;
     String cause =
         "timeout after " + TimeUnit.NANOSECONDS.toMillis(getTimeoutNanos(exchange)) + " ms";
@@ -185,7 +194,7 @@ final class ConnectionPool {
             channel
                 .closeFuture()
                 .addListener(
-                    _ ->
+                    closure ->
                         eventLoop.execute(
                             () ->
                                 removeChannel(

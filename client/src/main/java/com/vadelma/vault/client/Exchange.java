@@ -3,6 +3,7 @@ package com.vadelma.vault.client;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ final class Exchange {
 
   /** Gateways move a large record a few fragments per round, so its time grows with its size. */
   private static final int BYTES_PER_TIMEOUT = 2 << 20;
+
+  /** A response that grew by this much within a timeout gets another timeout. */
+  private static final int MIN_PROGRESS_BYTES = 32 << 10;
 
   final ApiRequest request;
 
@@ -27,12 +31,14 @@ final class Exchange {
   /** Whether the attempt should fail now, ahead of its timeout, if its gateway is silent. */
   BooleanSupplier mayAbort = () -> false;
 
+  @Nullable Future<?> timer;
   boolean timedOut;
 
   private int status;
   private Function<String, @Nullable CharSequence> headers = name -> null;
   private byte[] body = {};
   private int bodyLength;
+  private int polledBodyLength;
 
   Exchange(ApiRequest request, int expectedResponseBytes) {
     this.request = request;
@@ -54,6 +60,13 @@ final class Exchange {
     }
     content.getBytes(content.readerIndex(), body, bodyLength, content.readableBytes());
     bodyLength = newLength;
+  }
+
+  /** Returns whether the response has grown by {@link #MIN_PROGRESS_BYTES} since the last call. */
+  boolean pollDownloadProgress() {
+    boolean hasProgress = bodyLength - polledBodyLength >= MIN_PROGRESS_BYTES;
+    polledBodyLength = bodyLength;
+    return hasProgress;
   }
 
   void completeAttempt() {

@@ -38,7 +38,7 @@ final class GatewayMonitor {
   void start() {
     if (gateways.size() > 1) {
       PeriodicTasks.scheduleRepeating(
-          transport.eventLoops.getFirst(),
+          transport.eventLoops.get(0),
           TICK_MILLIS,
           this::checkGateways,
           failure -> LOG.log(System.Logger.Level.ERROR, "Checking the gateways failed", failure));

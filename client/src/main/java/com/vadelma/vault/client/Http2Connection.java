@@ -66,7 +66,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
           .local()
           .flowController()
           .incrementWindowSize(connection.connectionStream(), WINDOW_BYTES);
-      capacity = Math.clamp(connection.local().maxActiveStreams(), 1, MAX_STREAMS);
+      capacity = Math.max(1, Math.min(connection.local().maxActiveStreams(), MAX_STREAMS));
       pool.addConnection(channel, this);
     }
   }

@@ -10,12 +10,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches any number of records: one batch at a time, and then those that fitted in no reply. */
 final class MultiRecordFetch {
   /** Stays within a shard's memory for large fetches even if each record has 16 MiB. */
   private static final int MAX_CONCURRENT_GETS = 8;
 
+  private final List<String> requestedIds;
   private final List<String> ids;
   private final Function<BatchFetch, CompletableFuture<?>> batchSender;
   private final Function<String, CompletableFuture<Optional<StoredRecord>>> recordFetcher;
@@ -25,19 +27,35 @@ final class MultiRecordFetch {
       Collection<String> ids,
       Function<BatchFetch, CompletableFuture<?>> batchSender,
       Function<String, CompletableFuture<Optional<StoredRecord>>> recordFetcher) {
-    this.ids = List.copyOf(new LinkedHashSet<>(ids));
+    requestedIds = List.copyOf(ids);
+    this.ids = List.copyOf(new LinkedHashSet<>(requestedIds));
     this.ids.forEach(RecordLimits::checkId);
     this.batchSender = batchSender;
     this.recordFetcher = recordFetcher;
   }
 
   CompletableFuture<Map<String, StoredRecord>> fetchRecords() {
-    return runInGroups(
-            ids,
-            BatchFetch.MAX_ID_COUNT,
-            group -> batchSender.apply(new BatchFetch(group, results)))
-        .thenCompose(_ -> runInGroups(listOmittedIds(), MAX_CONCURRENT_GETS, this::fetchSeparately))
-        .thenApply(_ -> collectRecords());
+    return runInGroups(ids, BatchFetch.MAX_ID_COUNT, this::fetchBatch)
+        .thenCompose(
+            unused -> runInGroups(listOmittedIds(), MAX_CONCURRENT_GETS, this::fetchSeparately))
+        .thenApply(unused -> collectRecords());
+  }
+
+  private CompletableFuture<?> fetchBatch(List<String> group) {
+    var batch = new BatchFetch(group, results);
+    return batchSender
+        .apply(batch)
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(addRecordId(failure, batch.getFailedId())));
+  }
+
+  private Throwable addRecordId(Throwable failure, @Nullable String id) {
+    return id != null && failure instanceof RefusedException refusal
+        ? new RefusedException(
+            refusal.getStatus(),
+            "ids[" + requestedIds.indexOf(id) + "]: " + refusal.getMessage(),
+            id)
+        : failure;
   }
 
   private List<String> listOmittedIds() {
@@ -65,7 +83,7 @@ final class MultiRecordFetch {
     CompletableFuture<?> completion = CompletableFuture.allOf();
     for (int start = 0; start < ids.size(); start += groupSize) {
       List<String> group = ids.subList(start, Math.min(start + groupSize, ids.size()));
-      completion = completion.thenCompose(_ -> task.apply(group));
+      completion = completion.thenCompose(unused -> task.apply(group));
     }
     return completion;
   }

@@ -10,7 +10,7 @@ public final class RecordLimits {
   public static final int MAX_BODY_BYTES = 16 << 20;
   public static final int MAX_MEDIA_TYPE_LENGTH = 512;
 
-  private static final String PATH_PREFIX = "/v1/records/";
+  static final String PATH_PREFIX = "/v1/records/";
 
   private RecordLimits() {}
 

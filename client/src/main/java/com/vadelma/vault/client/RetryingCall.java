@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Once an attempt's outcome is unknown, a later refusal says nothing about it. Only a response
  * from the record's shard (success or 412), which the idempotency key makes the first result,
- * resolves it.
+ * resolves it. A response that no gateway gave counts as a lost connection.
  */
 final class RetryingCall {
   private static final Set<Integer> NO_EFFECT_STATUSES =
@@ -29,15 +29,24 @@ final class RetryingCall {
     default ApiResponse interpretResponse(ApiResponse response) {
       return response;
     }
+
+    /**
+     * Returns the unanswered parts of the call. The retry timeout restarts whenever they decrease.
+     */
+    default int countPendingParts() {
+      return 1;
+    }
   }
 
   private final Transport transport;
   private final Router router;
   private final RetryBudget budget;
   private final Attempts attempts;
-  private final long deadlineNanos;
+  private final long retryTimeoutNanos;
   private final CompletableFuture<ApiResponse> result = new CompletableFuture<>();
   private ApiRequest request;
+  private long deadlineNanos;
+  private int pendingPartCount;
   private long backoffNanos = FIRST_BACKOFF_NANOS;
   private int gatewayIndex = -1;
   private int expectedResponseBytes;
@@ -54,10 +63,15 @@ final class RetryingCall {
     this.budget = budget;
     this.attempts = attempts;
     request = attempts.createRequest();
+    this.retryTimeoutNanos = retryTimeoutNanos;
+    pendingPartCount = attempts.countPendingParts();
     deadlineNanos = System.nanoTime() + retryTimeoutNanos;
   }
 
-  /** Returns a 2xx, 304 or, for a read, 404 response. Anything else is a {@link VaultException}. */
+  /**
+   * Returns a 2xx, 304 or, for an absent record, 404 response. Anything else is a {@link
+   * VaultException}.
+   */
   CompletableFuture<ApiResponse> start() {
     sendAttempt();
     return result;
@@ -96,9 +110,24 @@ final class RetryingCall {
       }
       return;
     }
-    router.recordShard(request, response);
     int status = response.getStatus();
-    if (status / 100 == 2 || status == 304 || (status == 404 && request.isReadOnly())) {
+    if (!response.isFromGateway(request)) {
+      outcomeUnknown |= !request.isReadOnly();
+      if (!scheduleRetry(computeMinDelayNanos(response))) {
+        failCall(
+            status,
+            "status %d from %s is not a gateway's answer; check the URL, and that any proxy has a route and passes Vadelma-Shard on"
+                .formatted(status, transport.gateways.get(gatewayIndex).url));
+      }
+      return;
+    }
+    if (attempts.countPendingParts() < pendingPartCount) {
+      pendingPartCount = attempts.countPendingParts();
+      deadlineNanos = System.nanoTime() + retryTimeoutNanos;
+    }
+    router.recordShard(request, response);
+    boolean isAbsent = status == 404 && request.isReadOnly() && response.isFromShard();
+    if (status / 100 == 2 || status == 304 || isAbsent) {
       result.complete(response);
     } else if (status == 412) {
       result.completeExceptionally(new PreconditionFailedException(response.describeProblem()));

@@ -61,7 +61,7 @@ final class Router {
   }
 
   void recordShard(ApiRequest request, ApiResponse response) {
-    String shard = response.getHeader("vadelma-shard");
+    String shard = response.getHeader(ApiResponse.SHARD_HEADER);
     String id = request.recordId();
     if (id != null && shard != null && shardHashes == null && shardCache.length > 0) {
       long hash = hashId(id);

@@ -40,12 +40,12 @@ final class Transport implements AutoCloseable {
                     gateway ->
                         new ConnectionPool(gateway, eventLoop, sslContext, config, maxConnections))
                 .toArray(ConnectionPool[]::new);
-    int connectionsPerPool = Math.ceilDiv(config.connectionsPerGateway, config.threadCount);
+    int connectionsPerPool = config.divideAmongThreads(config.connectionsPerGateway);
     pools =
         eventLoops.stream()
             .map(eventLoop -> createPools.apply(eventLoop, connectionsPerPool))
             .toArray(ConnectionPool[][]::new);
-    probePools = createPools.apply(eventLoops.getFirst(), 1);
+    probePools = createPools.apply(eventLoops.get(0), 1);
   }
 
   private static SslContext createSslContext(TrustManagerFactory trust, boolean http2)
@@ -124,7 +124,7 @@ final class Transport implements AutoCloseable {
     if (!isClosed()) {
       forEachPool(ConnectionPool::close);
       for (ConnectionPool pool : probePools) {
-        eventLoops.getFirst().execute(pool::close);
+        eventLoops.get(0).execute(pool::close);
       }
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }

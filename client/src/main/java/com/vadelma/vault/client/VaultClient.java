@@ -70,6 +70,8 @@ public final class VaultClient implements AutoCloseable {
    * Fetches any number of records with few requests, and returns those that exist, in the order of
    * {@code ids}. Each fetch is linearizable by itself; together they are not a snapshot. Throws if
    * any record is still refused after its retries, so an id that the result lacks has no record.
+   * The retry timeout restarts with each attempt that answers some ids, so the call slows down to a
+   * rate limit.
    */
   public Map<String, StoredRecord> getAll(Collection<String> ids) {
     return awaitResult(() -> getAllAsync(ids));
@@ -138,7 +140,7 @@ public final class VaultClient implements AutoCloseable {
 
   /**
    * Makes any API call with failover and retries, so {@code request} must be safe to repeat.
-   * Returns a 2xx, 304 or, for a read, 404 response; other statuses throw.
+   * Returns a 2xx, 304 or, for an absent record, 404 response; other statuses throw.
    */
   public ApiResponse call(ApiRequest request) {
     return awaitResult(() -> callAsync(request));

@@ -41,7 +41,7 @@ final class MockGateway implements AutoCloseable {
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/v1/routing", exchange -> probeHandler.handle(exchange));
     server.createContext(
-        "/v1/records/",
+        "/v1/",
         exchange -> {
           exchange.getRequestBody().readAllBytes();
           recordRequests.add(exchange);
@@ -58,9 +58,13 @@ final class MockGateway implements AutoCloseable {
   }
 
   static void respond(HttpExchange exchange, int status, String body) throws IOException {
+    exchange.getResponseHeaders().add("Vadelma-Shard", "1");
+    respondAsProxy(exchange, status, body);
+  }
+
+  static void respondAsProxy(HttpExchange exchange, int status, String body) throws IOException {
     byte[] bytes = body.getBytes(UTF_8);
     exchange.getResponseHeaders().add("ETag", "\"7\"");
-    exchange.getResponseHeaders().add("Vadelma-Shard", "1");
     exchange.sendResponseHeaders(status, bytes.length == 0 ? -1 : bytes.length);
     exchange.getResponseBody().write(bytes);
     exchange.close();

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class VaultClientTest {
@@ -100,6 +101,75 @@ class VaultClientTest {
     assertThatThrownBy(() -> client.get("a")).isInstanceOf(RefusedException.class);
     gateway.respondInTurn(404);
     assertThat(client.get("a")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 204, 304, 400, 404, 412, 503})
+  void statusOfAProxyIsNeitherAnAnswerNorProofOfNoEffect(int status) throws IOException {
+    openClient(ClientConfig::disableRetries, gateway);
+    gateway.handler = exchange -> MockGateway.respondAsProxy(exchange, status, "");
+
+    assertThatThrownBy(() -> client.get("a"))
+        .isExactlyInstanceOf(RefusedException.class)
+        .hasMessageContaining("not a gateway's answer");
+    assertThatThrownBy(() -> client.getEtag("a")).isExactlyInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> client.getAll(List.of("a")))
+        .isExactlyInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> client.refresh("a", new StoredRecord(BODY, "\"7\"")))
+        .isExactlyInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> client.put("a", BODY)).isInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(() -> client.delete("a")).isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void unknownPathAtAGatewayIsNotAnAbsentRecord() throws IOException {
+    openClient(config -> config, gateway);
+    gateway.handler =
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
+          boolean isHead = exchange.getRequestMethod().equals("HEAD");
+          MockGateway.respondAsProxy(
+              exchange, 404, isHead ? "" : "{\"type\":\"urn:vadelma:problem:unknown_path\"}");
+        };
+
+    assertThatThrownBy(() -> client.get("a")).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> client.getEtag("a")).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> client.getAll(List.of("a"))).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void failsOverFromAProxyWithoutARoute() throws Exception {
+    try (var proxy = new MockGateway(authority)) {
+      proxy.handler = exchange -> MockGateway.respondAsProxy(exchange, 404, "no route");
+      gateway.respondInTurn(200);
+      openClient(config -> config, proxy, gateway);
+
+      for (int index = 0; index < 30; index++) {
+        assertThat(client.get("record" + index)).isPresent();
+      }
+    }
+  }
+
+  @Test
+  void steadyDownloadOutlastsTheAttemptTimeout() throws IOException {
+    openClient(config -> config.disableRetries().setAttemptTimeout(Duration.ofSeconds(3)), gateway);
+    byte[] chunk = new byte[64 << 10];
+    int chunkCount = 40;
+    gateway.handler =
+        exchange -> {
+          exchange.getResponseHeaders().add("ETag", "\"7\"");
+          exchange.getResponseHeaders().add("Vadelma-Shard", "1");
+          exchange.sendResponseHeaders(200, chunkCount * chunk.length);
+          for (int index = 0; index < chunkCount; index++) {
+            exchange.getResponseBody().write(chunk);
+            new CompletableFuture<Void>()
+                .completeOnTimeout(null, 100, TimeUnit.MILLISECONDS)
+                .join();
+          }
+          exchange.close();
+        };
+
+    assertThat(client.get("a").orElseThrow().body()).hasSize(chunkCount * chunk.length);
   }
 
   @Test

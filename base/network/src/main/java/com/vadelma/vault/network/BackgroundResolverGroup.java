@@ -43,7 +43,7 @@ final class BackgroundResolverGroup extends AddressResolverGroup<InetSocketAddre
     return new InetNameResolver(eventLoop) {
       @Override
       protected void doResolve(String host, Promise<InetAddress> promise) {
-        resolveHost(host, List::getFirst, promise, eventLoop);
+        resolveHost(host, addresses -> addresses.get(0), promise, eventLoop);
       }
 
       @Override

@@ -21,6 +21,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -105,8 +106,10 @@ class BatchGetTest extends FakeClusterTestBase {
             tuple(computeTag("Other/2"), 403, 0L));
     try (var client = new VaultClient(createConfig(token))) {
       assertThatThrownBy(() -> client.getAll(List.of("Lab/1", "Other/1")))
-          .isInstanceOf(RefusedException.class)
-          .hasMessageContaining("403")
+          .isInstanceOfSatisfying(
+              RefusedException.class,
+              refusal -> assertThat(refusal.getRecordId()).hasValue("Other/1"))
+          .hasMessageContaining("ids[1]: status 403")
           .hasMessageNotContaining("Other");
     }
   }
@@ -118,6 +121,17 @@ class BatchGetTest extends FakeClusterTestBase {
         .startsWith(404, 404, 404)
         .filteredOn(status -> status == 429)
         .hasSizeGreaterThan(800);
+  }
+
+  @Test
+  void clientSlowsDownToTheRateLimitBeyondItsRetryTimeout() throws IOException {
+    String token = issueToken("{'name':'paced','rights':['READ'],'requests_per_second':10}");
+    List<String> ids = createIds("paced", 50);
+    cluster.send(cluster.createPut(0, ids.getLast(), BODY));
+
+    try (var client = new VaultClient(createConfig(token).setRetryTimeout(Duration.ofSeconds(3)))) {
+      assertThat(client.getAll(ids)).containsOnlyKeys(ids.getLast());
+    }
   }
 
   @Test

@@ -1,8 +1,10 @@
 package com.vadelma.vault.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.network.IdChecksum;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.ByteArrayInputStream;
@@ -213,5 +215,24 @@ class RequestSemanticsTest extends FakeClusterTestBase {
 
     assertProblem(response, 412, "precondition_failed");
     assertThat(parseJson(response).get("detail").asText()).contains("W/");
+  }
+
+  @Test
+  void idThatAProxyEncodedAgainIsRefused() throws IOException {
+    String checksum = IdChecksum.computeChecksum("Checked/1".getBytes(UTF_8));
+
+    assertProblem(
+        cluster.send(
+            cluster.createPut(0, "Checked%252F1", BODY).header(IdChecksum.HEADER_NAME, checksum)),
+        400,
+        "invalid_id");
+    assertThat(
+            cluster
+                .send(
+                    cluster
+                        .createPut(0, "Checked%2F1", BODY)
+                        .header(IdChecksum.HEADER_NAME, checksum))
+                .statusCode())
+        .isEqualTo(201);
   }
 }

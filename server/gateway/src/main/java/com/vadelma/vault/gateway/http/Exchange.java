@@ -27,8 +27,11 @@ final class Exchange {
   private static final int NOT_RESERVED = -1;
   private static final int UPLOAD_IDLE_SECONDS = 5;
   private static final int UPLOAD_GRACE_SECONDS = 10;
-  private static final int MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10;
+  private static final int MIN_BYTES_PER_SECOND = 16 << 10;
   private static final int DOWNLOAD_IDLE_SECONDS = 30;
+
+  /** Linux reports a socket as writable once a third of its buffer, of up to 4 MiB, is free. */
+  private static final int MAX_UNREAD_BYTES = 2 << 20;
 
   /** How long a refused body is discarded, so that a client that is still sending sees why. */
   private static final int DISCARD_SECONDS = 5;
@@ -62,6 +65,12 @@ final class Exchange {
   private int ageSeconds;
   private int idleSeconds;
   private boolean writePending;
+
+  /**
+   * The response bytes that a client at {@link #MIN_BYTES_PER_SECOND} has yet to read. The socket
+   * buffers hide its progress through them.
+   */
+  private int unreadBytes;
 
   Exchange(
       LoopContext context,
@@ -286,6 +295,7 @@ final class Exchange {
   private ChannelFuture sendContent(ByteBuf content, boolean last) {
     idleSeconds = 0;
     writePending = true;
+    unreadBytes = Math.min(unreadBytes + content.readableBytes(), MAX_UNREAD_BYTES);
     return responder.sendContent(content, last);
   }
 
@@ -331,7 +341,7 @@ final class Exchange {
     switch (state) {
       case RECEIVING -> {
         if (idleSeconds > UPLOAD_IDLE_SECONDS
-            || ageSeconds > UPLOAD_GRACE_SECONDS + bodyLength / MIN_UPLOAD_BYTES_PER_SECOND) {
+            || ageSeconds > UPLOAD_GRACE_SECONDS + bodyLength / MIN_BYTES_PER_SECOND) {
           refuseRequest(Problem.UPLOAD_STALLED);
           // Skips the discard period, because this client has stopped sending.
           idleSeconds = DISCARD_SECONDS;
@@ -339,7 +349,8 @@ final class Exchange {
       }
       case EXECUTING -> {}
       case SENDING -> {
-        if (writePending && idleSeconds > DOWNLOAD_IDLE_SECONDS) {
+        unreadBytes = Math.max(0, unreadBytes - MIN_BYTES_PER_SECOND);
+        if (writePending && idleSeconds > DOWNLOAD_IDLE_SECONDS && unreadBytes == 0) {
           responder.cancelExchange(false);
         }
       }

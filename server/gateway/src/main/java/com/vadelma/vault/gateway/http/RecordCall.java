@@ -60,6 +60,7 @@ final class RecordCall extends ApiCall {
       // Decodes the id first, so that a denial is audited with it. If both the id and the token are
       // bad, the answer is 401.
       id = RecordIds.decodeId(head.target, PATH_PREFIX.length());
+      RecordIds.verifyChecksum(id, head.idChecksum);
       tag = context.getLocator().computeTag(id);
     } catch (ProblemException invalidId) {
       authenticateCaller();

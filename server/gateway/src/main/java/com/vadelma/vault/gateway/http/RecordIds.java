@@ -1,11 +1,13 @@
 package com.vadelma.vault.gateway.http;
 
+import com.vadelma.vault.network.IdChecksum;
 import com.vadelma.vault.shard.api.Operation;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes record ids from request targets. Nothing is trimmed or normalized, and + stays +. */
 final class RecordIds {
@@ -38,6 +40,15 @@ final class RecordIds {
       checkUtf8(ByteBuffer.wrap(id, 0, length));
     }
     return length == id.length ? id : Arrays.copyOf(id, length);
+  }
+
+  /** Refuses an {@code id} that differs from the one whose {@code checksum} the client sent. */
+  static void verifyChecksum(byte[] id, @Nullable String checksum) {
+    if (checksum != null && !checksum.equalsIgnoreCase(IdChecksum.computeChecksum(id))) {
+      throw createFailure(
+          "does not match Vadelma-Id-CRC32. Make any proxy pass the path on without decoding,"
+              + " encoding or normalizing it.");
+    }
   }
 
   private static int decodeEscape(String target, int index) {

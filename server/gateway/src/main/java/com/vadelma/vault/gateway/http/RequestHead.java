@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.http;
 
+import com.vadelma.vault.network.IdChecksum;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The request line and the headers that the API uses. Repeated headers are joined by commas. */
 final class RequestHead {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+  private static final AsciiString ID_CHECKSUM = AsciiString.cached(IdChecksum.HEADER_NAME);
 
   final String method;
   final String target;
@@ -23,6 +25,7 @@ final class RequestHead {
   @Nullable String ifNoneMatch;
   @Nullable String idempotencyKey;
   @Nullable String contentType;
+  @Nullable String idChecksum;
   boolean expectsContinue;
   Map<CheckedHeader, String> checkedHeaders = Map.of();
 
@@ -51,6 +54,8 @@ final class RequestHead {
       idempotencyKey = joinValues(idempotencyKey, value);
     } else if (HttpHeaderNames.CONTENT_TYPE.contentEqualsIgnoreCase(name)) {
       contentType = joinValues(contentType, value);
+    } else if (ID_CHECKSUM.contentEqualsIgnoreCase(name)) {
+      idChecksum = joinValues(idChecksum, value);
     } else if (HttpHeaderNames.EXPECT.contentEqualsIgnoreCase(name)
         && HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value)) {
       expectsContinue = true;
