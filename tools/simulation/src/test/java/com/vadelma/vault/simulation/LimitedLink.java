@@ -10,10 +10,11 @@ import java.util.function.Consumer;
 
 /**
  * A gateway's link to {@link MemoryProviders}, with one queue in each direction. Every share counts
- * as a page of the default size, so a run may store smaller ones.
+ * as a page of {@code pageBytes}, so a run may store smaller ones.
  */
 final class LimitedLink implements StorageTransport {
   long oneWayNanos = 2_000_000;
+  int pageBytes = ShardSettings.DEFAULT.pageBytes();
 
   final Direction outbound = new Direction();
   final Direction inbound = new Direction();
@@ -26,7 +27,7 @@ final class LimitedLink implements StorageTransport {
     private long idleNanos;
 
     private void transmitShares(int shareCount, Runnable onArrival) {
-      long byteCount = (long) shareCount * ShardSettings.DEFAULT.pageBytes();
+      long byteCount = (long) shareCount * pageBytes;
       long now = events.getNowNanos();
       totalBytes += byteCount;
       idleNanos = Math.max(idleNanos, now) + (long) (1e9 * byteCount / bytesPerSecond);

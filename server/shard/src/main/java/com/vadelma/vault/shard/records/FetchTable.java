@@ -42,6 +42,7 @@ public final class FetchTable {
   private final ArrayDeque<RecordRead> queue = new ArrayDeque<>();
   private final LargeTransfers largeTransfers = new LargeTransfers();
   private final QueueDelayLimit delayLimit = new QueueDelayLimit();
+  private LongPredicate isDistantPage = _ -> false;
 
   /** Receives the pages that fetches need. */
   public interface PageRequester {
@@ -63,6 +64,11 @@ public final class FetchTable {
     this.writeCauses = writeCauses;
     this.tracker = tracker;
     this.pool = pool;
+  }
+
+  /** Sets the pages whose fetches are refused at once, because the refill reads them too late. */
+  void setDistantPageTest(LongPredicate isDistant) {
+    isDistantPage = isDistant;
   }
 
   /** Returns the number of records that wait for a round. */
@@ -138,7 +144,12 @@ public final class FetchTable {
     read.addWaiter(pending);
     read.skipAvailableEntries();
     context.addCount(read.finished ? Counter.POOL_HITS : Counter.CACHE_MISSES, 1);
-    if (!read.finished) {
+    if (read.finished) {
+      return;
+    }
+    if (isDistantPage.test(read.findAwaitedSlot())) {
+      read.refuseWaiters(RefusalCause.OVERLOADED);
+    } else {
       queue.add(read);
     }
   }
@@ -205,11 +216,11 @@ public final class FetchTable {
         .forEach(RecordRead::recordProgress);
   }
 
-  /** Refuses the fetches whose next entry is in an unreadable page. */
-  void refuseFetchesOf(LongPredicate isUnreadable) {
+  /** Refuses the fetches whose next entry is in a page that {@code isBlocked}. */
+  void refuseFetchesOf(LongPredicate isBlocked, RefusalCause cause) {
     for (RecordRead read : List.copyOf(reads.values())) {
-      if (isUnreadable.test(read.findAwaitedSlot())) {
-        read.refuseWaiters(RefusalCause.PAGE_UNREADABLE);
+      if (isBlocked.test(read.findAwaitedSlot())) {
+        read.refuseWaiters(cause);
       }
     }
   }

@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.records;
 
 import com.vadelma.vault.directory.Slots;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,51 +12,89 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the retired pages that a new leader reads again to refill the shuffle pool. It keeps more
- * of them in flight while they arrive quickly, and one batch on a congested link, which it shares
- * with clients.
+ * Orders the retired pages that a new leader reads again to refill the shuffle pool. It reads them
+ * chunk by chunk, which bounds the shares that wait for the rest of their page.
  *
- * <p>Each provider has its own random order, or two could pair the labels that share both a batch
- * and the round of their first read. The orders ignore fetches. A page that went first because a
- * fetch waits for it would be seen as a real read, and the order of retirement would show which
- * reads were staggered.
+ * <p>Within a chunk each provider has its own random order, or two could pair the labels that share
+ * both a batch and the round of their first read. No order depends on fetches. A page that went
+ * first because a fetch waits for it would be seen as a real read, and the exact order of
+ * retirement would show which reads were staggered.
  */
 public final class PoolRefill {
-  static final int MIN_BATCH_PAGES = 64;
-  private static final int MAX_PAGES_IN_FLIGHT = 768;
+  public static final int CHUNK_PAGES = 4096;
 
-  /**
-   * The latency at which the pages in flight neither grow nor shrink. It is below the hedge delay.
-   */
-  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
+  /** The longest expected wait of a fetch. */
+  static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** For each page that has not been read, the number of pages that were retired after it. */
+  /** The time after which the refill's mean rate predicts a wait. */
+  static final long MIN_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** How many chunks {@link #ages} covers beyond those that have started. */
+  private static final int LOOKAHEAD_CHUNKS = 16;
+
+  private final InheritedWindow window;
+  private final LongPredicate isStored;
+  private final Consumer<LongList> shuffler;
+  private final long startNanos;
+  private final IntList chunkOrder;
+
+  /** The inverse of {@link #chunkOrder}. */
+  private final int[] ranksByChunk;
+
+  /** The age of each page of the indexed chunks whose read has not ended. */
   private final Long2IntMap ages = new Long2IntOpenHashMap();
 
-  private final List<LongList> ordersByProvider = new ArrayList<>();
-  private final LongSet startedSlots = new LongOpenHashSet();
-  private int nextIndex;
-  private int pagesInFlight;
-  private int limitPages = MIN_BATCH_PAGES;
+  private final RefillLimit limit = new RefillLimit();
+  private Chunk currentChunk = new Chunk(LongList.of(), _ -> {});
+  private int indexedChunkCount;
+  private int startedChunkCount;
+
+  /** The pages of the answered batches, and those of started chunks that are no longer stored. */
+  private long passedPageCount;
+
+  /** The pages of one chunk, in the order of each provider. */
+  private static final class Chunk {
+    private final List<LongList> ordersByProvider = new ArrayList<>();
+    private final LongSet startedSlots;
+    private int nextIndex;
+
+    Chunk(LongList slots, Consumer<LongList> shuffler) {
+      startedSlots = new LongOpenHashSet(slots.size());
+      for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+        ordersByProvider.add(new LongArrayList(slots));
+        shuffler.accept(ordersByProvider.getLast());
+      }
+    }
+
+    int countRemainingShares() {
+      return ordersByProvider.getFirst().size() - nextIndex;
+    }
+  }
 
   /** Equally many shares for each provider, mostly of different pages. */
   public final class Batch {
-    private final int startIndex = nextIndex;
-    private final int size = Math.min(limitPages - pagesInFlight, countRemainingShares());
-    private final int windowPages = limitPages;
+    private final Chunk chunk = currentChunk;
+    private final int startIndex = chunk.nextIndex;
+    private final int size = Math.min(limit.computeBatchPages(), chunk.countRemainingShares());
+    private final int initialLimitPages = limit.beginBatch(size);
     private final long sentNanos;
     private final LongList newPages = new LongArrayList();
     private int answeredCount;
 
     private Batch(long sentNanos) {
       this.sentNanos = sentNanos;
+      chunk.nextIndex += size;
+      for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
+        getSlots(provider).longStream().filter(chunk.startedSlots::add).forEach(newPages::add);
+      }
     }
 
     public LongList getSlots(int provider) {
-      return ordersByProvider.get(provider).subList(startIndex, startIndex + size);
+      return chunk.ordersByProvider.get(provider).subList(startIndex, startIndex + size);
     }
 
     /** Returns the pages of which no earlier batch had a share. */
@@ -65,34 +104,43 @@ public final class PoolRefill {
 
     /** Call it once for each provider, when all its shares have arrived or failed. */
     public void onProviderAnswered(long nowNanos) {
-      if (++answeredCount == ordersByProvider.size()) {
-        pagesInFlight -= size;
-        // The lower bound lets the pages in flight at most double in one round trip.
-        long latencyNanos = Math.max(nowNanos - sentNanos, TARGET_LATENCY_NANOS / 2);
-        limitPages =
-            Math.clamp(
-                windowPages * TARGET_LATENCY_NANOS / latencyNanos,
-                MIN_BATCH_PAGES,
-                MAX_PAGES_IN_FLIGHT);
+      if (++answeredCount == Slots.SHARE_COUNT) {
+        limit.endBatch(size, initialLimitPages, nowNanos - sentNanos);
+        passedPageCount += size;
+        if (isFinished()) {
+          ages.keySet().removeIf(isStored.negate());
+        }
       }
     }
   }
 
-  /** {@code shuffler} is called once for each provider, and reorders the list that it is given. */
-  PoolRefill(long[] retiredSlots, Consumer<LongList> shuffler) {
-    for (long slot : retiredSlots) {
-      ages.put(slot, retiredSlots.length - 1 - ages.size());
-    }
-    for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
-      ordersByProvider.add(new LongArrayList(retiredSlots));
-      shuffler.accept(ordersByProvider.getLast());
+  /**
+   * Creates the refill of the chunks in {@code chunkOrder}, which is a permutation of the newest
+   * ones. {@code shuffler} reorders a list, and is called once for each chunk and provider.
+   */
+  PoolRefill(
+      InheritedWindow window,
+      IntList chunkOrder,
+      LongPredicate isStored,
+      Consumer<LongList> shuffler,
+      long nowNanos) {
+    this.window = window;
+    this.chunkOrder = chunkOrder;
+    this.isStored = isStored;
+    this.shuffler = shuffler;
+    startNanos = nowNanos;
+    ranksByChunk = new int[chunkOrder.size()];
+    for (int rank = 0; rank < ranksByChunk.length; rank++) {
+      ranksByChunk[chunkOrder.getInt(rank)] = rank;
     }
   }
 
+  /** Returns whether every share has been requested, and has arrived or failed. */
   boolean isFinished() {
-    return countRemainingShares() == 0 && pagesInFlight == 0;
+    return !hasUnrequestedShares() && limit.getPagesInFlight() == 0;
   }
 
+  /** Returns whether the read of {@code slot} has not ended, and it has begun or is near. */
   boolean isPending(long slot) {
     return ages.containsKey(slot);
   }
@@ -102,29 +150,64 @@ public final class PoolRefill {
     return ages.get(slot);
   }
 
-  boolean isBatchDue() {
-    return countRemainingShares() > 0
-        && pagesInFlight + Math.max(MIN_BATCH_PAGES, limitPages / 4) <= limitPages;
+  long getPassedPageCount() {
+    return passedPageCount;
   }
 
+  /**
+   * Returns whether a fetch would wait for more than a chunk and {@link #MAX_WAIT_NANOS}. {@code
+   * slot} must be an inherited page that has not been read.
+   */
+  boolean isDistant(long slot, long nowNanos) {
+    long elapsedNanos = nowNanos - startNanos;
+    if (elapsedNanos < MIN_SAMPLE_NANOS) {
+      return false;
+    }
+    int chunkPages = window.getChunkPages();
+    long chunkCount =
+        isPending(slot) ? ranksByChunk[getAge(slot) / chunkPages] + 1 : chunkOrder.size();
+    long distancePages = Math.min(window.size(), chunkCount * chunkPages) - passedPageCount;
+    return distancePages > Math.max(chunkPages, passedPageCount * MAX_WAIT_NANOS / elapsedNanos);
+  }
+
+  boolean isBatchDue() {
+    return hasUnrequestedShares() && limit.computeBatchPages() > 0;
+  }
+
+  /** Does the work of at most two chunks, whatever the size of the window. */
   @Nullable Batch takeDueBatch(long nowNanos) {
     if (!isBatchDue()) {
       return null;
     }
-    var batch = new Batch(nowNanos);
-    nextIndex += batch.size;
-    pagesInFlight += batch.size;
-    for (int provider = 0; provider < ordersByProvider.size(); provider++) {
-      batch.getSlots(provider).longStream().filter(startedSlots::add).forEach(batch.newPages::add);
+    if (indexedChunkCount < Math.min(chunkOrder.size(), startedChunkCount + LOOKAHEAD_CHUNKS)) {
+      window
+          .streamAges(chunkOrder.getInt(indexedChunkCount++))
+          .forEach(age -> ages.put(window.getSlot(age), age));
     }
-    return batch;
+    if (currentChunk.countRemainingShares() == 0) {
+      startChunk(chunkOrder.getInt(startedChunkCount++));
+    }
+    return new Batch(nowNanos);
+  }
+
+  private void startChunk(int chunk) {
+    var slots = new LongArrayList();
+    for (long slot : window.streamAges(chunk).mapToLong(window::getSlot).toArray()) {
+      if (isStored.test(slot)) {
+        slots.add(slot);
+      } else {
+        onReadEnded(slot);
+        passedPageCount++;
+      }
+    }
+    currentChunk = new Chunk(slots, shuffler);
   }
 
   void onReadEnded(long slot) {
     ages.remove(slot);
   }
 
-  private int countRemainingShares() {
-    return ordersByProvider.getFirst().size() - nextIndex;
+  private boolean hasUnrequestedShares() {
+    return startedChunkCount < chunkOrder.size() || currentChunk.countRemainingShares() > 0;
   }
 }

@@ -20,7 +20,12 @@ public final class RecordService {
       return new OperationTracker(context);
     }
 
-    /** Orders the pages of a new leader's refill for one provider. */
+    /** A simulation uses smaller chunks, so that its short windows have several. */
+    default int getRefillChunkPages() {
+      return PoolRefill.CHUNK_PAGES;
+    }
+
+    /** Orders the pages of one chunk of a new leader's refill for one provider. */
     default void shuffleRefill(LongList slots, RandomGenerator random) {
       Collections.shuffle(slots, random);
     }
@@ -62,14 +67,7 @@ public final class RecordService {
 
     deletes = new DeleteProposer(context, tracker, writes, fetches, backup);
 
-    retiredPages =
-        new RetiredPages(
-            context,
-            locator,
-            proposer,
-            pool,
-            fetches,
-            slots -> factory.shuffleRefill(slots, context.random));
+    retiredPages = new RetiredPages(context, locator, proposer, pool, fetches, factory);
   }
 
   public void dispatchOperation(PendingOperation pending) {

@@ -4,6 +4,7 @@ import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
@@ -11,11 +12,8 @@ import com.vadelma.vault.shard.store.pages.PageReader;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +49,13 @@ public final class RetiredPages implements PageReader.Listener {
   private final LongSet rereadsInProgress = new LongOpenHashSet();
   private final LongSet sweepReadsInProgress = new LongOpenHashSet();
   private final Long2IntOpenHashMap unansweredReadCounts = new Long2IntOpenHashMap();
-  private final Consumer<LongList> refillShuffler;
+
+  /** The pages that this leader has retired, until they are opened or quarantined. */
+  private final LongSet unopenedPages = new LongOpenHashSet();
+
+  private final RecordService.Factory factory;
   private PoolRefill refill;
+  private long refillProgressAtLastTick;
 
   RetiredPages(
       LeaderContext context,
@@ -60,31 +63,42 @@ public final class RetiredPages implements PageReader.Listener {
       Proposer proposer,
       ShufflePool pool,
       FetchTable fetches,
-      Consumer<LongList> refillShuffler) {
+      RecordService.Factory factory) {
     this.context = context;
 
     this.locator = locator;
     this.proposer = proposer;
     this.pool = pool;
     this.fetches = fetches;
-    refill = new PoolRefill(new long[0], refillShuffler);
-    this.refillShuffler = refillShuffler;
+    this.factory = factory;
+    refill = createRefill(new long[0]);
+    fetches.setDistantPageTest(this::isDistant);
+  }
+
+  private PoolRefill createRefill(long[] retiredSlots) {
+    var window = new InheritedWindow(retiredSlots, factory.getRefillChunkPages());
+    return new PoolRefill(
+        window,
+        window.orderChunks(context.computeMaxPoolDelay()),
+        context.pages::isStoredPage,
+        slots -> factory.shuffleRefill(slots, context.random),
+        context.nanoTime());
   }
 
   /** Queues the pages whose entries the previous leader held in its pool. */
   public void beginRefill() {
-    refill =
-        new PoolRefill(
-            Arrays.stream(context.pages.getRecentlyRetiredPages())
-                .filter(context.pages::isStoredPage)
-                .toArray(),
-            refillShuffler);
+    refill = createRefill(context.pages.getRecentlyRetiredPages());
     for (long slot : context.pages.getQuarantinedPages()) {
       quarantinedPages.add(slot);
     }
   }
 
+  public void onReadRoundSent(LongCollection slots) {
+    unopenedPages.addAll(slots);
+  }
+
   public void onSweepRequestSent(LongCollection slots) {
+    unopenedPages.addAll(slots);
     sweepReadsInProgress.addAll(slots);
   }
 
@@ -100,8 +114,9 @@ public final class RetiredPages implements PageReader.Listener {
   /** Returns the refill's next batch if it is due. */
   public PoolRefill.@Nullable Batch takeRefillBatch() {
     PoolRefill.Batch batch = refill.takeDueBatch(context.nanoTime());
-    if (batch != null) {
-      fetches.recordProgressOf(refill::isPending);
+    if (refill.isBatchDue()) {
+      // Leaves the next batch to another event, so that the queued requests of clients run first.
+      context.execute(() -> {});
     }
     return batch;
   }
@@ -130,6 +145,7 @@ public final class RetiredPages implements PageReader.Listener {
       unansweredReadCounts.remove(slot);
       quarantinedPages.remove(slot);
       endRead(slot);
+      settlePage(slot);
     }
   }
 
@@ -154,11 +170,31 @@ public final class RetiredPages implements PageReader.Listener {
     }
   }
 
-  /** Refuses the fetches that wait for a quarantined page. */
+  /**
+   * Refuses the fetches that wait for a quarantined page or a distant part of the refill. The
+   * others that wait for the refill do not time out while it advances.
+   */
   public void refuseBlockedFetches() {
     if (!quarantinedPages.isEmpty()) {
-      fetches.refuseFetchesOf(this::isQuarantined);
+      fetches.refuseFetchesOf(this::isQuarantined, RefusalCause.PAGE_UNREADABLE);
     }
+    if (refill.getPassedPageCount() > refillProgressAtLastTick) {
+      refillProgressAtLastTick = refill.getPassedPageCount();
+      fetches.refuseFetchesOf(this::isDistant, RefusalCause.OVERLOADED);
+      fetches.recordProgressOf(this::awaitsRefill);
+    }
+  }
+
+  /** {@code slot} must have a live entry that is not in the pool. */
+  private boolean awaitsRefill(long slot) {
+    return isRefilling()
+        && !context.pages.isUnreadPage(slot)
+        && !unopenedPages.contains(slot)
+        && !isQuarantined(slot);
+  }
+
+  private boolean isDistant(long slot) {
+    return awaitsRefill(slot) && refill.isDistant(slot, context.nanoTime());
   }
 
   @Override
@@ -173,6 +209,7 @@ public final class RetiredPages implements PageReader.Listener {
             ? PoolCredit.Source.SWEEP
             : PoolCredit.Source.MISS;
     endRead(slot);
+    settlePage(slot);
     unansweredReadCounts.remove(slot);
     unansweredPages.remove(slot);
     rereadQueue.remove(slot);
@@ -228,13 +265,20 @@ public final class RetiredPages implements PageReader.Listener {
           quarantinedPages.size());
     }
     if (context.pages.hasLiveEntry(slot)) {
-      proposer.enqueueCommand(new Command.QuarantinePage(slot));
+      proposer.enqueueCommand(new Command.QuarantinePage(slot), _ -> settlePage(slot));
+    } else {
+      settlePage(slot);
     }
   }
 
   private void endRead(long slot) {
     rereadsInProgress.remove(slot);
     sweepReadsInProgress.remove(slot);
+  }
+
+  /** Records that no entry of the page is missing from the pool, unless it is quarantined. */
+  private void settlePage(long slot) {
+    unopenedPages.remove(slot);
     refill.onReadEnded(slot);
   }
 }

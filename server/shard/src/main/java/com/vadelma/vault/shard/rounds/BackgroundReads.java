@@ -49,11 +49,12 @@ final class BackgroundReads {
   }
 
   /**
-   * The refill takes no credit: its entries were in the last leader's pool, and fetches wait for
-   * them.
+   * The refill's pages in flight take no credit, since most of their entries will wait in the pool.
+   * It pauses while the entries that are due at once would use up the credit of clients.
    */
   void sendRereads() {
-    PoolRefill.Batch batch = retiredPages.takeRefillBatch();
+    boolean awaitsFlushes = countFreePages() < 0 && store.getProviders().isWritable();
+    PoolRefill.Batch batch = awaitsFlushes ? null : retiredPages.takeRefillBatch();
     if (batch != null) {
       sendRefillBatch(batch);
     }

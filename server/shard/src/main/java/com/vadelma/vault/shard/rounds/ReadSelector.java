@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,8 +49,8 @@ final class ReadSelector implements FetchTable.PageRequester {
     decoys = new DecoySelector(context, unreadPages, writeCauses, this::addDecoy);
   }
 
-  int size() {
-    return batch.size();
+  LongCollection getSlots() {
+    return batch;
   }
 
   void addPlannedPages(ReadPlan plan, FetchTable fetches) {

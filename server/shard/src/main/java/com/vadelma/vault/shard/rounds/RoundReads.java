@@ -68,6 +68,7 @@ final class RoundReads {
     selector.addPlannedPages(plan, fetches);
     selector.sendBatch(
         plan.defersShares(), deferredShares, store.getReader(), records.getRetiredPages());
-    records.getPool().onPagesRetired(selector.size());
+    records.getRetiredPages().onReadRoundSent(selector.getSlots());
+    records.getPool().onPagesRetired(selector.getSlots().size());
   }
 }
