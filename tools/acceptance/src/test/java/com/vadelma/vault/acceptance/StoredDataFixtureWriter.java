@@ -31,46 +31,27 @@ import org.junit.jupiter.api.Test;
  * each release: {@code ./vadelma test -Dtest=StoredDataFixtureWriter}.
  */
 class StoredDataFixtureWriter {
-  /** Release 0.1.0 wrote it with data_pieces = 4 and pad_seed_bytes = 32, and was then killed. */
-  private static final Path BASE_ARCHIVE =
-      StoredDataFixture.DIRECTORY.resolve("0.1.0-coded-seeded.tar.xz");
-
-  /** A gateway whose reads fail, so that its sweep cannot convert the old extents. */
-  public static final class WriteOnlyGatewayMain {
-    private WriteOnlyGatewayMain() {}
-
-    public static void main(String[] arguments) throws IOException, InterruptedException {
-      UnaryOperator<StorageTransport> failReads =
-          transport ->
-              (node, request, timeoutNanos, callback) -> {
-                if (request instanceof Request.Get) {
-                  CompletableFuture.delayedExecutor(timeoutNanos, TimeUnit.NANOSECONDS)
-                      .execute(() -> callback.accept(new Response.Unreachable("timeout")));
-                } else {
-                  transport.send(node, request, timeoutNanos, callback);
-                }
-              };
-      GatewayMain.runGateway(
-          GatewayConfig.load(Path.of(arguments[0])),
-          new Instrumentation(ShardObserver.NONE, UnaryOperator.identity(), failReads));
-    }
-  }
-
   /**
-   * Leaves a third of the records in the base archive's extents, stores the others again and kills
-   * the cluster, so that the last ones are only in the write-ahead log. New extents have three
-   * copies at provider 3, and stripes at the others.
+   * Stores the records under two key generations and kills the cluster, so that the last ones are
+   * only in the write-ahead log. Extents have three copies at provider 3, and stripes at the
+   * others. The providers also hold a backup of the credentials.
    */
   @Test
   void writeFixture() throws IOException {
-
     LocalClusterOptions options =
         StoredDataFixture.createOptions()
-            .setTopologyEditor(StoredDataFixtureWriter::putLastProviderOnThreeMachines)
-            .setGatewayMainClass(WriteOnlyGatewayMain.class.getName());
-    Path directory = StoredDataFixture.extractCluster(BASE_ARCHIVE, options);
-    ObjectNode etags = StoredDataFixture.readEtags(directory);
+            .setShardCount(1)
+            .setTopologyEditor(StoredDataFixtureWriter::putLastProviderOnThreeMachines);
+    Path directory = TestCluster.createDirectory();
+    ObjectNode etags = Json.MAPPER.createObjectNode();
     try (var cluster = TestCluster.start(directory, options)) {
+      cluster.client.put(StoredDataFixture.DELETED_ID, new byte[100]);
+      cluster.storeRecords(StoredDataFixture.generateRecords());
+      storeEveryThirdRecord(cluster, 2, etags);
+      cluster.client.delete(StoredDataFixture.DELETED_ID);
+      cluster.runCli("credentials", "issue", "lab", "--rights=read", "--rate=9").assertSuccess();
+      cluster.runCli("keys", "rotate").assertSuccess();
+      KeyRotationTest.activateKeys(cluster, "g0").assertSuccess();
       storeEveryThirdRecord(cluster, 0, etags);
       cluster.client.put(StoredDataFixture.FALLBACK_DELETE_ID, new byte[100]);
 
@@ -87,10 +68,10 @@ class StoredDataFixtureWriter {
           .extracting(ClusterReport.ProviderReport::layout)
           .containsExactly("4+2", "4+2", "4+2", "3 copies");
       assertThat(report.shards())
-          .allMatch(shard -> shard.oldExtents() > 0 && shard.stripedExtents() > 0);
+          .allMatch(shard -> shard.stripedExtents() > 0);
       StoredDataFixture.writeEtags(directory, etags);
       StoredDataFixture.writeArchive(
-          directory, StoredDataFixture.DIRECTORY.resolve(Release.VERSION + "-mixed.tar.xz"));
+          directory, StoredDataFixture.DIRECTORY.resolve(Release.VERSION + ".tar.xz"));
     }
   }
 
