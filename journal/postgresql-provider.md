@@ -38,6 +38,27 @@ options below were weighed on paper; only the chosen ones were built.
 - **No pool library.** A pool blocks its callers and backs off while the server is down. A shard needs
   an immediate failure, and service within 3 s of the server's return.
 
+## Lagging standbys
+
+`ANY 1 (b, c)` was recommended without saying which standby to promote. Promoting the one that had been down for a few
+seconds lost 2,001 of 4,000 records that nobody had written: fetches had relocated them. The checkpointer's window, dismissed
+above as not reproduced, opens for as long as the checkpointer is blocked.
+
+| Option | Result |
+| --- | --- |
+| Remember the last WAL position and refuse a server behind it | Detects the loss, but does not prevent it. Not built. |
+| Refuse every setting that waits for fewer standbys than it names | Stops clusters that followed the docs, and leaves the checkpointer's window. Not built. |
+| Ask each standby for `pg_last_wal_receive_lsn()` | Needs no privilege, but a second round trip, and a URL that lists the standbys. Not built. |
+| Wait on the primary until `flush_lsn` of every named standby covers the commit | Chosen. It is in the put's round trip, and closes both holes. |
+
+The cost is availability: a lost standby stops service until it leaves the setting. A role without `pg_read_all_stats` sees
+names but no positions, so it gets only the check that each standby is connected. Refusing such a role would have turned the
+upgrade into an outage.
+
+Two more faults showed on the way. A repeated put inserted nothing, so its commit wrote no WAL and did not wait for the standby,
+although the first attempt might not have reached it; it now always updates its count row. And a server process that waits
+for a standby does not notice a closed socket, so every timeout leaked a connection; a new session now ends those.
+
 ## Bug found
 
 Two gateways raced to create the schema despite an advisory lock: `to_regclass` still returned null

@@ -60,7 +60,7 @@ final class Resources implements AutoCloseable {
 
   /** Returns a transport, with connections of its own, to the members of every kind. */
   StorageTransport addStorageTransport(GatewayConfig config, StorageEventLoops loops, NodeTls tls) {
-    return add(new PostgresqlStorageTransport(config))
+    return add(new PostgresqlStorageTransport(config, 1))
         .combineWith(add(new NettyStorageTransport(loops, tls)));
   }
 

@@ -35,6 +35,9 @@ final class Session {
   private static final String DISK_FULL = "53100";
   private static final String NOT_DURABLE = "refused, because its commits are not durable: ";
 
+  /** Below 100, because a statement starts later than its client's socket timeout. */
+  private static final int ABANDONED_TIMEOUT_PERCENT = 90;
+
   private final Connection connection;
   private final String durabilityCheck;
   private final String prelude;
@@ -57,7 +60,8 @@ final class Session {
     this.connection = connection;
     durabilityCheck = Statements.formatDurabilityCheck(requiresStandby);
     prelude = "SELECT (%s), (%s);".formatted(durabilityCheck, Statements.GET_INCARNATION);
-    putAndCheck = prelude + "BEGIN;" + Statements.PUT + ";COMMIT;" + durabilityCheck;
+    String standbyWait = requiresStandby ? Statements.WAIT_FOR_STANDBYS : "SELECT 0::bigint";
+putAndCheck = prelude + String.join(";", "BEGIN", Statements.PUT, "COMMIT", standbyWait, durabilityCheck);
   }
 
   /** Connects, refuses a server whose commits are not durable, and creates missing tables. */
@@ -74,6 +78,8 @@ final class Session {
             erasureDeadlineSeconds,
             isLowOnSpace);
     try (Statement statement = session.connection.createStatement()) {
+      int abandonedAfterMillis = session.connection.getNetworkTimeout() / 100 * ABANDONED_TIMEOUT_PERCENT;
+      statement.execute(Statements.TERMINATE_ABANDONED_BACKENDS.formatted(abandonedAfterMillis));
       checkDurability(statement.executeQuery(session.durabilityCheck));
       statement.execute(Statements.CONFIGURE_SESSION);
       statement.execute(Statements.CREATE_SCHEMA);
@@ -160,8 +166,8 @@ final class Session {
           shares,
           put.owner(),
           shareBytes);
-      // The results of BEGIN, the insert and COMMIT precede that of the check.
-      for (int index = 0; index < 4; index++) {
+      // The results of BEGIN, the insert, COMMIT and the wait precede that of the check.
+      for (int index = 0; index < 5; index++) {
         statement.getMoreResults();
       }
       checkDurability(statement.getResultSet());

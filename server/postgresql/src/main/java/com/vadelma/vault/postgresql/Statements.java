@@ -64,7 +64,10 @@ final class Statements {
         || '/' || pg_relation_filenode('vadelma_v1_extents'), 0)
       """;
 
-  /** An extent stays in the partition of its first put, so a repeated label is a conflict. */
+  /**
+   * An extent stays in the partition of its first put, so a repeated label is a conflict. A repeated
+   * put still updates its count row, because only a commit that wrote waits for the standby.
+   */
   static final String PUT =
       """
       WITH target AS MATERIALIZED (
@@ -76,10 +79,10 @@ final class Statements {
         INSERT INTO vadelma_v1_shares
         SELECT label, extent, partition_index, share
         FROM target, unnest(?::uuid[], ?::bytea[]) AS input (label, share)
-        ON CONFLICT DO NOTHING RETURNING extent, partition_index)
+        ON CONFLICT DO NOTHING RETURNING label)
       INSERT INTO vadelma_v1_extents AS stored
-      SELECT extent, pg_backend_pid(), partition_index, ?, count(*), count(*) * ?
-      FROM inserted GROUP BY extent, partition_index
+      SELECT extent, pg_backend_pid(), partition_index, ?, row_count, row_count * ?
+      FROM target, (SELECT count(*) FROM inserted) AS counted (row_count)
       ON CONFLICT (extent, backend_pid, partition_index)
       DO UPDATE SET share_count = stored.share_count + excluded.share_count,
         share_bytes = stored.share_bytes + excluded.share_bytes
@@ -131,6 +134,55 @@ final class Statements {
       """
           .formatted(PARTITION_COUNT);
 
+  /**
+   * Ends the server processes of this role that have waited for the given number of milliseconds.
+   * One that waits for a standby or a lock does not notice that its client has timed out and left.
+   */
+  static final String TERMINATE_ABANDONED_BACKENDS =
+      """
+      SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+      WHERE usename = current_user AND datname = current_database()
+        AND application_name = current_setting('application_name')
+        AND (wait_event = 'SyncRep' OR wait_event_type = 'Lock')
+        AND query_start < now() - nullif(%d, 0) * interval '1 ms'
+      """;
+
+  /**
+   * Selects the names in synchronous_standby_names whose standby is not connected, or has not
+   * flushed the given WAL position; null if there is none. A role without pg_read_all_stats sees no
+   * state and no position, only the connection.
+   */
+  private static final String LIST_LAGGING_STANDBYS =
+      """
+      SELECT string_agg(name, ', ')
+      FROM regexp_matches(
+          regexp_replace(current_setting('synchronous_standby_names'), '^[^"(]*[(]', ''),
+          '"((?:[^"]|"")*)"|([^[:space:],)"]+)', 'g') AS groups,
+        lower(coalesce(replace(groups[1], '""', '"'), groups[2])) AS name
+      WHERE NOT EXISTS (SELECT FROM pg_stat_replication
+        WHERE name IN ('*', lower(application_name)) AND (state IS NULL OR flush_lsn >= %s))
+      """;
+
+  /**
+   * Waits until every named standby has flushed all commits so far. The server itself may wait for
+   * only some of them, as with ANY 1 (b, c), and a failover to another would lose shares.
+   */
+  static final String WAIT_FOR_STANDBYS =
+      """
+      DO $$ DECLARE target_lsn pg_lsn := pg_current_wal_flush_lsn(); lagging text; BEGIN
+        LOOP
+          lagging := (%s);
+          EXIT WHEN lagging IS NULL;
+          IF clock_timestamp() > statement_timestamp() + interval '2 s' THEN
+            RAISE 'standby %% lags by over 2 s; repair it, or remove it from %%',
+              lagging, 'synchronous_standby_names';
+          END IF;
+          PERFORM pg_sleep(0.001);
+        END LOOP;
+      END $$
+      """
+          .formatted(LIST_LAGGING_STANDBYS.formatted("target_lsn"));
+
   private Statements() {}
 
   /**
@@ -156,8 +208,10 @@ final class Statements {
           SELECT to_regclass('vadelma_v1_extents')::oid UNION ALL
           SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass('vadelma_v1_shares')))
         THEN 'a table is unlogged; run ALTER TABLE ... SET LOGGED'
+      WHEN %1$b THEN 'standby ' || (%2$s)
+        || ' is not connected; start it, or replace it in synchronous_standby_names'
     END
     """
-        .formatted(requiresStandby);
+        .formatted(requiresStandby, LIST_LAGGING_STANDBYS.formatted("'0/0'"));
   }
 }

@@ -58,7 +58,7 @@ final class ClusterInspector {
     for (Membership.StorageMember node : membership.nodes()) {
       var call =
           CompletableFuture.supplyAsync(() -> probe.probeNode(node), Thread::startVirtualThread);
-      probeCalls.put(node.name(), limitCall(call));
+      probeCalls.put(node.name(), limitCall(call.thenApply(Optional::of)));
     }
     return new ClusterSnapshot(
             membership,

@@ -67,7 +67,7 @@ final class ClusterSnapshot {
     gateways.forEach(gateway -> diagnosis.checkGateway(gateway, statuses.get(gateway.name())));
     providers.forEach(diagnosis::checkProvider);
     boolean hasLeader = streamLeaders().findAny().isPresent();
-    nodes.forEach(node -> diagnosis.checkNode(node, hasLeader));
+    nodes.forEach(node -> diagnosis.checkNode(node, getProbe(node.name()), hasLeader));
     shards.forEach(diagnosis::checkShard);
     return new ClusterReport(
         diagnosis.getHealth(),
@@ -101,7 +101,10 @@ final class ClusterSnapshot {
     return gateway.raft().stream().filter(group -> group.shard() == shard).findFirst();
   }
 
-  private Stream<Leader> streamLeaders() {
+  private NodeProbe.Result getProbe(String nodeName) {
+ return probes.getOrDefault(nodeName, NodeProbe.Result.SILENT); }
+
+ private Stream<Leader> streamLeaders() {
     return leadersByShard.stream().flatMap(Optional::stream);
   }
 
@@ -173,7 +176,7 @@ final class ClusterSnapshot {
   private ProviderReport describeProvider(int provider) {
     boolean hasReachableNode =
         membership.nodes().stream()
-            .anyMatch(node -> node.provider() == provider && probes.containsKey(node.name()));
+            .anyMatch(node -> node.provider() == provider && getProbe(node.name()).reachable());
     return new ProviderReport(
         provider,
         hasReachableNode
@@ -189,13 +192,13 @@ final class ClusterSnapshot {
             .filter(node -> node.name().equals(member.name()))
             .toList();
     int extentCount = views.stream().mapToInt(NodeStatus::extentCount).sum();
-    NodeProbe.Result probe = probes.get(member.name());
+    NodeProbe.Result probe = getProbe(member.name());
     return new NodeReport(
         member.name(),
-        probe == null ? null : probe.version(),
+        probe.getVersion(),
         member.provider(),
-        probe != null,
-        probe != null
+        probe.reachable(),
+        probe.reachable()
             && !views.isEmpty()
             && views.stream().filter(NodeStatus::reachable).count() == streamLeaders().count(),
         member.draining(),
@@ -205,6 +208,6 @@ final class ClusterSnapshot {
             && areAllLeadersCurrent(),
         views.stream().anyMatch(NodeStatus::lowSpace),
         extentCount,
-        probe == null ? null : probe.certificateExpiry());
+        probe.certificateExpiry());
   }
 }

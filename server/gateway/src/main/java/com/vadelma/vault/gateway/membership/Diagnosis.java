@@ -60,14 +60,14 @@ final class Diagnosis {
     }
   }
 
-  void checkNode(NodeReport node, boolean hasLeader) {
+  void checkNode(NodeReport node, NodeProbe.Result probe, boolean hasLeader) {
     String subject = "node " + node.name();
     if (node.drained()) {
       warnDrained(subject);
       return;
     }
     if (!node.reachable()) {
-      addRedundancyProblem(subject + " is unreachable");
+      addRedundancyProblem(subject + " is unreachable" + probe.formatFailure());
     } else if (!node.inService() && hasLeader) {
       addRedundancyProblem(subject + " is not in service for every shard");
     }

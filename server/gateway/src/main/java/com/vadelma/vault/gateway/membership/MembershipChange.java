@@ -62,6 +62,14 @@ public record MembershipChange(Membership current, Membership next) {
     return subtractByName(current.nodes(), next.nodes(), StorageMember::name);
   }
 
+  /** Returns both versions, and the names of the added and the removed members. */
+  public String describeDifference() {
+    List<String> currentNames = List.copyOf(current.listAddresses().keySet());
+    List<String> nextNames = List.copyOf(next.listAddresses().keySet());
+    return "from version %d to %d, which adds %s and removes %s".formatted(current.version(), next.version(),
+        subtractByName(nextNames, currentNames, name -> name), subtractByName(currentNames, nextNames, name -> name));
+  }
+
   /** Returns whether this step is accepted once all members are in service or drained. */
   public boolean canSucceedLater(int replicaCount) {
     Predicate<String> isDraining =

@@ -73,19 +73,15 @@ public final class MembershipRoutes {
       change.listAddedGateways().stream()
           .filter(gateway -> probe.probeGateway(gateway).isEmpty())
           .findFirst()
-          .ifPresent(gateway -> obstacles.add(describeUnreachable(gateway.name())));
-      change.listAddedNodes().stream()
-          .filter(node -> probe.probeNode(node).isEmpty())
-          .findFirst()
-          .ifPresent(node -> obstacles.add(describeUnreachable(node.name())));
+          .ifPresent(gateway -> obstacles.add(describeUnreachable(gateway.name(), NodeProbe.Result.SILENT)));
+      for (Membership.StorageMember node : change.listAddedNodes()) {
+ NodeProbe.Result result = probe.probeNode(node);
+ if (!result.reachable()) { obstacles.add(describeUnreachable(node.name(), result)); break; } }
     }
     return obstacles;
   }
 
-  private static String describeUnreachable(String name) {
-    return "the new member "
-        + name
-        + " does not answer; start it from its bundle first, or for a PostgreSQL server, read the"
-        + " cause in this gateway's log";
+  private static String describeUnreachable(String name, NodeProbe.Result result) {
+ return "the new member %s does not answer%s; start it first".formatted(name, result.formatFailure());
   }
 }

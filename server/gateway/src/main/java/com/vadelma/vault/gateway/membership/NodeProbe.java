@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.membership;
 
+import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
@@ -24,33 +25,38 @@ import org.jspecify.annotations.Nullable;
 record NodeProbe(NodeTls tls, StorageTransport transport) {
   private static final int TIMEOUT_MILLIS = 2000;
 
-  /**
-   * Both components are null for PostgreSQL, whose certificate and release are not the cluster's.
+   /**
+   * What a probe found. The certificate and release of a PostgreSQL server are not the cluster's.
    *
-   * @param version also null if the node completed the TLS handshake but answered no request
+   * @param state null if the node answered no request
+   * @param failure why the node is unusable, if it did more than stay silent
    */
-  record Result(@Nullable String certificateExpiry, @Nullable String version) {}
+  record Result(boolean reachable, @Nullable String certificateExpiry, @Nullable NodeState state, @Nullable String failure) {
+    static final Result SILENT = new Result(false, null, null, null);
 
-  Optional<Result> probeNode(StorageMember node) {
+    @Nullable String getVersion() {
+      return state == null || state.release().isEmpty() ? null : state.release();
+    }
+
+    /** Returns the failure in parentheses after a space, or an empty string. */
+    String formatFailure() {
+      return failure == null ? "" : " (" + failure + ")";
+    }
+  }
+
+  Result probeNode(StorageMember node) {
     // For PostgreSQL, a request follows a failover to another host and checks the server's
     // settings.
-    var response =
-        transport.sendAsync(
-            node, new Request.Probe(), TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
+    var response = transport.sendAsync(node, new Request.Probe(), TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
     if (node.kind() == StorageKind.POSTGRESQL) {
-      return response.join() instanceof Response.Done
-          ? Optional.of(new Result(null, null))
-          : Optional.empty();
+      return switch (response.join()) {
+        case Response.Reply reply -> new Result(reply instanceof Response.Done, null, reply.state(), null);
+        case Response.Unreachable failure -> new Result(false, null, null, failure.reason());
+      };
     }
-    return probeAddress(
-            node.host(), node.port(), NodeIdentity.ofProviderNode(node.provider(), node.name()))
-        .map(
-            expiry ->
-                new Result(
-                    expiry,
-                    response.join() instanceof Response.Reply reply
-                        ? reply.state().release()
-                        : null));
+    return probeAddress(node.host(), node.port(), NodeIdentity.ofProviderNode(node.provider(), node.name()))
+        .map(expiry -> new Result(true, expiry, response.join() instanceof Response.Reply reply ? reply.state() : null, null))
+        .orElse(Result.SILENT);
   }
 
   /** Returns the expiry of the gateway's certificate; empty if it does not answer. */

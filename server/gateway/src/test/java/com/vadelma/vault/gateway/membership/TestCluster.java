@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.membership;
 
+import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageKind;
@@ -67,8 +68,7 @@ final class TestCluster {
         node ->
             probes.put(
                 node.name(),
-                new NodeProbe.Result(
-                    EXPIRY, nodeVersions.getOrDefault(node.name(), Release.VERSION))));
+                new NodeProbe.Result(true, EXPIRY, new NodeState(0, false, 0, 0, nodeVersions.getOrDefault(node.name(), Release.VERSION)), null)));
     statuses.keySet().removeAll(stoppedNames);
     probes.keySet().removeAll(stoppedNames);
     return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes).createReport(now);

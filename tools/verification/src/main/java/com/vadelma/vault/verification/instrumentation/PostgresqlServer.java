@@ -70,18 +70,24 @@ public final class PostgresqlServer implements AutoCloseable {
 
   /** Starts a standby, and makes this server's commits wait for it. */
   public PostgresqlServer startSynchronousStandby() throws IOException, SQLException {
+    PostgresqlServer standby = startStandby("standby");
+    setSetting("synchronous_standby_names", "*");
+    return standby;
+  }
+
+  /** Starts a standby whose application_name is {@code name}. */
+  public PostgresqlServer startStandby(String name) throws IOException {
     var standby = new PostgresqlServer();
     standby.runProgram(
         "pg_basebackup",
         "-R",
         "--no-sync",
         "--checkpoint=fast",
-        "--host=" + HOST,
+        "--dbname=application_name=" + name, "--host=" + HOST,
         "--port=" + port,
         "--username=" + USER);
     standby.startProcess();
     standby.waitUntilReady();
-    setSetting("synchronous_standby_names", "*");
     return standby;
   }
 
