@@ -38,3 +38,13 @@ leader's first segment may start before an unconfirmed checkpoint. The bound is 
 The first version kept a copy until the credentials changed. A PostgreSQL provider erases by truncating
 empty partitions, so that one extent would have kept deleted shares on disk past the erasure deadline.
 Copies now carry the time of their period and are replaced.
+
+## A saved membership is outdated
+
+After a provider grew from three to seven nodes, `recover` with the saved `membership.json` either found no backup and advised
+`--accept-damage`, which then emptied the shard with exit code 0, or found it and left the extents on the new nodes unreadable.
+
+The membership is now backed up like the credentials. Putting it into the directory's backup was rejected, because finding that
+backup needs the membership. The copies go to each provider's three oldest nodes: if any node of an outdated membership is still
+active, the oldest active one is among them. Release 0.2.0 wrote no such copy, so `recover` also refuses a directory that names a
+node id above those of the membership, and an empty shard needs an option of its own.

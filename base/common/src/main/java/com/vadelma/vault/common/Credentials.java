@@ -1,5 +1,6 @@
 package com.vadelma.vault.common;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The callers that a cluster admits. Tokens have 256 random bits, so an unsalted hash protects
@@ -40,13 +42,14 @@ public record Credentials(long version, List<Credential> credentials) {
    * One hospital or application.
    *
    * @param tokenSha256 the result of {@link #hashToken}
+   * @param rights sorted, so that all gateways encode a credential to the same bytes
    * @param idPrefixes the record ids that it may use; empty for all
    * @param requestsPerSecond the rate limit at each gateway; 0 for none
    */
   public record Credential(
       String name,
       String tokenSha256,
-      Set<Right> rights,
+      @JsonDeserialize(as = TreeSet.class) Set<Right> rights,
       List<String> idPrefixes,
       int requestsPerSecond) {}
 

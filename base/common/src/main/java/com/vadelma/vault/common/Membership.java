@@ -88,7 +88,12 @@ public record Membership(long version, List<GatewayMember> gateways, List<Storag
       String machine,
       String host,
       int port,
-      boolean draining) {}
+      boolean draining) {
+    /** Returns whether this node and {@code other} can copy shares from each other. */
+    public boolean isPeerOf(StorageMember other) {
+      return operator.equals(other.operator) && kind == other.kind;
+    }
+  }
 
   /** The software behind a storage node. */
   public enum StorageKind {

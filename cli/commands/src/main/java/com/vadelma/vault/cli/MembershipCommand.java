@@ -33,7 +33,7 @@ final class MembershipCommand {
     Deployment deployment = directory.openDeployment();
     deployment.writeBundles();
     System.out.printf(
-        "The bundles in %s match the topology.%n"
+        "Wrote the bundles in %s. Their membership changes only with the cluster's.%n"
             + "Start the new nodes, then run 'vadelma membership apply'.%n",
         deployment.getBundleDirectory(""));
   }

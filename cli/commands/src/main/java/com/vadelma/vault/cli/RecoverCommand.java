@@ -2,6 +2,7 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.gateway.GatewayRecovery;
+import com.vadelma.vault.gateway.membership.MembershipChange;
 import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Parameters;
       "Restore the directory from the providers after the gateways' disks were lost.",
       "Stop all gateways, run this for each of them, then start them. See docs/recovery.md."
     })
-final class RecoverCommand implements Callable<Integer> {
+final class RecoverCommand implements Callable<Integer>, GatewayRecovery.Listener {
   @Parameters(
       arity = "1..*",
       paramLabel = "BUNDLE",
@@ -43,17 +44,31 @@ final class RecoverCommand implements Callable<Integer> {
       description = "Use an incomplete backup, although deleted records may return.")
   private boolean acceptsDamage;
 
+  @Option(
+      names = "--accept-empty-shard",
+      description = "Discard all records of a shard of which no backup is readable.")
+  private boolean acceptsEmptyShard;
+
   @Override
   public Integer call() throws IOException {
-    var options = new GatewayRecovery.Options(shards, replacesState, acceptsDamage);
+    var options =
+        new GatewayRecovery.Options(shards, replacesState, acceptsDamage, acceptsEmptyShard);
     List<GatewayConfig> configs = bundles.stream().map(GatewayConfig::load).toList();
     System.err.println("Reading the backups...");
-    GatewayRecovery.recoverGateways(configs, options, RecoverCommand::printShard);
+    GatewayRecovery.recoverGateways(configs, options, this);
     System.out.println("Start the gateways once every one of them has been recovered.");
     return ExitCode.OK;
   }
 
-  private static void printShard(int shard, RestoredShard restored) {
+  @Override
+  public void onMembershipUpdated(String gatewayName, MembershipChange change) {
+    System.out.printf(
+        "%s: updated membership.json %s; the gateways are %s%n",
+        gatewayName, change.describeDifference(), change.next().listGatewayNames());
+  }
+
+  @Override
+  public void onShardRestored(int shard, RestoredShard restored) {
     String lossWindow;
     if (!restored.damage().isEmpty()) {
       lossWindow = "unknown, because " + String.join("; ", restored.damage());

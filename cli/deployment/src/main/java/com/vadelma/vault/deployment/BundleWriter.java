@@ -7,6 +7,7 @@ import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.KeyWrapping;
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeCertificate;
 import com.vadelma.vault.common.NodeIdentity;
@@ -176,9 +177,7 @@ final class BundleWriter {
     }
     copyIfAbsent(Deployment.KEYRING_FILE, bundle);
     copyIfAbsent(Deployment.CREDENTIALS_FILE, bundle);
-    if (!Files.exists(bundle.resolve(MEMBERSHIP_FILE))) {
-      MembershipFile.writeDurably(bundle.resolve(MEMBERSHIP_FILE), state.membership());
-    }
+    updateMembership(bundle, state.membership());
     for (Topology.Node node : topology.nodes()) {
       if (node.postgresql() != null) {
         Path directory = bundle.resolve(POSTGRESQL_DIRECTORY);
@@ -204,6 +203,14 @@ final class BundleWriter {
         bundle,
         gateway.host(),
         gateway.port());
+  }
+
+  /** Writes {@code committed} into {@code bundle}, unless that has the same or a later version. */
+  static void updateMembership(Path bundle, Membership committed) throws IOException {
+    Path file = bundle.resolve(MEMBERSHIP_FILE);
+    if (!Files.exists(file) || MembershipFile.read(file).version() < committed.version()) {
+      MembershipFile.writeDurably(file, committed);
+    }
   }
 
   private GatewayConfig createGatewayConfig(Topology.Gateway gateway, KeyWrapping wrapping) {

@@ -121,8 +121,8 @@ public final class Deployment {
 
   /**
    * Brings the bundles and cluster.json in line with the topology file and returns its membership.
-   * New nodes get a bundle. Existing nodes keep their keys, certificates, credentials and
-   * membership, which change only through the running cluster.
+   * New nodes get a bundle. Existing nodes keep their keys, certificates and credentials. Gateways
+   * get the last membership that the cluster is known to have committed.
    */
   public Membership writeBundles() throws IOException {
     Topology topology = readTopology();
@@ -140,9 +140,9 @@ public final class Deployment {
   }
 
   /**
-   * Remembers a membership that the cluster has committed, for the bundles of new gateways. It
-   * first revokes the certificates of the members that have left, so that an interruption skips
-   * none.
+   * Remembers a membership that the cluster has committed, and writes it into the gateways'
+   * bundles. It first revokes the certificates of the members that have left, so that an
+   * interruption skips none.
    */
   public void recordMembership(Membership committed) throws IOException {
     DeploymentState state = readState();
@@ -151,6 +151,11 @@ public final class Deployment {
     }
     getRevocations().revokeRemovedMembers(state.membership(), committed);
     writeStateDurably(state.withMembers(state.storageNodeNames(), committed));
+    for (String name : committed.listGatewayNames()) {
+      if (Files.isDirectory(getBundleDirectory(name))) {
+        BundleWriter.updateMembership(getBundleDirectory(name), committed);
+      }
+    }
   }
 
   /** Issues every node a new certificate for its existing key, and returns the files written. */

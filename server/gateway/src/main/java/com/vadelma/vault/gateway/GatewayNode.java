@@ -3,12 +3,17 @@ package com.vadelma.vault.gateway;
 import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.FileMonitor;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.ConsensusServer;
-import com.vadelma.vault.gateway.documents.CredentialBackup;
-import com.vadelma.vault.gateway.documents.CredentialBackupUpdater;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.documents.ClusterDocuments;
+import com.vadelma.vault.gateway.documents.DocumentBackup;
+import com.vadelma.vault.gateway.documents.DocumentBackupUpdater;
+import com.vadelma.vault.gateway.documents.DocumentType;
 import com.vadelma.vault.gateway.http.HttpServer;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
+import com.vadelma.vault.protocol.StorageTransport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -38,12 +43,8 @@ public final class GatewayNode implements AutoCloseable {
         new FileMonitor(directory::checkOwnership, frontEnd.getDocuments()::restoreLostFiles));
     var storageLoops = resources.addStorageLoops();
     var host = resources.add(new ShardHost(config, instrumentation, frontEnd, storageLoops));
-    var credentialBackup =
-        new CredentialBackup(
-            frontEnd.getDocuments().getKeyring().get(),
-            config.shardSettings(),
-            resources.addStorageTransport(config, storageLoops, frontEnd.getTls()));
-    resources.add(new CredentialBackupUpdater(frontEnd.getDocuments(), credentialBackup));
+    startDocumentBackups(
+        config, resources.addStorageTransport(config, storageLoops, frontEnd.getTls()));
     var consensusConfig =
         instrumentation
             .consensusDecorator()
@@ -54,6 +55,20 @@ public final class GatewayNode implements AutoCloseable {
     consensus.addOverrideListener(frontEnd.getDocuments()::overrideVoteThreshold);
     frontEnd.startListening(consensus::getStatus);
     LOG.info("Gateway {} listens on {}:{}", config.name(), config.host(), config.httpPort());
+  }
+
+  private void startDocumentBackups(GatewayConfig config, StorageTransport transport) {
+    ClusterDocuments documents = frontEnd.getDocuments();
+    Keyring keyring = documents.getKeyring().get();
+    ShardSettings settings = config.shardSettings();
+    resources.add(
+        DocumentBackupUpdater.startForCredentials(
+            documents,
+            new DocumentBackup<>(DocumentType.CREDENTIALS, keyring, settings, transport)));
+    resources.add(
+        DocumentBackupUpdater.startForMembership(
+            documents,
+            new DocumentBackup<>(DocumentType.MEMBERSHIP, keyring, settings, transport)));
   }
 
   /** Opens the ports and returns. {@code /readyz} lists the shards not yet served. */

@@ -12,7 +12,9 @@ import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupSeeder;
 import com.vadelma.vault.consensus.Placement;
 import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.gateway.documents.CredentialBackup;
+import com.vadelma.vault.gateway.documents.DocumentBackup;
+import com.vadelma.vault.gateway.documents.DocumentType;
+import com.vadelma.vault.gateway.membership.MembershipChange;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.store.backup.BackupRestorer;
 import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
@@ -26,7 +28,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,20 @@ public final class GatewayRecovery {
    * @param shards the shards to restore; empty for all
    * @param replacesState whether Raft state on the gateway's disk may be set aside
    * @param acceptsDamage whether a backup that may lack acknowledged deletes may be used
+   * @param acceptsEmptyShard whether a shard of which no backup is readable may lose all records
    */
-  public record Options(Set<Integer> shards, boolean replacesState, boolean acceptsDamage) {}
+  public record Options(
+      Set<Integer> shards,
+      boolean replacesState,
+      boolean acceptsDamage,
+      boolean acceptsEmptyShard) {}
+
+  /** Receives the progress of a recovery. */
+  public interface Listener {
+    void onMembershipUpdated(String gatewayName, MembershipChange change);
+
+    void onShardRestored(int shard, RestoredShard restored);
+  }
 
   private record MemberSeed(
       Path directory, int shard, List<String> members, @Nullable RestoredShard restored) {}
@@ -50,14 +63,11 @@ public final class GatewayRecovery {
 
   /**
    * Restores at each gateway the shards of which it is the preferred leader, and prepares its other
-   * replicas to catch up. Brings each bundle's credentials up to date. No Raft state changes unless
-   * every backup could be read.
-   *
-   * @param listener told of each restored shard
+   * replicas to catch up. Brings each bundle's membership and credentials up to date. No Raft state
+   * changes unless every backup could be read.
    */
   public static void recoverGateways(
-      List<GatewayConfig> configs, Options options, BiConsumer<Integer, RestoredShard> listener)
-      throws IOException {
+      List<GatewayConfig> configs, Options options, Listener listener) throws IOException {
     try (var resources = new Resources()) {
       List<MemberSeed> seeds = new ArrayList<>();
       for (GatewayConfig config : configs) {
@@ -78,9 +88,8 @@ public final class GatewayRecovery {
   }
 
   private static List<MemberSeed> readSeeds(
-      GatewayConfig config, Options options, BiConsumer<Integer, RestoredShard> listener)
-      throws IOException {
-    Membership membership = MembershipFile.read(config.membershipFile());
+      GatewayConfig config, Options options, Listener listener) throws IOException {
+
     List<Integer> shards = selectShards(config, options);
     Path directory = ConsensusConfig.getDirectory(config);
     try (var resources = new Resources()) {
@@ -97,6 +106,7 @@ public final class GatewayRecovery {
               config,
               resources.addStorageLoops(),
               NodeTls.load(config.tlsDirectory(), config.dataDirectory()));
+      Membership membership = updateMembership(config, keyring, transport, listener);
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
         if (Placement.selectMembers(membership, shard, config.shardCount(), config.replicaCount())
@@ -105,13 +115,9 @@ public final class GatewayRecovery {
           RestoredShard result =
               BackupRestorer.restoreShard(
                   shard, config.shardSettings(), keyring, membership, transport);
-          if (!result.damage().isEmpty() && !options.acceptsDamage()) {
-            throw new IOException(
-                "shard %d: %s. Start all provider nodes and use the current keyring, or repeat with --accept-damage, after which deleted records may return and others may be missing"
-                    .formatted(shard, String.join("; ", result.damage())));
-          }
+          checkDamage(shard, result, membership, options);
           restored.put(shard, result);
-          listener.accept(shard, result);
+          listener.onShardRestored(shard, result);
         }
       }
       updateCredentials(config, keyring, membership, transport);
@@ -135,12 +141,61 @@ public final class GatewayRecovery {
     }
   }
 
+  private static void checkDamage(
+      int shard, RestoredShard restored, Membership membership, Options options)
+      throws IOException {
+    boolean isEmpty = restored.backupTime() == null;
+    if (restored.damage().isEmpty()
+        || (isEmpty ? options.acceptsEmptyShard() : options.acceptsDamage())) {
+      return;
+    }
+    String override =
+        isEmpty
+            ? "--accept-empty-shard, which discards every record of the shard"
+            : "--accept-damage, after which deleted records may return and others may be missing";
+    throw new IOException(
+        "shard %d: %s. Start all provider nodes, use the current keyring, and check that membership.json (version %d, %d storage nodes) names every node. As a last resort, repeat with %s"
+            .formatted(
+                shard,
+                String.join("; ", restored.damage()),
+                membership.version(),
+                membership.nodes().size(),
+                override));
+  }
+
+  /** Updates the bundle's membership from its backup, so that every node is read. */
+  private static Membership updateMembership(
+      GatewayConfig config, Keyring keyring, StorageTransport transport, Listener listener)
+      throws IOException {
+    var backup =
+        new DocumentBackup<>(DocumentType.MEMBERSHIP, keyring, config.shardSettings(), transport);
+    Membership saved = MembershipFile.read(config.membershipFile());
+    Membership newest = saved;
+    Membership previous;
+    // The nodes that a newer version adds may hold a still newer one.
+    do {
+      previous = newest;
+      newest = backup.readNewestValue(previous, previous);
+    } while (newest.version() > previous.version());
+    if (newest.version() > saved.version()) {
+      if (!newest.hasGateway(config.name())) {
+        throw new ConfigException(
+            "gateway %s is not in the current membership (version %d); recover the gateways %s"
+                .formatted(config.name(), newest.version(), newest.listGatewayNames()));
+      }
+      checkGatewaysAreStopped(newest);
+      MembershipFile.writeDurably(config.membershipFile(), newest);
+      listener.onMembershipUpdated(config.name(), new MembershipChange(saved, newest));
+    }
+    return newest;
+  }
+
   /** Updates the bundle's credentials from their backup, so that revoked tokens stay revoked. */
   private static void updateCredentials(
       GatewayConfig config, Keyring keyring, Membership membership, StorageTransport transport)
       throws IOException {
-    new CredentialBackup(keyring, config.shardSettings(), transport)
-        .readNewestCredentials(Credentials.read(config.credentialsFile()), membership)
+    new DocumentBackup<>(DocumentType.CREDENTIALS, keyring, config.shardSettings(), transport)
+        .readNewestValue(Credentials.read(config.credentialsFile()), membership)
         .writeDurably(config.credentialsFile());
   }
 

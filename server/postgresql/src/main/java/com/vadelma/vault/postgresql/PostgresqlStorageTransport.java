@@ -15,15 +15,20 @@ public final class PostgresqlStorageTransport implements StorageTransport, AutoC
   /** With one session for status probes and one for backups of documents, a gateway has 16. */
   private static final int MAX_SHARD_SESSIONS = 14;
 
-  private final GatewayConfig config; private final int maxSessions;
+  private final GatewayConfig config;
+  private final int maxSessions;
   private final Map<String, ServerClient> clients = new ConcurrentHashMap<>();
 
   /** The connection settings are read again while running, so a password or capacity can change. */
   public PostgresqlStorageTransport(GatewayConfig config) {
-    this(config, MAX_SHARD_SESSIONS); }
+    this(config, MAX_SHARD_SESSIONS);
+  }
 
   /** Opens at most {@code maxSessions} connections to each server. */
-  public PostgresqlStorageTransport(GatewayConfig config, int maxSessions) { this.config = config; this.maxSessions = maxSessions; }
+  public PostgresqlStorageTransport(GatewayConfig config, int maxSessions) {
+    this.config = config;
+    this.maxSessions = maxSessions;
+  }
 
   /** Returns a transport that uses this one for PostgreSQL members, and the argument for others. */
   public StorageTransport combineWith(StorageTransport nativeTransport) {

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * off for seconds, and a shard needs an immediate failure and a prompt return.
  */
 final class ServerClient {
-  
+
   static final int MAX_PENDING_REQUESTS = 256;
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerClient.class);
@@ -53,7 +53,7 @@ final class ServerClient {
   private final Connector connector = new Connector();
   private final AtomicLong nextMaintenanceNanos = new AtomicLong(System.nanoTime());
   private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_REQUESTS);
-  private final Semaphore sessionPermits ;
+  private final Semaphore sessionPermits;
   private final Deque<Session> idleSessions = new ConcurrentLinkedDeque<>();
   private final AtomicLong nextLogNanos = new AtomicLong(System.nanoTime());
   private volatile String loggedFailure = NO_FAILURE;
@@ -61,7 +61,8 @@ final class ServerClient {
   private volatile long fullUntilNanos = System.nanoTime();
   private volatile boolean isClosed;
 
-  ServerClient(String name, GatewayConfig config, int maxSessions) { sessionPermits = new Semaphore(maxSessions, true);
+  ServerClient(String name, GatewayConfig config, int maxSessions) {
+    sessionPermits = new Semaphore(maxSessions, true);
     this.name = name;
     this.config = config;
   }

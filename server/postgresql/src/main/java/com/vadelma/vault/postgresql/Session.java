@@ -61,7 +61,8 @@ final class Session {
     durabilityCheck = Statements.formatDurabilityCheck(requiresStandby);
     prelude = "SELECT (%s), (%s);".formatted(durabilityCheck, Statements.GET_INCARNATION);
     String standbyWait = requiresStandby ? Statements.WAIT_FOR_STANDBYS : "SELECT 0::bigint";
-putAndCheck = prelude + String.join(";", "BEGIN", Statements.PUT, "COMMIT", standbyWait, durabilityCheck);
+    putAndCheck =
+        prelude + String.join(";", "BEGIN", Statements.PUT, "COMMIT", standbyWait, durabilityCheck);
   }
 
   /** Connects, refuses a server whose commits are not durable, and creates missing tables. */
@@ -78,7 +79,8 @@ putAndCheck = prelude + String.join(";", "BEGIN", Statements.PUT, "COMMIT", stan
             erasureDeadlineSeconds,
             isLowOnSpace);
     try (Statement statement = session.connection.createStatement()) {
-      int abandonedAfterMillis = session.connection.getNetworkTimeout() / 100 * ABANDONED_TIMEOUT_PERCENT;
+      int abandonedAfterMillis =
+          session.connection.getNetworkTimeout() / 100 * ABANDONED_TIMEOUT_PERCENT;
       statement.execute(Statements.TERMINATE_ABANDONED_BACKENDS.formatted(abandonedAfterMillis));
       checkDurability(statement.executeQuery(session.durabilityCheck));
       statement.execute(Statements.CONFIGURE_SESSION);

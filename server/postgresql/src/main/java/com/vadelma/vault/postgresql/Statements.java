@@ -65,8 +65,9 @@ final class Statements {
       """;
 
   /**
-   * An extent stays in the partition of its first put, so a repeated label is a conflict. A repeated
-   * put still updates its count row, because only a commit that wrote waits for the standby.
+   * An extent stays in the partition of its first put, so a repeated label is a conflict. A
+   * repeated put still updates its count row, because only a commit that wrote waits for the
+   * standby.
    */
   static final String PUT =
       """

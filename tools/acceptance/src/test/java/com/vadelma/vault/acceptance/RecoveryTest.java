@@ -114,7 +114,7 @@ class RecoveryTest {
   }
 
   @Test
-  void savedBundlesRecoverDeletesAndRevocationsOrReportAMissingKey(@TempDir Path saved)
+  void savedBundlesRecoverDeletesRevocationsAndMembersOrReportAMissingKey(@TempDir Path saved)
       throws Exception {
     try (var cluster = TestCluster.start(TestCluster.createOptions().setShardCount(2))) {
       Map<String, byte[]> records = TestCluster.generateRecords("old", 100, 2000, 1);
@@ -123,6 +123,11 @@ class RecoveryTest {
       copyDocuments(getBundle(cluster, "g0"), saved.resolve("before-rotation"));
       cluster.runCli("keys", "rotate").assertSuccess();
       copyDocuments(getBundle(cluster, "g0"), saved.resolve("before-activation"));
+      var topology = new TopologyEditor(cluster);
+      topology.addNode("p1-n3", 1, "provider-1");
+      topology.addNode("p1-n4", 1, "provider-1");
+      topology.startNewMembers("p1-n3", "p1-n4");
+      topology.drainMembers("p1-n0", "p1-n1");
       KeyRotationTest.activateKeys(cluster, "g0").assertSuccess();
       cluster.runCli("keys", "retire", "--wait").assertSuccess();
       String laterToken = issueToken(cluster, "later");
@@ -143,9 +148,12 @@ class RecoveryTest {
       CommandResult outdated = runRecover(cluster.nodes).assertExitCode(1);
       assertThat(outdated.errorText()).contains("keyring's generations [1]");
       assertThat(outdated.getText()).doesNotContain("no delete");
+      assertThat(runRecover(cluster.nodes, "--accept-damage").assertExitCode(1).errorText())
+          .contains("--accept-empty-shard");
 
       restoreGateways(cluster, saved.resolve("before-activation"));
-      runRecover(cluster.nodes).assertSuccess();
+      assertThat(runRecover(cluster.nodes).assertSuccess().getText())
+          .contains("membership.json from version 1 to 3, which adds [p1-n3, p1-n4]");
       cluster.nodes.startAll();
       cluster.assertRecords(records);
       removedIds.forEach(id -> assertThat(cluster.client.get(id)).isEmpty());
@@ -190,7 +198,13 @@ class RecoveryTest {
   private static void copyDocuments(Path source, Path target) throws IOException {
     Files.createDirectories(target);
     for (String name :
-        List.of("keyring", "keyring.ballot", "credentials.json", "credentials.json.ballot")) {
+        List.of(
+            "keyring",
+            "keyring.ballot",
+            "credentials.json",
+            "credentials.json.ballot",
+            "membership.json",
+            "membership.json.ballot")) {
       Files.deleteIfExists(target.resolve(name));
       if (Files.exists(source.resolve(name))) {
         Files.copy(source.resolve(name), target.resolve(name));

@@ -17,8 +17,8 @@ import java.util.Set;
  * options and records are shared by all archives, so they must not change.
  *
  * <p>All but the first archive also hold {@code etags.json}, the ETag of each live record, and
- * {@code fixed-settings.json}, the keys of deployment.json that differ from the first
- * archive's. Some also hold the credentials with the admin token.
+ * {@code fixed-settings.json}, the keys of deployment.json that differ from the first archive's.
+ * Some also hold the credentials with the admin token.
  */
 final class StoredDataFixture {
   static final Path DIRECTORY = Path.of("tools/acceptance/src/test/fixtures");
@@ -78,7 +78,9 @@ final class StoredDataFixture {
   static void writeArchive(Path directory, Path archive) throws IOException {
     Files.writeString(
         directory.resolve(CLUSTER_ID_FILE), readState(directory).get(CLUSTER_ID_KEY).asText());
-    Json.writeFileDurably(directory.resolve(FIXED_SETTINGS_FILE), readState(directory).retain("shard_count"));Files.createDirectories(archive.getParent());
+    Json.writeFileDurably(
+        directory.resolve(FIXED_SETTINGS_FILE), readState(directory).retain("shard_count"));
+    Files.createDirectories(archive.getParent());
     runTar(
         directory,
         "--create --xz --sort=name --numeric-owner --owner=0 --group=0 cluster-id etags.json"

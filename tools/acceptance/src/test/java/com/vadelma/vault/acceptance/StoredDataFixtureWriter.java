@@ -4,26 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.client.ApiRequest;
-import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Topology;
-import com.vadelma.vault.gateway.GatewayMain;
-import com.vadelma.vault.gateway.Instrumentation;
 import com.vadelma.vault.gateway.membership.ClusterReport;
-import com.vadelma.vault.protocol.Request;
-import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.protocol.StorageTransport;
-import com.vadelma.vault.shard.api.ShardObserver;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -67,8 +57,7 @@ class StoredDataFixtureWriter {
       assertThat(report.providers())
           .extracting(ClusterReport.ProviderReport::layout)
           .containsExactly("4+2", "4+2", "4+2", "3 copies");
-      assertThat(report.shards())
-          .allMatch(shard -> shard.stripedExtents() > 0);
+      assertThat(report.shards()).allMatch(shard -> shard.stripedExtents() > 0);
       StoredDataFixture.writeEtags(directory, etags);
       StoredDataFixture.writeArchive(
           directory, StoredDataFixture.DIRECTORY.resolve(Release.VERSION + ".tar.xz"));

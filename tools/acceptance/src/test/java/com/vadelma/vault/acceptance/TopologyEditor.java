@@ -27,7 +27,6 @@ final class TopologyEditor {
         [[nodes]]
         name = '%s'
         provider = %d
-        operator = '%1$s'
         machine = '%1$s'
         host = '127.0.0.1'
         port = %d

@@ -102,9 +102,10 @@ final class ClusterSnapshot {
   }
 
   private NodeProbe.Result getProbe(String nodeName) {
- return probes.getOrDefault(nodeName, NodeProbe.Result.SILENT); }
+    return probes.getOrDefault(nodeName, NodeProbe.Result.SILENT);
+  }
 
- private Stream<Leader> streamLeaders() {
+  private Stream<Leader> streamLeaders() {
     return leadersByShard.stream().flatMap(Optional::stream);
   }
 

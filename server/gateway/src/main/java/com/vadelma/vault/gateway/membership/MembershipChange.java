@@ -66,8 +66,12 @@ public record MembershipChange(Membership current, Membership next) {
   public String describeDifference() {
     List<String> currentNames = List.copyOf(current.listAddresses().keySet());
     List<String> nextNames = List.copyOf(next.listAddresses().keySet());
-    return "from version %d to %d, which adds %s and removes %s".formatted(current.version(), next.version(),
-        subtractByName(nextNames, currentNames, name -> name), subtractByName(currentNames, nextNames, name -> name));
+    return "from version %d to %d, which adds %s and removes %s"
+        .formatted(
+            current.version(),
+            next.version(),
+            subtractByName(nextNames, currentNames, name -> name),
+            subtractByName(currentNames, nextNames, name -> name));
   }
 
   /** Returns whether this step is accepted once all members are in service or drained. */

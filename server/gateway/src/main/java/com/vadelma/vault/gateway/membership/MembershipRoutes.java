@@ -73,15 +73,22 @@ public final class MembershipRoutes {
       change.listAddedGateways().stream()
           .filter(gateway -> probe.probeGateway(gateway).isEmpty())
           .findFirst()
-          .ifPresent(gateway -> obstacles.add(describeUnreachable(gateway.name(), NodeProbe.Result.SILENT)));
+          .ifPresent(
+              gateway ->
+                  obstacles.add(describeUnreachable(gateway.name(), NodeProbe.Result.SILENT)));
       for (Membership.StorageMember node : change.listAddedNodes()) {
- NodeProbe.Result result = probe.probeNode(node);
- if (!result.reachable()) { obstacles.add(describeUnreachable(node.name(), result)); break; } }
+        NodeProbe.Result result = probe.probeNode(node);
+        if (!result.reachable()) {
+          obstacles.add(describeUnreachable(node.name(), result));
+          break;
+        }
+      }
     }
     return obstacles;
   }
 
   private static String describeUnreachable(String name, NodeProbe.Result result) {
- return "the new member %s does not answer%s; start it first".formatted(name, result.formatFailure());
+    return "the new member %s does not answer%s; start it first"
+        .formatted(name, result.formatFailure());
   }
 }

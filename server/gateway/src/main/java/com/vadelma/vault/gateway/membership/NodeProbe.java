@@ -1,6 +1,5 @@
 package com.vadelma.vault.gateway.membership;
 
-import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
@@ -8,6 +7,7 @@ import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -25,13 +25,17 @@ import org.jspecify.annotations.Nullable;
 record NodeProbe(NodeTls tls, StorageTransport transport) {
   private static final int TIMEOUT_MILLIS = 2000;
 
-   /**
+  /**
    * What a probe found. The certificate and release of a PostgreSQL server are not the cluster's.
    *
    * @param state null if the node answered no request
    * @param failure why the node is unusable, if it did more than stay silent
    */
-  record Result(boolean reachable, @Nullable String certificateExpiry, @Nullable NodeState state, @Nullable String failure) {
+  record Result(
+      boolean reachable,
+      @Nullable String certificateExpiry,
+      @Nullable NodeState state,
+      @Nullable String failure) {
     static final Result SILENT = new Result(false, null, null, null);
 
     @Nullable String getVersion() {
@@ -47,15 +51,25 @@ record NodeProbe(NodeTls tls, StorageTransport transport) {
   Result probeNode(StorageMember node) {
     // For PostgreSQL, a request follows a failover to another host and checks the server's
     // settings.
-    var response = transport.sendAsync(node, new Request.Probe(), TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
+    var response =
+        transport.sendAsync(
+            node, new Request.Probe(), TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
     if (node.kind() == StorageKind.POSTGRESQL) {
       return switch (response.join()) {
-        case Response.Reply reply -> new Result(reply instanceof Response.Done, null, reply.state(), null);
+        case Response.Reply reply ->
+            new Result(reply instanceof Response.Done, null, reply.state(), null);
         case Response.Unreachable failure -> new Result(false, null, null, failure.reason());
       };
     }
-    return probeAddress(node.host(), node.port(), NodeIdentity.ofProviderNode(node.provider(), node.name()))
-        .map(expiry -> new Result(true, expiry, response.join() instanceof Response.Reply reply ? reply.state() : null, null))
+    return probeAddress(
+            node.host(), node.port(), NodeIdentity.ofProviderNode(node.provider(), node.name()))
+        .map(
+            expiry ->
+                new Result(
+                    true,
+                    expiry,
+                    response.join() instanceof Response.Reply reply ? reply.state() : null,
+                    null))
         .orElse(Result.SILENT);
   }
 

@@ -1,6 +1,5 @@
 package com.vadelma.vault.gateway.membership;
 
-import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageKind;
@@ -9,6 +8,7 @@ import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
+import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
 import com.vadelma.vault.shard.api.ShardStatus.NodeStatus;
@@ -68,7 +68,12 @@ final class TestCluster {
         node ->
             probes.put(
                 node.name(),
-                new NodeProbe.Result(true, EXPIRY, new NodeState(0, false, 0, 0, nodeVersions.getOrDefault(node.name(), Release.VERSION)), null)));
+                new NodeProbe.Result(
+                    true,
+                    EXPIRY,
+                    new NodeState(
+                        0, false, 0, 0, nodeVersions.getOrDefault(node.name(), Release.VERSION)),
+                    null)));
     statuses.keySet().removeAll(stoppedNames);
     probes.keySet().removeAll(stoppedNames);
     return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes).createReport(now);

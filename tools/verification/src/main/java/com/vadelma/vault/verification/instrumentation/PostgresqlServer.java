@@ -83,7 +83,8 @@ public final class PostgresqlServer implements AutoCloseable {
         "-R",
         "--no-sync",
         "--checkpoint=fast",
-        "--dbname=application_name=" + name, "--host=" + HOST,
+        "--dbname=application_name=" + name,
+        "--host=" + HOST,
         "--port=" + port,
         "--username=" + USER);
     standby.startProcess();

@@ -113,7 +113,23 @@ public final class BackupRestorer {
     restorer.loadFullBackup();
     restorer.replayLog();
     restorer.reportUnknownKeys();
+    restorer.checkNodeIds(membership);
     return restorer.prepareShard();
+  }
+
+  /** Throws if the directory names a node that joined after {@code membership}. Ids only rise. */
+  private void checkNodeIds(Membership membership) throws IOException {
+    int maxId = membership.nodes().stream().mapToInt(Membership.StorageMember::id).max().orElse(0);
+    for (Extent extent : directory.getPages().getExtents()) {
+      for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+        if (extent.getState() != Extent.State.RELEASED
+            && IntStream.of(extent.getReplicas(provider)).anyMatch(id -> id > maxId)) {
+          throw new IOException(
+              "shard %d has extents on a node of provider %d that membership.json (version %d) lacks; start all provider nodes, or use the current membership.json"
+                  .formatted(shard, provider, membership.version()));
+        }
+      }
+    }
   }
 
   private void listExtents(Membership membership) throws IOException {

@@ -2,12 +2,11 @@ package com.vadelma.vault.gateway.documents;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
-import com.vadelma.vault.gateway.documents.CredentialCopies.Copy;
+import com.vadelma.vault.gateway.documents.DocumentCopies.Copy;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,28 +19,31 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The backup of the credentials at the providers, from which a recovery updates an old bundle.
+ * The backup of a document at the providers, from which a recovery updates an old bundle.
  * Thread-safe.
  *
- * <p>Each provider gets whole sealed copies, not shares, so that a revocation can be backed up
- * during an outage of a provider, and no provider alone can hide it.
+ * <p>Each provider gets whole sealed copies, not shares, so that a change can be backed up during
+ * an outage of a provider, and no provider alone can hide it.
  *
  * <p>Copies are replaced within the erasure deadline even if nothing changes, because a PostgreSQL
  * provider erases the deleted shares of a partition only when it holds no extent.
  */
-public final class CredentialBackup {
-  private static final Logger LOG = LoggerFactory.getLogger(CredentialBackup.class);
+public final class DocumentBackup<T> {
+  private static final Logger LOG = LoggerFactory.getLogger(DocumentBackup.class);
   private static final int NODES_PER_PROVIDER = 3;
   private static final int PERIODS_PER_DEADLINE = 8;
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
 
+  private final DocumentType<T> type;
   private final Keyring keyring;
   private final int blockBytes;
   private final Duration period;
   private final StorageTransport transport;
 
-  public CredentialBackup(Keyring keyring, ShardSettings settings, StorageTransport transport) {
+  public DocumentBackup(
+      DocumentType<T> type, Keyring keyring, ShardSettings settings, StorageTransport transport) {
+    this.type = type;
     this.keyring = keyring.retainIndexSecretOnly();
     blockBytes = settings.pageBytes();
     period =
@@ -50,22 +52,25 @@ public final class CredentialBackup {
     this.transport = transport;
   }
 
-  /** Returns the longest time that may pass between calls of {@link #writeCredentials}. */
+  /** Returns the longest time that may pass between calls of {@link #writeValue}. */
   Duration getPeriod() {
     return period;
   }
 
   /** Returns the newest of {@code known} and the copies at the nodes that answer. */
-  public Credentials readNewestCredentials(Credentials known, Membership membership) {
+  public T readNewestValue(T known, Membership membership) {
     var reads = membership.nodes().stream().map(this::startRead).toList();
     return Stream.concat(Stream.of(known), reads.stream().flatMap(read -> read.join().stream()))
-        .max(Comparator.comparingLong(Credentials::version))
+        .max(Comparator.comparingLong(type::getVersion))
         .orElseThrow();
   }
 
-  /** Returns the number of providers at which most of the chosen nodes now hold a copy. */
-  long writeCredentials(Credentials credentials, Membership membership, long nowMillis) {
-    var copy = new Copy(nowMillis - nowMillis % period.toMillis(), credentials);
+  /**
+   * Returns the number of providers at which most of the chosen nodes now hold a copy. It chooses
+   * the oldest nodes, which an outdated membership is most likely to name.
+   */
+  long writeValue(T value, Membership membership, long nowMillis) {
+    var copy = new Copy<>(nowMillis - nowMillis % period.toMillis(), value);
     List<List<CompletableFuture<Boolean>>> writesByProvider =
         membership.nodes().stream()
             .sorted(
@@ -86,20 +91,20 @@ public final class CredentialBackup {
         .count();
   }
 
-  private CompletableFuture<List<Credentials>> startRead(StorageMember node) {
+  private CompletableFuture<List<T>> startRead(StorageMember node) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return openCopies(node, READ_TIMEOUT).readCredentials();
+            return openCopies(node, READ_TIMEOUT).readValues();
           } catch (IOException e) {
-            LOG.debug("Cannot read the backup of the credentials: {}", e.getMessage());
+            LOG.debug("Cannot read the backup of the {}: {}", type.name(), e.getMessage());
             return List.of();
           }
         },
         Thread::startVirtualThread);
   }
 
-  private CompletableFuture<Boolean> startWrite(StorageMember node, Copy copy) {
+  private CompletableFuture<Boolean> startWrite(StorageMember node, Copy<T> copy) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
@@ -108,14 +113,14 @@ public final class CredentialBackup {
             openCopies(node, WRITE_TIMEOUT).writeCopy(copy, period.multipliedBy(2));
             return true;
           } catch (IOException e) {
-            LOG.debug("Cannot back up the credentials: {}", e.getMessage());
+            LOG.debug("Cannot back up the {}: {}", type.name(), e.getMessage());
             return false;
           }
         },
         Thread::startVirtualThread);
   }
 
-  private CredentialCopies openCopies(StorageMember node, Duration requestTimeout) {
-    return new CredentialCopies(node, keyring, blockBytes, transport, requestTimeout);
+  private DocumentCopies<T> openCopies(StorageMember node, Duration requestTimeout) {
+    return new DocumentCopies<>(type, node, keyring, blockBytes, transport, requestTimeout);
   }
 }

@@ -1,7 +1,6 @@
 package com.vadelma.vault.gateway.documents;
 
-import com.vadelma.vault.common.Credentials;
-import com.vadelma.vault.common.Credentials.Credential;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.ShardSettings;
@@ -21,24 +20,26 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sealed copies of the credentials at one storage node, one extent for each. Blocks, and is not
+ * The sealed copies of a document at one storage node, one extent for each. Blocks, and is not
  * thread-safe. The node is untrusted: it can withhold a copy, but cannot forge one.
  */
-final class CredentialCopies {
+final class DocumentCopies<T> {
   /** Exceeds the size of the most credentials that can be issued. */
   private static final int MAX_DOCUMENT_BYTES = 64 << 20;
 
   private static final int MAX_COPY_COUNT = 16;
   private static final int BLOCKS_PER_REQUEST = 64;
+  private static final String TIME_KEY = "time_millis";
 
   /** The content of one extent. {@code timeMillis} is the start of the period of its write. */
-  record Copy(long timeMillis, Credentials credentials) {}
+  record Copy<T>(long timeMillis, T value) {}
+
+  private final DocumentType<T> type;
 
   private final StorageMember node;
   private final DocumentCipher cipher;
@@ -46,39 +47,41 @@ final class CredentialCopies {
   private final StorageTransport transport;
   private final Duration requestTimeout;
 
-  CredentialCopies(
+  DocumentCopies(
+      DocumentType<T> type,
       StorageMember node,
       Keyring keyring,
       int blockBytes,
       StorageTransport transport,
       Duration requestTimeout) {
+    this.type = type;
     this.node = node;
-    cipher = new DocumentCipher(keyring, "credentials", node.provider());
+    cipher = new DocumentCipher(keyring, type.name(), node.provider());
     this.blockBytes = blockBytes;
     this.transport = transport;
     this.requestTimeout = requestTimeout;
   }
 
   /** Returns every authentic copy. */
-  List<Credentials> readCredentials() throws IOException {
-    return readCopies(listExtents()).values().stream().map(Copy::credentials).toList();
+  List<T> readValues() throws IOException {
+    return readCopies(listExtents()).values().stream().map(Copy::value).toList();
   }
 
   /**
    * Stores {@code expected} durably, unless the node has that version or a newer one with a time
    * that differs by less than {@code maxAge}. Then deletes the copies that are no longer needed.
    */
-  void writeCopy(Copy expected, Duration maxAge) throws IOException {
+  void writeCopy(Copy<T> expected, Duration maxAge) throws IOException {
     List<ExtentSummary> listing = listExtents();
-    Map<Label, Copy> copies = readCopies(listing);
-    long version = expected.credentials().version();
-    Predicate<Copy> isAdequate =
+    Map<Label, Copy<T>> copies = readCopies(listing);
+    long version = type.getVersion(expected.value());
+    Predicate<Copy<T>> isAdequate =
         copy ->
-            copy.credentials().version() >= version
+            type.getVersion(copy.value()) >= version
                 && Math.abs(copy.timeMillis() - expected.timeMillis()) < maxAge.toMillis();
     var garbage = new HashSet<Label>();
     if (copies.values().stream().noneMatch(isAdequate)) {
-      Sealed sealed = cipher.sealDocument(encodeCanonically(expected), blockBytes);
+      Sealed sealed = cipher.sealDocument(encodeCopy(expected), blockBytes);
       putBlocks(sealed);
       // Deletes unreadable extents only after it has written a copy. At other times, such an extent
       // may be one that another gateway is still writing.
@@ -88,7 +91,7 @@ final class CredentialCopies {
     }
     copies.forEach(
         (extent, copy) -> {
-          if (copy.credentials().version() <= version && !isAdequate.test(copy)) {
+          if (type.getVersion(copy.value()) <= version && !isAdequate.test(copy)) {
             garbage.add(extent);
           }
         });
@@ -97,10 +100,10 @@ final class CredentialCopies {
     }
   }
 
-  private Map<Label, Copy> readCopies(List<ExtentSummary> listing) throws IOException {
-    var copies = new HashMap<Label, Copy>();
+  private Map<Label, Copy<T>> readCopies(List<ExtentSummary> listing) throws IOException {
+    var copies = new HashMap<Label, Copy<T>>();
     for (ExtentSummary summary : listing) {
-      Copy copy = readCopy(summary);
+      Copy<T> copy = readCopy(summary);
       if (copy != null) {
         copies.put(summary.extent(), copy);
       }
@@ -121,22 +124,19 @@ final class CredentialCopies {
     }
   }
 
-  /** Sorts the rights, so that all gateways give one copy the same name. */
-  private static byte[] encodeCanonically(Copy copy) {
-    Credentials credentials = copy.credentials();
-    List<Credential> sorted =
-        credentials.credentials().stream()
-            .map(
-                each ->
-                    new Credential(
-                        each.name(),
-                        each.tokenSha256(),
-                        new TreeSet<>(each.rights()),
-                        each.idPrefixes(),
-                        each.requestsPerSecond()))
-            .toList();
+  private byte[] encodeCopy(Copy<T> copy) {
     return Json.toBytes(
-        new Copy(copy.timeMillis(), new Credentials(credentials.version(), sorted)));
+        Json.MAPPER
+            .createObjectNode()
+            .put(TIME_KEY, copy.timeMillis())
+            .putPOJO(type.name(), copy.value()));
+  }
+
+  private Copy<T> decodeCopy(byte[] document) throws IOException {
+    JsonNode root = Json.MAPPER.readTree(document);
+    return new Copy<>(
+        root.required(TIME_KEY).asLong(),
+        Json.MAPPER.treeToValue(root.required(type.name()), type.valueClass()));
   }
 
   private List<ExtentSummary> listExtents() throws IOException {
@@ -150,7 +150,7 @@ final class CredentialCopies {
         .toList();
   }
 
-  private @Nullable Copy readCopy(ExtentSummary summary) throws IOException {
+  private @Nullable Copy<T> readCopy(ExtentSummary summary) throws IOException {
     Label extent = summary.extent();
     byte[] name = extent.toBytes();
     var sealed = new ByteArrayOutputStream();
@@ -170,7 +170,7 @@ final class CredentialCopies {
       }
     }
     byte[] document = cipher.openDocument(new Sealed(name, sealed.toByteArray()));
-    return document == null ? null : Json.fromBytes(document, Copy.class);
+    return document == null ? null : decodeCopy(document);
   }
 
   /** Returns the labels of the request that starts with the block at {@code startIndex}. */

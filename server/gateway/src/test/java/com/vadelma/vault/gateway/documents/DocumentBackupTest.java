@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class CredentialBackupTest {
+class DocumentBackupTest {
   private static final int ERASURE_DEADLINE_SECONDS = 3600;
   private static final Membership MEMBERSHIP =
       new Membership(
@@ -43,8 +43,9 @@ class CredentialBackupTest {
   private final MemoryProviders providers = new MemoryProviders(new DirectScheduler());
   private final List<Request> requests = new ArrayList<>();
   private final Keyring keyring = Keyring.generate(new SecureRandom());
-  private final CredentialBackup backup =
-      new CredentialBackup(
+  private final DocumentBackup<Credentials> backup =
+      new DocumentBackup<>(
+          DocumentType.CREDENTIALS,
           keyring,
           new ShardSettings(512, 3, 1000, ERASURE_DEADLINE_SECONDS, 60, 64, 16),
           this::sendRequest);
@@ -53,56 +54,56 @@ class CredentialBackupTest {
   @Test
   void newestVersionSurvivesAnOutdatedWriterAndReplacesOlderOnes() {
     Credentials newest = createCredentials(3, 1000);
-    backup.writeCredentials(createCredentials(2, 5), MEMBERSHIP, 0);
-    assertThat(backup.writeCredentials(newest, MEMBERSHIP, 0)).isEqualTo(4);
+    backup.writeValue(createCredentials(2, 5), MEMBERSHIP, 0);
+    assertThat(backup.writeValue(newest, MEMBERSHIP, 0)).isEqualTo(4);
     assertThat(requests).filteredOn(Request.Delete.class::isInstance).hasSize(4);
     requests.clear();
-    backup.writeCredentials(newest, MEMBERSHIP, 0);
+    backup.writeValue(newest, MEMBERSHIP, 0);
     assertThat(requests).noneMatch(Request.Put.class::isInstance);
 
-    backup.writeCredentials(createCredentials(2, 5), MEMBERSHIP, 0);
+    backup.writeValue(createCredentials(2, 5), MEMBERSHIP, 0);
 
-    assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(newest);
-    assertThat(backup.readNewestCredentials(createCredentials(4, 1), MEMBERSHIP).version())
-        .isEqualTo(4);
+    assertThat(backup.readNewestValue(INITIAL, MEMBERSHIP)).isEqualTo(newest);
+    assertThat(backup.readNewestValue(createCredentials(4, 1), MEMBERSHIP).version()).isEqualTo(4);
   }
 
   @Test
   void unchangedCopyIsReplacedWithinHalfOfTheErasureDeadline() {
     Credentials credentials = createCredentials(2, 5);
-    backup.writeCredentials(credentials, MEMBERSHIP, 0);
-    backup.writeCredentials(credentials, MEMBERSHIP, backup.getPeriod().toMillis());
+    backup.writeValue(credentials, MEMBERSHIP, 0);
+    backup.writeValue(credentials, MEMBERSHIP, backup.getPeriod().toMillis());
     assertThat(requests).filteredOn(Request.Put.class::isInstance).hasSize(4);
 
-    backup.writeCredentials(credentials, MEMBERSHIP, ERASURE_DEADLINE_SECONDS * 1000L / 2);
+    backup.writeValue(credentials, MEMBERSHIP, ERASURE_DEADLINE_SECONDS * 1000L / 2);
 
     assertThat(requests).filteredOn(Request.Delete.class::isInstance).hasSize(4);
-    assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(credentials);
+    assertThat(backup.readNewestValue(INITIAL, MEMBERSHIP)).isEqualTo(credentials);
   }
 
   @Test
   void oneHonestProviderIsEnoughAndForgedCopiesAreIgnored() {
     Credentials newest = createCredentials(2, 5);
-    backup.writeCredentials(newest, MEMBERSHIP, 0);
+    backup.writeValue(newest, MEMBERSHIP, 0);
 
     responseEditor = (node, response) -> node.provider() == 3 ? response : forgeShares(response);
-    assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(newest);
+    assertThat(backup.readNewestValue(INITIAL, MEMBERSHIP)).isEqualTo(newest);
     responseEditor = (_, response) -> forgeShares(response);
-    assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(INITIAL);
+    assertThat(backup.readNewestValue(INITIAL, MEMBERSHIP)).isEqualTo(INITIAL);
   }
 
   @Test
   void copyInTheShorterBlocksOfDataPiecesIsRead() throws IOException {
     Credentials newest = createCredentials(2, 1000);
-    new CredentialCopies(
+    new DocumentCopies<>(
+            DocumentType.CREDENTIALS,
             MEMBERSHIP.nodes().getFirst(),
             keyring,
             ShareCode.of(4).getPieceBytes(512),
             this::sendRequest,
             Duration.ofSeconds(1))
-        .writeCopy(new CredentialCopies.Copy(0, newest), Duration.ofSeconds(1));
+        .writeCopy(new DocumentCopies.Copy<>(0, newest), Duration.ofSeconds(1));
 
-    assertThat(backup.readNewestCredentials(INITIAL, MEMBERSHIP)).isEqualTo(newest);
+    assertThat(backup.readNewestValue(INITIAL, MEMBERSHIP)).isEqualTo(newest);
   }
 
   @Test
@@ -110,7 +111,7 @@ class CredentialBackupTest {
     responseEditor =
         (node, response) -> node.provider() == 0 ? response : new Response.Unreachable("stopped");
 
-    assertThat(backup.writeCredentials(createCredentials(2, 1), MEMBERSHIP, 0)).isOne();
+    assertThat(backup.writeValue(createCredentials(2, 1), MEMBERSHIP, 0)).isOne();
   }
 
   private static Response forgeShares(Response response) {

@@ -1,0 +1,112 @@
+package com.vadelma.vault.gateway.documents;
+
+import com.vadelma.vault.common.Credentials;
+import com.vadelma.vault.common.EventLoopScheduler;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.gateway.http.Problem;
+import com.vadelma.vault.gateway.http.ProblemException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+
+/**
+ * Keeps a {@link DocumentBackup} current. The gateway that makes a change backs it up before it
+ * answers. Every gateway also checks the copies after a change of the document or the membership
+ * and periodically, which completes an interrupted backup and recopies it to an emptied node.
+ */
+public final class DocumentBackupUpdater<T> implements AutoCloseable {
+  /** Every bundle starts with this version, so it needs no backup. */
+  private static final long INITIAL_VERSION = 1;
+
+  /** A change must reach this many providers, so that no single provider can hide it. */
+  private static final int MIN_PROVIDER_COUNT = 2;
+
+  private static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+
+  private final ReplicatedDocument<T> document;
+  private final ReplicatedDocument<Membership> membership;
+  private final DocumentBackup<T> backup;
+  private final Semaphore changes = new Semaphore(0);
+  private final Thread thread;
+
+  private DocumentBackupUpdater(
+      ReplicatedDocument<T> document,
+      ReplicatedDocument<Membership> membership,
+      DocumentBackup<T> backup) {
+    this.document = document;
+    this.membership = membership;
+    this.backup = backup;
+    document.addListener(_ -> changes.release());
+    membership.addListener(_ -> changes.release());
+    thread =
+        Thread.ofVirtual()
+            .name(document.getName() + "-backup")
+            .uncaughtExceptionHandler((_, cause) -> EventLoopScheduler.haltProcess(cause))
+            .start(this::checkCopiesUntilClosed);
+  }
+
+  /**
+   * Starts to back up the credentials. A revocation fails if it reached too few providers. An added
+   * credential never fails, because the caller would not get its token.
+   */
+  public static DocumentBackupUpdater<Credentials> startForCredentials(
+      ClusterDocuments documents, DocumentBackup<Credentials> backup) {
+    var updater =
+        new DocumentBackupUpdater<>(documents.getCredentials(), documents.getMembership(), backup);
+    updater.backUpChanges(
+        (previous, next) -> !next.credentials().containsAll(previous.credentials()),
+        "The token is revoked, but a recovery could restore it");
+    return updater;
+  }
+
+  /** Starts to back up the membership. A change fails if it reached too few providers. */
+  public static DocumentBackupUpdater<Membership> startForMembership(
+      ClusterDocuments documents, DocumentBackup<Membership> backup) {
+    var updater =
+        new DocumentBackupUpdater<>(documents.getMembership(), documents.getMembership(), backup);
+    updater.backUpChanges(
+        (_, _) -> true, "The membership is changed, but a recovery could miss that");
+    return updater;
+  }
+
+  private void backUpChanges(BiPredicate<T, T> requiresBackup, String risk) {
+    document.addProposerListener(
+        (previous, next) -> {
+          if (writeValue(next) < MIN_PROVIDER_COUNT && requiresBackup.test(previous, next)) {
+            throw new ProblemException(
+                Problem.OUTCOME_UNKNOWN,
+                risk
+                    + " until two providers are reachable. Restore the providers, or save a"
+                    + " gateway's bundle again.");
+          }
+        });
+  }
+
+  private void checkCopiesUntilClosed() {
+    try {
+      while (true) {
+        changes.drainPermits();
+        T value = document.get();
+        boolean isComplete =
+            document.getVersion() == INITIAL_VERSION
+                || writeValue(value) == Membership.PROVIDER_COUNT;
+        Duration interval = isComplete ? CHECK_INTERVAL : RETRY_INTERVAL;
+        long waitMillis = Math.min(interval.toMillis(), backup.getPeriod().toMillis());
+        boolean _ = changes.tryAcquire(waitMillis, TimeUnit.MILLISECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private long writeValue(T value) {
+    return backup.writeValue(value, membership.get(), System.currentTimeMillis());
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}
