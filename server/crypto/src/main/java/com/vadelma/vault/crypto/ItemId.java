@@ -62,9 +62,20 @@ public record ItemId(int kind, int shard, long epoch, long sequence) {
   }
 
   byte[] toBytes() {
-    return ByteBuffer.allocate(2 * Long.BYTES)
-        .putLong((long) kind << EPOCH_BITS | epoch)
-        .putLong((long) shard << SEQUENCE_BITS | sequence)
-        .array();
+    return toConsecutiveBlocks(1);
+  }
+
+  /** Returns the blocks of this id and of the next {@code count - 1} sequences. */
+  byte[] toConsecutiveBlocks(int count) {
+    if (sequence + count > 1L << SEQUENCE_BITS) {
+      throw new IllegalArgumentException("count is " + count + ", so a sequence exceeds its field");
+    }
+    long high = (long) kind << EPOCH_BITS | epoch;
+    long firstLow = (long) shard << SEQUENCE_BITS | sequence;
+    var output = ByteBuffer.allocate(count * 2 * Long.BYTES);
+    for (int index = 0; index < count; index++) {
+      output.putLong(high).putLong(firstLow + index);
+    }
+    return output.array();
   }
 }

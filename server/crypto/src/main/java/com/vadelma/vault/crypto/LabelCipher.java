@@ -38,6 +38,13 @@ public final class LabelCipher {
     return Ciphers.transformBytes(encryptor, id.toBytes());
   }
 
+  /**
+   * Returns the concatenated labels of {@code count} ids, whose sequences start at {@code first}.
+   */
+  public byte[] computeLabels(ItemId first, int count) {
+    return Ciphers.transformBytes(encryptor, first.toConsecutiveBlocks(count));
+  }
+
   /** Inverts {@link #computeLabel}. A forged label yields a random id. */
   public ItemId decodeLabel(byte[] label) {
     return ItemId.fromBytes(Ciphers.transformBytes(decryptor, label));

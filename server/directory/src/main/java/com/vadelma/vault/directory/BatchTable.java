@@ -45,17 +45,8 @@ public final class BatchTable {
 
   /** Returns the index of the first batch that does not end before {@code slot}. */
   private int findIndexFrom(long slot) {
-    int low = 0;
-    int high = batches.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (batches.get(middle).firstSlot() + batches.get(middle).slotCount() <= slot) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return SortedLists.findFirstIndex(
+        batches, batch -> batch.firstSlot() + batch.slotCount() > slot);
   }
 
   Snapshot createSnapshot() {

@@ -3,6 +3,8 @@ package com.vadelma.vault.directory;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ public final class Extent {
   static final int RETIRED_FLAG = 0x20;
   static final int WRITTEN_FLAG = 0x40;
 
+  private static final long LOW_BIT_OF_EACH_BYTE = 0x0101_0101_0101_0101L;
+
   private final long number;
   private final long epoch;
   private final int keyGeneration;
@@ -48,7 +52,7 @@ public final class Extent {
   int writtenSlotCount;
   int pageCount;
   int unreadPageCount;
-  int unusedPadCount;
+  private final int[] unusedPadCounts = new int[Slots.SHARE_COUNT];
   int referenceCount;
   int quarantinedShareCount;
   int recentlyRetiredCount;
@@ -187,6 +191,26 @@ public final class Extent {
     return hasFlag(offset, 1 << provider);
   }
 
+  public int getUnusedPadCount(int provider) {
+    return unusedPadCounts[provider];
+  }
+
+  /**
+   * Returns one bit for each of {@code slotCount} slots from {@code firstOffset}, set if {@code
+   * provider} has an unused pad there. The format is that of {@link BitSet#toLongArray}.
+   */
+  public long[] copyUnusedPadBits(int provider, int firstOffset, int slotCount) {
+    byte[] bits = new byte[Math.ceilDiv(slotCount, Byte.SIZE)];
+    var input =
+        ByteBuffer.allocate(bits.length * Long.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(0, flags, firstOffset, slotCount);
+    for (int index = 0; index < bits.length; index++) {
+      bits[index] = (byte) Long.compress(input.getLong(), LOW_BIT_OF_EACH_BYTE << provider);
+    }
+    return BitSet.valueOf(bits).toLongArray();
+  }
+
   /** Returns whether this is a log extent whose slot at {@code offset} has three unused pads. */
   boolean hasLogPads(int offset) {
     return format.isLog()
@@ -199,26 +223,47 @@ public final class Extent {
   }
 
   void setFlags(int offset, int mask) {
-    unusedPadCount += Integer.bitCount(mask & ~flags[offset] & PAD_FLAGS);
+    countPads(mask & ~flags[offset], 1);
     flags[offset] = (byte) (flags[offset] | mask);
   }
 
   void clearPads(int offset, int providerMask) {
-    unusedPadCount -= Integer.bitCount(providerMask & flags[offset]);
+    countPads(providerMask & flags[offset], -1);
     flags[offset] = (byte) (flags[offset] & ~providerMask);
     eraseSeedIfSpent();
   }
 
   void clearAllPads(int providerMask) {
     for (int offset = 0; offset < flags.length; offset++) {
-      clearPads(offset, providerMask);
+      flags[offset] = (byte) (flags[offset] & ~providerMask);
+    }
+    for (int provider = 0; provider < unusedPadCounts.length; provider++) {
+      if ((providerMask & (1 << provider)) != 0) {
+        unusedPadCounts[provider] = 0;
+      }
+    }
+    eraseSeedIfSpent();
+  }
+
+  private void countPads(int providerMask, int change) {
+    for (int provider = 0; provider < unusedPadCounts.length; provider++) {
+      unusedPadCounts[provider] += change * ((providerMask >> provider) & 1);
     }
   }
 
   void eraseSeedIfSpent() {
-    if (state != State.OPEN && unusedPadCount == 0) {
+    if (state != State.OPEN && !hasUnusedPads()) {
       wrappedSeed = null;
     }
+  }
+
+  private boolean hasUnusedPads() {
+    for (int count : unusedPadCounts) {
+      if (count > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -284,7 +329,7 @@ public final class Extent {
     extent.wrappedSeed = seed.length == 0 ? null : seed;
     input.readFully(extent.flags);
     for (int offset = 0; offset < extent.flags.length; offset++) {
-      extent.unusedPadCount += Integer.bitCount(extent.flags[offset] & PAD_FLAGS);
+      extent.countPads(extent.flags[offset], 1);
       extent.writtenSlotCount += extent.hasFlag(offset, WRITTEN_FLAG) ? 1 : 0;
       extent.unreadPageCount += extent.isUnreadPage(offset) ? 1 : 0;
       extent.pageCount += extent.isPage(offset) ? 1 : 0;

@@ -13,10 +13,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +28,8 @@ public final class PageTable {
   /** In order of insertion, which is the order of their numbers. */
   private final Long2ObjectMap<Extent> extents = new Long2ObjectLinkedOpenHashMap<>();
 
-  private final NavigableMap<Long, Extent> dataExtents = new TreeMap<>();
-  private final NavigableMap<Long, Extent> logExtents = new TreeMap<>();
+  private final ExtentList dataExtents = new ExtentList();
+  private final ExtentList logExtents = new ExtentList();
 
   /** Pages in the order of retirement, from the oldest one that still has a live entry. */
   private final LongLinkedOpenHashSet recentlyRetired = new LongLinkedOpenHashSet();
@@ -57,29 +54,28 @@ public final class PageTable {
 
   /** Returns the oldest data extent whose number is at least {@code number}. */
   public @Nullable Extent findDataExtentFrom(long number) {
-    Map.Entry<Long, Extent> entry = dataExtents.ceilingEntry(number);
-    return entry == null ? null : entry.getValue();
+    return dataExtents.findExtentFrom(number);
+  }
+
+  /** Returns the extents of flushed pages in write order. */
+  public ExtentList getDataExtents() {
+    return dataExtents;
+  }
+
+  /** Returns the extents of the write-ahead log, oldest first. */
+  public ExtentList getLogExtents() {
+    return logExtents;
   }
 
   /** Returns the oldest extent of either kind whose number is at least {@code number}. */
   public @Nullable Extent findExtentFrom(long number) {
-    Extent data = findDataExtentFrom(number);
-    Map.Entry<Long, Extent> log = logExtents.ceilingEntry(number);
-    return log == null || (data != null && data.getNumber() < log.getKey()) ? data : log.getValue();
+    Extent data = dataExtents.findExtentFrom(number);
+    Extent log = logExtents.findExtentFrom(number);
+    return log == null || (data != null && data.getNumber() < log.getNumber()) ? data : log;
   }
 
   public ExtentTotals getTotals() {
     return totals;
-  }
-
-  /** Returns the extents of flushed pages in write order. Do not modify the collection. */
-  public Collection<Extent> getDataExtents() {
-    return dataExtents.values();
-  }
-
-  /** Returns the extents of the write-ahead log, oldest first. Do not modify the collection. */
-  public Collection<Extent> getLogExtents() {
-    return logExtents.values();
   }
 
   /** Returns the extents of both kinds, oldest first. Do not modify the collection. */
@@ -174,16 +170,29 @@ public final class PageTable {
 
   private void addExtent(Extent extent) {
     extents.put(extent.getNumber(), extent);
-    (extent.getFormat().isLog() ? logExtents : dataExtents).put(extent.getNumber(), extent);
-    countPages(extent, extent.pageCount);
-    totals.countExtent(extent, 1);
+    getListOf(extent).addExtent(extent);
+    countExtent(extent, 1);
   }
 
   private void removeExtent(Extent extent) {
     extents.remove(extent.getNumber());
-    (extent.getFormat().isLog() ? logExtents : dataExtents).remove(extent.getNumber());
-    countPages(extent, -extent.pageCount);
-    totals.countExtent(extent, -1);
+    getListOf(extent).removeExtent(extent);
+    countExtent(extent, -1);
+  }
+
+  private ExtentList getListOf(Extent extent) {
+    return extent.getFormat().isLog() ? logExtents : dataExtents;
+  }
+
+  private void countExtent(Extent extent, int change) {
+    countPages(extent, change * extent.pageCount);
+    totals.countExtent(extent, change);
+  }
+
+  private void countWrittenSlots(Extent extent, int change) {
+    extent.writtenSlotCount += change;
+    totals.addWrittenSlots(change);
+    getListOf(extent).writtenSlotCount += change;
   }
 
   private void countPages(Extent extent, int change) {
@@ -261,8 +270,7 @@ public final class PageTable {
     }
     boolean isAdded = shareSlots == null || extent.isPage(offset) || addPage(slot, shareSlots);
     extent.setFlags(offset, Extent.WRITTEN_FLAG);
-    extent.writtenSlotCount++;
-    totals.addWrittenSlots(1);
+    countWrittenSlots(extent, 1);
     return isAdded;
   }
 
@@ -312,8 +320,7 @@ public final class PageTable {
     for (int offset = 0; offset < extent.getCapacity(); offset++) {
       extent.setFlags(offset, padFlags | Extent.WRITTEN_FLAG);
     }
-    totals.addWrittenSlots(extent.getCapacity() - extent.writtenSlotCount);
-    extent.writtenSlotCount = extent.getCapacity();
+    countWrittenSlots(extent, extent.getCapacity() - extent.writtenSlotCount);
     return true;
   }
 

@@ -4,7 +4,6 @@ import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.directory.Directory;
-import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.LogEntryCodec;
 import com.vadelma.vault.directory.PageTable;
@@ -129,16 +128,14 @@ public final class ShardReplica implements Shard {
         environment.shard(),
         directory.getRecordCount(),
         directory.getRecords().getLiveBytes(),
-        pages.getExtents().stream().mapToLong(Extent::getWrittenSlotCount).sum(),
+        pages.getTotals().getWrittenSlotCount(),
         pages.getQuarantinedPageCount(),
-        pages.getExtents().stream()
-            .mapToInt(Extent::getKeyGeneration)
-            .reduce(
-                Math.min(
-                    backupTail.getKeyGeneration(),
-                    environment.keyring().get().getCurrentGeneration()),
-                Math::min),
-        ShardStatus.ExtentCounts.of(pages.getExtents().stream().map(Extent::getFormat).toList()),
+        Math.min(
+            pages.getTotals().getOldestKeyGeneration(),
+            Math.min(
+                backupTail.getKeyGeneration(), environment.keyring().get().getCurrentGeneration())),
+        new ShardStatus.ExtentCounts(
+            pages.getTotals().getOldFormatCount(), pages.getTotals().getStripedCount()),
         leader == null ? null : leader.getStatus());
   }
 

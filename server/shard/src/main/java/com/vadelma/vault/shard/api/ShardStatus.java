@@ -1,7 +1,5 @@
 package com.vadelma.vault.shard.api;
 
-import com.vadelma.vault.directory.ExtentFormat;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +27,6 @@ public record ShardStatus(
    */
   public record ExtentCounts(long old, long striped) {
     public static final ExtentCounts NONE = new ExtentCounts(0, 0);
-
-    public static ExtentCounts of(List<ExtentFormat> formats) {
-      return new ExtentCounts(
-          formats.stream()
-              .filter(format -> format.version() < ExtentFormat.CURRENT_VERSION)
-              .count(),
-          formats.stream().filter(format -> Collections.max(format.stripeWidths()) > 1).count());
-    }
   }
 
   /**

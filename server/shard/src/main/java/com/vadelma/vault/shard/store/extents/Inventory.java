@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +85,7 @@ public final class Inventory {
   private final Set<ExtentPart> degradedParts = new HashSet<>();
   private final List<BiConsumer<StorageNode, Listing>> listeners = new ArrayList<>();
   private Set<ExtentPart> unreachableParts = Set.of();
-  private Runnable degradationListener = () -> {};
+  private ObjIntConsumer<Extent> degradationListener = (_, _) -> {};
   private int unusedNodeIndex;
 
   /** What one node holds of one extent. */
@@ -131,7 +132,7 @@ public final class Inventory {
     listeners.add(listener);
   }
 
-  void setDegradationListener(Runnable listener) {
+  void setDegradationListener(ObjIntConsumer<Extent> listener) {
     degradationListener = listener;
   }
 
@@ -193,7 +194,7 @@ public final class Inventory {
     long number = extent.getNumber();
     if (extent.getWrappedSeed() != null && degradedParts.add(new ExtentPart(number, provider))) {
       proposer.enqueueCommand(new Command.DropPads(number, provider));
-      degradationListener.run();
+      degradationListener.accept(extent, provider);
     }
   }
 

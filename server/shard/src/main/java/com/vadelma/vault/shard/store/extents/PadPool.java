@@ -7,23 +7,31 @@ import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Orders each provider's durable, unused pads. A pad is used after a uniformly random delay, so the
  * shares of a page have unrelated ages. The directory records which pads are unused; the order is
  * drawn anew by each leader.
+ *
+ * <p>A page must survive the loss of one more node, so its pads need a readable write quorum. When
+ * a pad without one is due, the pads of its extent are <em>suspended</em>: they do not count, so
+ * flushes replace them, and they return with their nodes or after a repair.
  */
 public class PadPool {
 
   /** The page table stores the distance to a pad in 31 bits, so older pads are left unused. */
   private static final long MAX_PAD_DISTANCE = 1L << 30;
 
-  /** The pool is purged of such pads in steps of this many slots, which keeps within 31 bits. */
-  private static final long PAD_EXPIRY_STEP = MAX_PAD_DISTANCE / 2;
+  /** The suspended extents per provider that one call of {@link #resumePads} tests. */
+  private static final int MAX_RESUME_CHECKS = 64;
 
   /** The age, in slots per pad of the pool, beyond which a new leader leaves a pad unused. */
   private static final int MAX_PAD_AGE_IN_POOLS = 3;
@@ -32,18 +40,18 @@ public class PadPool {
   private final Inventory inventory;
   private final List<PadQueue> pads = new ArrayList<>();
 
-  /** The extents with unused pads whose fence is proposed and not yet applied. */
+  /** The extents whose fence is proposed and not yet applied. */
   private final LongSet extentsBeingFenced = new LongOpenHashSet();
 
+  private final ExtentScanner loader;
   private long slotCount;
-  private long oldestUsableSlot;
   private int targetSize;
-  private boolean hasUnusablePads = true;
 
   public PadPool(LeaderContext context, Inventory inventory) {
     this.context = context;
     this.inventory = inventory;
-    inventory.setDegradationListener(this::invalidatePads);
+    loader = new ExtentScanner(context, context.pages.getDataExtents());
+    inventory.setDegradationListener((extent, provider) -> pads.get(provider).removeExtent(extent));
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       pads.add(new PadQueue());
     }
@@ -55,18 +63,25 @@ public class PadPool {
    * sweep.
    */
   public void loadPads() {
-    long totalSlots =
-        context.pages.getDataExtents().stream().mapToLong(Extent::getWrittenSlotCount).sum();
-    long oldestSlotCount = totalSlots - (long) MAX_PAD_AGE_IN_POOLS * targetSize;
-    for (Extent extent : context.pages.getDataExtents()) {
-      boolean isRecent = slotCount + extent.getWrittenSlotCount() > oldestSlotCount;
-      for (int offset = 0;
-          isRecent && hasFullLengthPads(extent) && offset < extent.getCapacity();
-          offset++) {
-        addPads(extent, offset, slotCount + offset);
-      }
-      slotCount += extent.getWrittenSlotCount();
-    }
+    slotCount = context.pages.getDataExtents().getWrittenSlotCount();
+    long minPosition = slotCount - (long) MAX_PAD_AGE_IN_POOLS * targetSize;
+    var endPosition = new AtomicLong();
+    loader.startScan(
+        extent -> {
+          long position = endPosition.getAndAdd(extent.getWrittenSlotCount());
+          if (endPosition.get() > minPosition && hasFullLengthPads(extent)) {
+            addPads(
+                new SlotRange(extent, 0, extent.getCapacity()),
+                position + extent.getWrittenSlotCount() / 2,
+                extent::getUnusedPadCount);
+          }
+        },
+        () -> {});
+  }
+
+  /** Returns whether {@link #loadPads} has extents left. No flush may start until it has none. */
+  public boolean isLoading() {
+    return loader.isScanning();
   }
 
   private boolean hasFullLengthPads(Extent extent) {
@@ -103,15 +118,6 @@ public class PadPool {
 
   /** Returns the pads of the provider that has fewest. */
   public int size() {
-    // Log extents use up slot numbers even while no flush takes a pad.
-    long oldestSlot = Slots.of(context.pages.getNextExtentNumber(), 0) - MAX_PAD_DISTANCE;
-    if (oldestSlot - oldestUsableSlot >= PAD_EXPIRY_STEP) {
-      oldestUsableSlot = oldestSlot;
-      invalidatePads();
-    }
-    if (hasUnusablePads) {
-      removeUnusablePads();
-    }
     int size = Integer.MAX_VALUE;
     for (PadQueue queue : pads) {
       size = Math.min(size, queue.size());
@@ -127,63 +133,92 @@ public class PadPool {
     return size() - getMinSize() / 4;
   }
 
-  /** Adds the pads that the directory has just committed in {@code slot}. */
-  public void onSlotCommitted(Extent extent, int offset) {
-    addPads(extent, offset, slotCount++);
+  /** Adds the pads that the directory has just committed in {@code range}. */
+  public void onSlotsCommitted(SlotRange range) {
+    addPads(
+        range,
+        slotCount + range.slotCount() / 2,
+        provider ->
+            BitSet.valueOf(
+                    range
+                        .extent()
+                        .copyUnusedPadBits(provider, range.firstOffset(), range.slotCount()))
+                .cardinality());
+    slotCount += range.slotCount();
   }
 
-  private void addPads(Extent extent, int offset, long earliestDue) {
+  private void addPads(SlotRange range, long minDueTime, IntUnaryOperator padCounts) {
     for (int provider = 0; provider < pads.size(); provider++) {
       PadQueue queue = pads.get(provider);
-      if (extent.hasUnusedPad(offset, provider)
-          && Slots.of(extent.getNumber(), offset) >= oldestUsableSlot
-          && !inventory.isDegraded(extent.getNumber(), provider)
-          && queue.size() < targetSize + targetSize / 2) {
-        long due = earliestDue + context.random.nextLong(getMaxDelaySlots() + 1);
-        queue.addPad(due, Slots.of(extent.getNumber(), offset));
+      if (queue.size() < targetSize + targetSize / 2 && !hasLostPads(range.extent(), provider)) {
+        queue.addGroup(
+            new PadGroup(
+                range,
+                provider,
+                padCounts.applyAsInt(provider),
+                minDueTime,
+                minDueTime + getMaxDelaySlots(),
+                context.random));
       }
     }
   }
 
-  /** Returns the slot of the pad to use at {@code provider} for the page at {@code pageSlot}. */
+  /** Skips the unusable pads that are due first, and returns whether one page can take pads. */
+  public boolean preparePadsForPage() {
+    for (int provider = 0; provider < pads.size(); provider++) {
+      PadQueue queue = pads.get(provider);
+      while (queue.size() > 0 && !hasUsablePads(queue.getFirstExtent(), provider)) {
+        queue.suspendFirstExtent();
+      }
+    }
+    return getAvailablePages() > 0;
+  }
+
+  /** Returns to the pool some of the suspended pads that have a quorum again. */
+  public void resumePads() {
+    for (int index = 0; index < pads.size(); index++) {
+      int provider = index;
+      pads.get(provider)
+          .resumeExtents(MAX_RESUME_CHECKS, extent -> hasUsablePads(extent, provider));
+    }
+  }
+
+  /**
+   * Returns the slot of the pad to use at {@code provider} for the page at {@code pageSlot}. Call
+   * {@link #preparePadsForPage} before each page.
+   */
   public long takePad(int provider, long pageSlot) {
-    long padSlot = pads.get(provider).removeFirst();
+    long padSlot = pads.get(provider).takePad(context.random);
     Invariants.checkAtMost("the slot of a pad", padSlot, "the slot before its page", pageSlot - 1);
     return padSlot;
   }
 
-  /**
-   * Makes {@link #isUsable} false for the pads of {@code extent}. They leave the pool only when the
-   * fence is applied, because the flush that is being built has already counted them.
-   */
+  /** Drops the pads of {@code extent}, also from the flushes in flight. */
   public void onFenceProposed(Extent extent) {
-    if (extent.getWrappedSeed() != null) {
-      extentsBeingFenced.add(extent.getNumber());
-    }
+    extentsBeingFenced.add(extent.getNumber());
+    pads.forEach(queue -> queue.removeExtent(extent));
   }
 
   public void onFenceApplied(long extentNumber) {
-    hasUnusablePads |= extentsBeingFenced.remove(extentNumber);
+    extentsBeingFenced.remove(extentNumber);
   }
 
-  /** Returns whether the directory would accept a page with this pad if it were proposed now. */
+  /** Returns whether a page with this pad may be proposed now. */
   public boolean isUsable(long slot, int provider) {
-    long extentNumber = Slots.getExtentNumber(slot);
     return context.pages.hasUnusedPad(slot, provider)
-        && !extentsBeingFenced.contains(extentNumber)
-        && !inventory.isDegraded(extentNumber, provider);
+        && hasUsablePads(context.pages.getExtentOf(slot), provider);
   }
 
-  private void invalidatePads() {
-    hasUnusablePads = true;
+  private boolean hasUsablePads(Extent extent, int provider) {
+    return !hasLostPads(extent, provider) && inventory.hasReadableQuorum(extent, provider);
   }
 
-  private void removeUnusablePads() {
-    hasUnusablePads = false;
-    for (int index = 0; index < pads.size(); index++) {
-      int provider = index;
-      pads.get(provider)
-          .removeSlotsIf(slot -> slot < oldestUsableSlot || !isUsable(slot, provider));
-    }
+  /** Returns whether the pads of {@code extent} at {@code provider} will never be usable. */
+  private boolean hasLostPads(Extent extent, int provider) {
+    long number = extent.getNumber();
+    return extent.getUnusedPadCount(provider) == 0
+        || Slots.of(context.pages.getNextExtentNumber() - number, 0) > MAX_PAD_DISTANCE
+        || extentsBeingFenced.contains(number)
+        || inventory.isDegraded(number, provider);
   }
 }

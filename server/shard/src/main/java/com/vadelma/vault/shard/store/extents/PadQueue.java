@@ -1,49 +1,131 @@
 package com.vadelma.vault.shard.store.extents;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongComparator;
-import it.unimi.dsi.fastutil.longs.LongHeaps;
-import java.util.function.LongPredicate;
+import com.vadelma.vault.directory.Extent;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 
 /**
- * A priority queue of pad slots by due time, in one long per pad: the low 32 bits of the due time
- * and of the slot. Queued slots must lie less than 2^32 below the greatest slot added, and due
- * times less than 2^31 apart.
+ * One provider's pads by due time. Each operation takes logarithmic time, also if it removes or
+ * suspends all pads of an extent.
  */
 final class PadQueue {
-  private static final LongComparator DUE_ORDER = (first, second) -> Long.signum(first - second);
+  /** Orders the values of {@link #activeExtents}. */
+  private final NavigableSet<ExtentPads> dueOrder = new TreeSet<>(PadQueue::compareDueTimes);
 
-  private final LongArrayList heap = new LongArrayList();
-  private long maxSlot;
+  private final Long2ObjectMap<ExtentPads> activeExtents = new Long2ObjectOpenHashMap<>();
 
-  int size() {
-    return heap.size();
+  /** In the order in which {@link #resumeExtents} tests them. */
+  private final Long2ObjectLinkedOpenHashMap<ExtentPads> suspendedExtents =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  private int size;
+
+  private static final class ExtentPads {
+    final Extent extent;
+    final Queue<PadGroup> groups =
+        new PriorityQueue<>(Comparator.comparingDouble(PadGroup::getDueTime));
+    int padCount;
+
+    /** That of the first group. It must not change while the extent is active. */
+    double dueTime;
+
+    ExtentPads(Extent extent) {
+      this.extent = extent;
+    }
+
+    void addGroup(PadGroup group) {
+      if (group.size() > 0) {
+        groups.add(group);
+        padCount += group.size();
+      }
+    }
+
+    long takePad(RandomGenerator random) {
+      PadGroup group = groups.remove();
+      padCount -= group.size();
+      long slot = group.takePad(random);
+      addGroup(group);
+      return slot;
+    }
   }
 
-  void addPad(long due, long slot) {
-    maxSlot = Math.max(maxSlot, slot);
-    heap.add(due << Integer.SIZE | Integer.toUnsignedLong((int) slot));
-    LongHeaps.upHeap(heap.elements(), heap.size(), heap.size() - 1, DUE_ORDER);
+  private static int compareDueTimes(ExtentPads first, ExtentPads second) {
+    int order = Double.compare(first.dueTime, second.dueTime);
+    return order != 0 ? order : Long.compare(first.extent.getNumber(), second.extent.getNumber());
+  }
+
+  /** Returns the number of pads that are not suspended. */
+  int size() {
+    return size;
+  }
+
+  /** Adds {@code group}, and resumes the other pads of its extent. */
+  void addGroup(PadGroup group) {
+    ExtentPads pads = detachExtent(group.getExtent());
+    pads.addGroup(group);
+    activateExtent(pads);
+  }
+
+  /** Returns the extent of the pad that is due first, which must exist. */
+  Extent getFirstExtent() {
+    return dueOrder.first().extent;
   }
 
   /** Removes the pad that is due first and returns its slot. */
-  long removeFirst() {
-    long first = heap.getLong(0);
-    long last = heap.popLong();
-    if (!heap.isEmpty()) {
-      heap.set(0, last);
-      LongHeaps.downHeap(heap.elements(), heap.size(), 0, DUE_ORDER);
-    }
-    return decodeSlot(first);
+  long takePad(RandomGenerator random) {
+    ExtentPads pads = detachExtent(getFirstExtent());
+    long slot = pads.takePad(random);
+    activateExtent(pads);
+    return slot;
   }
 
-  void removeSlotsIf(LongPredicate condition) {
-    if (heap.removeIf((long key) -> condition.test(decodeSlot(key)))) {
-      LongHeaps.makeHeap(heap.elements(), heap.size(), DUE_ORDER);
+  void removeExtent(Extent extent) {
+    var _ = detachExtent(extent);
+  }
+
+  /** Excludes the pads of {@link #getFirstExtent} until {@link #resumeExtents} accepts it. */
+  void suspendFirstExtent() {
+    Extent extent = getFirstExtent();
+    suspendedExtents.put(extent.getNumber(), detachExtent(extent));
+  }
+
+  /** Tests up to {@code maxCount} suspended extents, round-robin, and resumes those that pass. */
+  void resumeExtents(int maxCount, Predicate<Extent> condition) {
+    for (int count = Math.min(maxCount, suspendedExtents.size()); count > 0; count--) {
+      ExtentPads pads = suspendedExtents.getAndMoveToLast(suspendedExtents.firstLongKey());
+      if (condition.test(pads.extent)) {
+        activateExtent(detachExtent(pads.extent));
+      }
     }
   }
 
-  private long decodeSlot(long key) {
-    return maxSlot - Integer.toUnsignedLong((int) (maxSlot - key));
+  /** Removes and returns the pads of {@code extent}, which may be none. */
+  private ExtentPads detachExtent(Extent extent) {
+    ExtentPads active = activeExtents.remove(extent.getNumber());
+    if (active == null) {
+      return Objects.requireNonNullElseGet(
+          suspendedExtents.remove(extent.getNumber()), () -> new ExtentPads(extent));
+    }
+    dueOrder.remove(active);
+    size -= active.padCount;
+    return active;
+  }
+
+  private void activateExtent(ExtentPads pads) {
+    if (pads.padCount > 0) {
+      pads.dueTime = pads.groups.element().getDueTime();
+      activeExtents.put(pads.extent.getNumber(), pads);
+      dueOrder.add(pads);
+      size += pads.padCount;
+    }
   }
 }

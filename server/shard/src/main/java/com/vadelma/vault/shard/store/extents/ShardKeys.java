@@ -89,20 +89,16 @@ public final class ShardKeys {
   }
 
   /** Returns the labeler of an extent's pieces. It stays valid after the key is retired. */
-  BatchLabels.Labeler createLabeler(int provider, Extent extent) {
+  ExtentLabeler createLabeler(int provider, Extent extent) {
     LabelCipher cipher =
         shareCiphers
             .computeIfAbsent(extent.getKeyGeneration(), this::createShareCiphers)
             .get(provider);
-    return (kind, sequence) ->
-        Label.fromBytes(cipher.computeLabel(new ItemId(kind, shard, extent.getEpoch(), sequence)));
+    return new ExtentLabeler(cipher, shard, extent.getEpoch());
   }
 
   public Label computeShareLabel(int provider, Extent extent, long slot) {
-    return computeShareLabel(
-        provider,
-        extent.getKeyGeneration(),
-        new ItemId(ItemId.KIND_DATA, shard, extent.getEpoch(), slot));
+    return createLabeler(provider, extent).computeShareLabel(slot);
   }
 
   public PageCipher getPageCipher(Extent extent) {

@@ -9,7 +9,6 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.StripedBatch;
 import com.vadelma.vault.shard.core.Invariants;
-import com.vadelma.vault.shard.store.extents.BatchLabels.LabeledSlot;
 import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.QuorumWrite;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
@@ -19,6 +18,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One provider's shares of consecutive slots of one extent, encoded for the extent's nodes. */
 public final class ShareBatch {
@@ -30,6 +31,11 @@ public final class ShareBatch {
 
   /** Empty for whole copies. */
   private final byte[] digest;
+
+  /** Null for whole copies. */
+  private final StripeIndex.@Nullable BatchColumns columns;
+
+  private record LabeledSlot(long slot, Label label) {}
 
   /** Supplies the shares of a batch. */
   public interface ShareSource {
@@ -44,11 +50,17 @@ public final class ShareBatch {
     }
   }
 
-  private ShareBatch(SlotRange range, int provider, IntFunction<Request.Put> puts, byte[] digest) {
+  private ShareBatch(
+      SlotRange range,
+      int provider,
+      IntFunction<Request.Put> puts,
+      byte[] digest,
+      StripeIndex.@Nullable BatchColumns columns) {
     this.range = range;
     this.provider = provider;
     this.puts = puts;
     this.digest = digest;
+    this.columns = columns;
   }
 
   /**
@@ -65,7 +77,7 @@ public final class ShareBatch {
       Comparator<Label> labelOrder,
       ShareSource source) {
     Extent extent = range.extent();
-    BatchLabels.Labeler labeler = keys.createLabeler(provider, extent);
+    ExtentLabeler labeler = keys.createLabeler(provider, extent);
     ShareAuthenticator authenticator = keys.getAuthenticator(provider, extent);
     ShareSource items =
         (slot, output, offset) -> {
@@ -82,28 +94,34 @@ public final class ShareBatch {
     int width = extent.getFormat().stripeWidths().get(provider);
     if (width == 1) {
       List<LabeledSlot> slots =
-          BatchLabels.sortSlots(labeler, range.getSlot(0), range.slotCount(), labelOrder);
+          IntStream.range(0, range.slotCount())
+              .mapToLong(range::getSlot)
+              .mapToObj(slot -> new LabeledSlot(slot, labeler.computeShareLabel(slot)))
+              .sorted(Comparator.comparing(LabeledSlot::label, labelOrder))
+              .toList();
       byte[] shares = new byte[slots.size() * pageBytes];
       for (int index = 0; index < slots.size(); index++) {
         items.writeShare(slots.get(index).slot(), shares, index * pageBytes);
       }
       Request.Put put =
           emptyPut.withShares(slots.stream().map(LabeledSlot::label).toList(), shares);
-      return new ShareBatch(range, provider, _ -> put, new byte[0]);
+      return new ShareBatch(range, provider, _ -> put, new byte[0], null);
     }
     Invariants.checkAtMost("the stripe width", width, "the batch's slots", range.slotCount());
     BatchLabels batch =
         BatchLabels.computeLabels(labeler, width, range.getSlot(0), range.slotCount());
     List<byte[]> shares = Arrays.asList(new byte[range.slotCount()][pageBytes]);
     for (int rank = 0; rank < shares.size(); rank++) {
-      items.writeShare(batch.slots()[rank], shares.get(rank), 0);
+      items.writeShare(batch.shares().getSequence(rank), shares.get(rank), 0);
     }
-    byte[][] columns = batch.labels().encodeColumns(shares);
+    StripedBatch labels = batch.toStripedBatch();
+    byte[][] pieces = labels.encodeColumns(shares);
+    List<Request.Put> puts =
+        IntStream.range(0, pieces.length)
+            .mapToObj(column -> emptyPut.withShares(labels.listLabels(column), pieces[column]))
+            .toList();
     return new ShareBatch(
-        range,
-        provider,
-        column -> emptyPut.withShares(batch.labels().listLabels(column), columns[column]),
-        StripedBatch.computeDigest(shares));
+        range, provider, puts::get, StripedBatch.computeDigest(shares), batch.computeColumns());
   }
 
   private static Request.Put.Stream selectStream(ExtentFormat format, int provider) {
@@ -128,6 +146,13 @@ public final class ShareBatch {
     SlotRange range = batches.getFirst().range;
     return List.of(
         new Command.AddBatch(range.getSlot(0), range.slotCount(), digests.toByteArray()));
+  }
+
+  /** Adds the columns of this batch, which must be committed, to {@code index}. */
+  public void addToIndex(StripeIndex index) {
+    if (columns != null) {
+      index.addBatch(range.extent(), provider, columns);
+    }
   }
 
   public int getProvider() {

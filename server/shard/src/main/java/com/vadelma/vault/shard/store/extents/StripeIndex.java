@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard.store.extents;
 
-import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Command.AddBatch;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Slots;
@@ -16,15 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.WeakHashMap;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Derives which node holds which piece of a striped extent.
  *
  * <p>A share's column is its rank among the labels of its batch, which the directory does not
- * store. The leader computes the columns when it first needs a batch, and keeps them in 2 bytes per
- * slot.
+ * store. The worker thread computes the columns, when it seals a batch or for {@link
+ * StripeIndexLoader}, and the index keeps them in 2 bytes per slot. Until then, each read counts
+ * the labels below its share's.
  */
 public final class StripeIndex {
   private static final int COLUMN_BITS = Character.SIZE / Slots.SHARE_COUNT;
@@ -41,6 +40,9 @@ public final class StripeIndex {
       new Object2ObjectLinkedOpenHashMap<>();
 
   private record BatchId(long firstSlot, int provider) {}
+
+  /** The column of each slot of one batch, and the label digest of each column. */
+  record BatchColumns(long firstSlot, byte[] columns, long[] labelDigests) {}
 
   private static final class ExtentIndex {
     /** For each slot and provider, the share's column plus 1, or 0 until its batch is indexed. */
@@ -63,17 +65,14 @@ public final class StripeIndex {
           - 1;
     }
 
-    void addBatch(BatchLabels batch, int provider) {
-      for (int rank = 0; rank < batch.slots().length; rank++) {
-        int column = rank % batch.labels().width();
-        columns[Slots.getOffset(batch.slots()[rank])] |=
-            (char) ((column + 1) << (COLUMN_BITS * provider));
+    void addBatch(BatchColumns batch, int provider) {
+      int firstOffset = Slots.getOffset(batch.firstSlot());
+      for (int index = 0; index < batch.columns().length; index++) {
+        columns[firstOffset + index] |=
+            (char) ((batch.columns()[index] + 1) << (COLUMN_BITS * provider));
       }
-      long[] digests = labelDigests[provider];
-      for (int column = 0; column < digests.length; column++) {
-        for (Label label : batch.labels().listLabels(column)) {
-          digests[column] = label.toggleInDigest(digests[column]);
-        }
+      for (int column = 0; column < labelDigests[provider].length; column++) {
+        labelDigests[provider][column] ^= batch.labelDigests()[column];
       }
       indexedBatchCounts[provider]++;
     }
@@ -83,20 +82,33 @@ public final class StripeIndex {
     this.keys = keys;
   }
 
+  /** Adds a committed batch, unless it is indexed already. */
+  void addBatch(Extent extent, int provider, BatchColumns batch) {
+    ExtentIndex index = getIndex(extent);
+    if (index.findColumn(batch.firstSlot(), provider) < 0) {
+      index.addBatch(batch, provider);
+    }
+  }
+
   /** Returns the position of the committed share of {@code slot} at {@code provider}. */
   public StripeRead.Position locateShare(Extent extent, int provider, long slot) {
-    ExtentIndex index = getIndex(extent);
-    BatchLabels.Labeler labeler = keys.createLabeler(provider, extent);
-    Supplier<BatchLabels> batch =
-        () -> getLabels(labeler, extent, provider, extent.getBatches().getBatchOf(slot));
-    if (index.findColumn(slot, provider) < 0) {
-      index.addBatch(batch.get(), provider);
+    ExtentLabeler labeler = keys.createLabeler(provider, extent);
+    Label label = labeler.computeShareLabel(slot);
+    ExtentIndex index = indexes.get(extent);
+    int column = index == null ? -1 : index.findColumn(slot, provider);
+    if (column < 0) {
+      AddBatch batch = extent.getBatches().getBatchOf(slot);
+      column =
+          labeler.computeRank(label, batch.firstSlot(), batch.slotCount())
+              % Layout.of(extent, provider).stripeWidth();
     }
     return new StripeRead.Position(
         slot,
-        labeler.computeLabel(ItemId.KIND_DATA, slot),
-        index.findColumn(slot, provider),
-        () -> batch.get().getStripeOf(slot));
+        label,
+        column,
+        () ->
+            getLabels(labeler, extent, provider, extent.getBatches().getBatchOf(slot))
+                .getStripeOf(slot));
   }
 
   /** Returns how many committed pieces of {@code extent} belong on {@code node}, in any layout. */
@@ -119,11 +131,11 @@ public final class StripeIndex {
       return 0;
     }
     ExtentIndex index = getIndex(extent);
-    BatchLabels.Labeler labeler = keys.createLabeler(provider, extent);
+    ExtentLabeler labeler = keys.createLabeler(provider, extent);
     int slotCount = 0;
     for (AddBatch batch : extent.getBatches().listBatches()) {
       if (index.findColumn(batch.firstSlot(), provider) < 0) {
-        index.addBatch(getLabels(labeler, extent, provider, batch), provider);
+        index.addBatch(getLabels(labeler, extent, provider, batch).computeColumns(), provider);
         slotCount += batch.slotCount();
       }
     }
@@ -139,7 +151,7 @@ public final class StripeIndex {
 
   /** Returns the labels and the digest of each committed batch of {@code extent}. */
   List<Request.DigestedBatch> listBatches(Extent extent, int provider) {
-    BatchLabels.Labeler labeler = keys.createLabeler(provider, extent);
+    ExtentLabeler labeler = keys.createLabeler(provider, extent);
     int digestOffset =
         StripedBatch.DIGEST_BYTES
             * (int)
@@ -150,7 +162,7 @@ public final class StripeIndex {
         .map(
             batch ->
                 new Request.DigestedBatch(
-                    getLabels(labeler, extent, provider, batch).labels(),
+                    getLabels(labeler, extent, provider, batch).toStripedBatch(),
                     Arrays.copyOfRange(
                         batch.digests(), digestOffset, digestOffset + StripedBatch.DIGEST_BYTES)))
         .toList();
@@ -166,7 +178,7 @@ public final class StripeIndex {
   }
 
   private BatchLabels getLabels(
-      BatchLabels.Labeler labeler, Extent extent, int provider, AddBatch batch) {
+      ExtentLabeler labeler, Extent extent, int provider, AddBatch batch) {
     var id = new BatchId(batch.firstSlot(), provider);
     BatchLabels labels = recentBatches.getAndMoveToLast(id);
     if (labels == null) {

@@ -2,6 +2,7 @@ package com.vadelma.vault.shard.store.pages;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.api.PagePlacement;
@@ -21,8 +22,8 @@ import com.vadelma.vault.shard.store.pages.ShareSealer.PadSeed;
 import com.vadelma.vault.shard.store.pages.ShareSealer.PlacedPage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +37,9 @@ import java.util.stream.IntStream;
  * batch is sealed on the shard thread, because it would wait longer behind a flush than it takes.
  */
 final class BatchSender {
+  /** The cached seeds that one call of {@link #forgetSecrets} tests, round-robin. */
+  private static final int MAX_SEED_CHECKS = 1024;
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
@@ -46,6 +50,9 @@ final class BatchSender {
   private final ShareSealer workerSealer;
   private final WriteWindow window;
   private final LatencyThreshold bulkThreshold = new LatencyThreshold();
+
+  /** The extents whose pad seed a sealer may hold. */
+  private final LongLinkedOpenHashSet extentsWithCachedSeed = new LongLinkedOpenHashSet();
 
   BatchSender(
       LeaderContext context,
@@ -122,6 +129,7 @@ final class BatchSender {
   private void addSeed(Long2ObjectMap<PadSeed> seeds, long slot) {
     if (!seeds.containsKey(Slots.getExtentNumber(slot))) {
       Extent extent = context.pages.getExtentOf(slot);
+      extentsWithCachedSeed.add(extent.getNumber());
       seeds.put(
           extent.getNumber(),
           new PadSeed(
@@ -152,13 +160,18 @@ final class BatchSender {
 
   /** Forgets retired keys, and the pad seeds that the directory has erased. */
   void forgetSecrets() {
-    LongSet seededExtents =
-        LongOpenHashSet.toSet(
-            context.pages.getExtents().stream()
-                .filter(extent -> extent.getWrappedSeed() != null)
-                .mapToLong(Extent::getNumber));
-    localSealer.forgetSecrets(seededExtents);
-    worker.execute(() -> workerSealer.forgetSecrets(seededExtents));
+    var erasedSeeds = new LongArrayList();
+    for (int count = Math.min(MAX_SEED_CHECKS, extentsWithCachedSeed.size()); count > 0; count--) {
+      long number = extentsWithCachedSeed.removeFirstLong();
+      Extent extent = context.pages.findExtent(number);
+      if (extent == null || extent.getWrappedSeed() == null) {
+        erasedSeeds.add(number);
+      } else {
+        extentsWithCachedSeed.add(number);
+      }
+    }
+    localSealer.forgetSecrets(erasedSeeds);
+    worker.execute(() -> workerSealer.forgetSecrets(erasedSeeds));
   }
 
   private static IntStream streamProviders() {
@@ -237,6 +250,12 @@ final class BatchSender {
       }
     }
 
+    private void indexBatches(Result result) {
+      if (result.status() == Result.Status.APPLIED) {
+        batches.forEach(batch -> batch.addToIndex(inventory.getStripeIndex()));
+      }
+    }
+
     /** Makes new extents avoid the nodes that hold this batch up. */
     void markStalled() {
       writes.forEach(write -> write.markStalled(context, sentNanos));
@@ -251,7 +270,8 @@ final class BatchSender {
       if (durableCount == batches.size()
           && streamProviders()
               .noneMatch(provider -> inventory.isDegraded(extent.getNumber(), provider))) {
-        ShareBatch.listCommands(batches).forEach(proposer::enqueueCommand);
+        ShareBatch.listCommands(batches)
+            .forEach(command -> proposer.enqueueCommand(command, this::indexBatches));
         return true;
       }
       context.addCount(ShardMetrics.Counter.FAILED_ROUNDS, 1);

@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.store.pages;
 
 import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.api.ShardMetrics;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -84,8 +86,8 @@ public final class FlushWriter {
     readyExtents.add(open);
   }
 
-  void abandonExtents(long lastUrgentExtent) {
-    allocator.abandonExtents(readyExtents, extent -> extent.getNumber() <= lastUrgentExtent);
+  void abandonExtents(Predicate<Extent> isUrgent) {
+    allocator.abandonExtents(readyExtents, isUrgent);
   }
 
   /** Returns whether the pad pool must be replenished even without traffic. */
@@ -104,7 +106,10 @@ public final class FlushWriter {
    */
   public @Nullable WriteCapacity findCapacity(int maxSlots) {
     OpenExtent target = allocator.findExtent(readyExtents, RoundSizes.GROUP_PAGES);
-    if (target == null || deleter.blocksWrites() || !sender.admitsBulkBatch()) {
+    if (target == null
+        || padPool.isLoading()
+        || deleter.blocksWrites()
+        || !sender.admitsBulkBatch()) {
       return null;
     }
     // Divides the rest of the extent evenly, so that its last flush is not a small one.
@@ -121,7 +126,7 @@ public final class FlushWriter {
 
   /**
    * Writes {@code pages}, and only pads in the rest of {@code slotCount} slots. Call it directly
-   * after {@link #findCapacity}.
+   * after {@link #findCapacity}. A page fails at once if the pads counted there prove unusable.
    */
   public <P extends OutgoingPage> void writeFlush(
       List<P> pages, ToIntFunction<P> closingProviders, int slotCount) {
@@ -129,8 +134,12 @@ public final class FlushWriter {
     SlotRange range = target.beginBatch(slotCount);
     var placedPages = new ArrayList<PlacedPage>(pages.size());
     for (P page : pages) {
-      placedPages.add(
-          takePads(page, closingProviders.applyAsInt(page), range.getSlot(placedPages.size())));
+      if (padPool.preparePadsForPage()) {
+        placedPages.add(
+            takePads(page, closingProviders.applyAsInt(page), range.getSlot(placedPages.size())));
+      } else {
+        page.onFailed();
+      }
     }
     slotsInFlight += slotCount;
 
@@ -144,7 +153,7 @@ public final class FlushWriter {
             proposeSlots(range, placedPages);
           } else {
             slotsInFlight -= slotCount;
-            pages.forEach(OutgoingPage::onFailed);
+            placedPages.forEach(placed -> placed.page().onFailed());
           }
           target.endBatch();
         });
@@ -163,11 +172,14 @@ public final class FlushWriter {
     for (int index = 0; index < range.slotCount(); index++) {
       long slot = range.getSlot(index);
       PlacedPage placed = index < pages.size() ? pages.get(index) : null;
+      boolean isLast = index == range.slotCount() - 1;
       proposer.enqueueCommand(
           new Command.AddSlot(slot, placed == null ? null : placed.shareSlots()),
           _ -> {
-            slotsInFlight--;
-            padPool.onSlotCommitted(range.extent(), Slots.getOffset(slot));
+            if (isLast) {
+              slotsInFlight -= range.slotCount();
+              padPool.onSlotsCommitted(range);
+            }
           });
       if (placed != null && hasUsablePads(slot, placed.shareSlots())) {
         placed.page().onDurable(slot);

@@ -11,10 +11,12 @@ import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
 import com.vadelma.vault.shard.store.extents.ExtentDeleter;
+import com.vadelma.vault.shard.store.extents.ExtentScanner;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
 import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +50,7 @@ final class LogExtents {
   private final ExtentDeleter deleter;
   private final BatchSender sender;
   private final Proposer proposer;
+  private final ExtentScanner scanner;
   private final Queue<OpenExtent> extentsWithoutPads = new ArrayDeque<>();
   private final Queue<OpenExtent> readyExtents = new ArrayDeque<>();
 
@@ -76,6 +79,7 @@ final class LogExtents {
     this.deleter = deleter;
     this.sender = sender;
     this.proposer = proposer;
+    scanner = new ExtentScanner(context, context.pages.getLogExtents());
     releaseNanos = context.nanoTime();
     nextProvider = context.random.nextInt(Membership.PROVIDER_COUNT);
   }
@@ -199,8 +203,17 @@ final class LogExtents {
     if (uncommittedReleases > 0) {
       return;
     }
-    List<Extent> unneeded =
-        context.pages.getLogExtents().stream().filter(LogExtents::isUnneeded).toList();
+    var unneeded = new ArrayList<Extent>();
+    scanner.startScan(
+        extent -> {
+          if (isUnneeded(extent) && unneeded.size() < Sweeper.MAX_RELEASES_PER_TICK) {
+            unneeded.add(extent);
+          }
+        },
+        () -> releaseIfDue(unneeded));
+  }
+
+  private void releaseIfDue(List<Extent> unneeded) {
     if (unneeded.size() < RELEASE_BATCH_EXTENTS
         && context.nanoTime() - releaseNanos < MAX_RELEASE_DELAY_NANOS) {
       return;

@@ -24,10 +24,12 @@ import com.vadelma.vault.shard.store.extents.OrphanCollector;
 import com.vadelma.vault.shard.store.extents.PadPool;
 import com.vadelma.vault.shard.store.extents.Repairer;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.extents.StripeIndexLoader;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -52,6 +54,7 @@ public final class PageStore {
   }
 
   private final LeaderContext context;
+  private final Executor worker;
   private final StorageNodes nodes;
   private final ShardKeys keys;
   private final Inventory inventory;
@@ -83,6 +86,7 @@ public final class PageStore {
       Supplier<Snapshot> snapshots,
       Supplier<LongStream> deferredPages) {
     this.context = context;
+    worker = environment.workerExecutor();
     nodes =
         new StorageNodes(
             context, environment.shardCount(), environment.membership(), environment.transport());
@@ -184,10 +188,15 @@ public final class PageStore {
     return inventory.isRecoveryRequired();
   }
 
-  /** Fills the pad pool from the directory. Call it once {@link #checkProviders} succeeds. */
+  /**
+   * Starts to fill the pad pool and the stripe index from the directory. Call it once {@link
+   * #checkProviders} succeeds.
+   */
   public void loadPads() {
     padPool.updateTargetSize(sweeper.getAllowedPages());
     padPool.loadPads();
+    new StripeIndexLoader(context, inventory.getStripeIndex(), keys.getKeyring(), worker)
+        .indexExtents();
   }
 
   public void startBackup() {
@@ -238,9 +247,10 @@ public final class PageStore {
     logExtents.writeDuePads();
   }
 
-  /** Lists the unchecked nodes, and updates the space budget. */
+  /** Lists the unchecked nodes, resumes suspended pads, and updates the space budget. */
   public void maintainSpace(boolean hasRecentRequest) {
     inventory.listUnverifiedNodes();
+    padPool.resumePads();
     sweeper.updateBudget(hasRecentRequest);
   }
 
@@ -254,7 +264,7 @@ public final class PageStore {
 
     repairer.startRepairs();
     sweeper.findUrgentExtents();
-    flushWriter.abandonExtents(sweeper.getLastUrgentExtent());
+    flushWriter.abandonExtents(sweeper::mustBeClosed);
     logExtents.abandonExtents(sweeper::mustBeReplaced);
   }
 

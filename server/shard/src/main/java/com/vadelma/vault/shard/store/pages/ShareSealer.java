@@ -10,7 +10,7 @@ import com.vadelma.vault.shard.store.extents.ShareBatch;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -102,9 +102,9 @@ final class ShareSealer {
         });
   }
 
-  /** Forgets retired keys, and the seeds of all extents but {@code seededExtents}. */
-  void forgetSecrets(LongSet seededExtents) {
-    padGenerators.keySet().retainAll(seededExtents);
+  /** Forgets retired keys, and the seeds of the extents with {@code extentNumbers}. */
+  void forgetSecrets(LongList extentNumbers) {
+    extentNumbers.forEach((long number) -> padGenerators.remove(number));
     keys.forgetRetiredKeys();
   }
 }

@@ -11,6 +11,7 @@ import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.store.extents.ExtentScanner;
 import com.vadelma.vault.shard.store.extents.PadPool;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
 import com.vadelma.vault.shard.store.nodes.Layout;
@@ -40,8 +41,12 @@ import org.jspecify.annotations.Nullable;
  * stop even if packing cannot reach the budget.
  */
 public final class Sweeper {
+  /** Bounds the task that applies the releases, and the one that sends their deletions. */
+  static final int MAX_RELEASES_PER_TICK = 128;
+
   private static final int MAX_FENCES_PER_LOG_ENTRY = 8;
 
+  private static final int MAX_CURSOR_STEPS = 128;
   private static final long NO_EXTENT = -1;
   private static final long COLD_CACHE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
@@ -73,14 +78,15 @@ public final class Sweeper {
   private final Consumer<Extent> onReleased;
   private final LongSet forgedExtents = new LongOpenHashSet();
   private final SpaceBudget budget;
+  private final ExtentScanner scanner;
   private final long startNanos;
   private final long inheritedPages;
   private long cursorExtent;
   private int cursorOffset;
   private long pagesBehindCursor;
 
-  /** The slots that hold four pads and no page. They take as much space as a page does. */
-  private long padSlotsAhead;
+  /** The slots of passed extents that hold four pads and no page. They take as much space. */
+  private long padSlotsBehindCursor;
 
   private long lastUrgentExtent = NO_EXTENT;
   private long urgentPageCount;
@@ -117,6 +123,7 @@ public final class Sweeper {
     this.deferredPages = deferredPages;
     this.onReleased = onReleased;
     budget = new SpaceBudget(context, nodes);
+    scanner = new ExtentScanner(context, context.pages.getDataExtents());
     startNanos = context.nanoTime();
     inheritedPages = context.pages.getPageCount();
   }
@@ -138,13 +145,7 @@ public final class Sweeper {
   }
 
   void updateBudget(boolean hasRecentRequest) {
-    long storedSlots =
-        context.pages.getLogExtents().stream().mapToLong(Extent::getWrittenSlotCount).sum();
-    padSlotsAhead = 0;
-    for (Extent extent : context.pages.getDataExtents()) {
-      storedSlots += extent.getWrittenSlotCount();
-      padSlotsAhead += extent.getNumber() >= cursorExtent ? countPadSlots(extent) : 0;
-    }
+    long storedSlots = context.pages.getTotals().getWrittenSlotCount();
     if (hasRecentRequest || idleSlotLimit == Long.MAX_VALUE) {
       idleSlotLimit = padPool.getCommittedSlotCount() + IDLE_WRITES_PER_STORED_SLOT * storedSlots;
     }
@@ -159,7 +160,9 @@ public final class Sweeper {
   }
 
   private long getSlotsAhead() {
-    return context.pages.getPageCount() - pagesBehindCursor + padSlotsAhead;
+    return context.pages.getDataExtents().getWrittenSlotCount()
+        - pagesBehindCursor
+        - padSlotsBehindCursor;
   }
 
   /** Returns the pages ahead of the cursor beyond those allowed; negative if there are fewer. */
@@ -184,8 +187,13 @@ public final class Sweeper {
     return pagesAheadLimit - allowedPages;
   }
 
-  long getLastUrgentExtent() {
-    return lastUrgentExtent;
+  /**
+   * Returns whether the open data extent {@code extent} must be closed for an urgent sweep. One
+   * that only uses the pads of urgent extents may fill until the cursor is near.
+   */
+  boolean mustBeClosed(Extent extent) {
+    return mustBeReplaced(extent)
+        || (extent.getNumber() <= lastUrgentExtent && urgentPageCount <= Slots.MAX_EXTENT_SLOTS);
   }
 
   /**
@@ -285,10 +293,10 @@ public final class Sweeper {
 
   /**
    * Advances the cursor to the next page to read, within fenced extents and while {@code condition}
-   * holds.
+   * holds. One call enters at most {@link #MAX_CURSOR_STEPS} extents.
    */
   private long findNextPage(BooleanSupplier condition) {
-    while (condition.getAsBoolean()) {
+    for (int step = 0; step < MAX_CURSOR_STEPS && condition.getAsBoolean(); step++) {
       Extent extent = context.pages.findDataExtentFrom(cursorExtent);
       if (extent == null) {
         break;
@@ -297,17 +305,30 @@ public final class Sweeper {
       if (extent.getState() != State.FENCED) {
         break;
       }
-      if (cursorOffset == extent.getCapacity()) {
-        padSlotsAhead -= countPadSlots(extent);
-        cursorExtent++;
-        cursorOffset = 0;
-      } else if (unreadPages.needsSweepRead(Slots.of(cursorExtent, cursorOffset))) {
+      if (advanceWithinExtent(extent, condition)) {
         return Slots.of(cursorExtent, cursorOffset);
-      } else if (extent.isPage(cursorOffset++)) {
-        pagesBehindCursor++;
       }
     }
     return Slots.NONE;
+  }
+
+  /** Returns whether the cursor has stopped in {@code extent} at a page to read. */
+  private boolean advanceWithinExtent(Extent extent, BooleanSupplier condition) {
+    if (cursorOffset == 0 && extent.getUnreadPageCount() == 0) {
+      // A new leader's cursor starts at the oldest extent, millions of slots behind the last one.
+      pagesBehindCursor += extent.getPageCount();
+      cursorOffset = extent.getCapacity();
+    }
+    for (; cursorOffset < extent.getCapacity(); cursorOffset++) {
+      if (unreadPages.needsSweepRead(Slots.of(cursorExtent, cursorOffset))) {
+        return condition.getAsBoolean();
+      }
+      pagesBehindCursor += extent.isPage(cursorOffset) ? 1 : 0;
+    }
+    padSlotsBehindCursor += countPadSlots(extent);
+    cursorExtent++;
+    cursorOffset = 0;
+    return false;
   }
 
   /** Fences {@code first} and as many more as the backlog covers, since each commit takes time. */
@@ -346,7 +367,9 @@ public final class Sweeper {
     long endExtent =
         deferredPages.get().map(this::findOldestExtentOf).reduce(cursorExtent, Math::min);
     for (Extent extent : context.pages.getDataExtents()) {
-      if (extent.getNumber() >= endExtent || (extent.isReferenced() && !extent.isPinned())) {
+      if (extent.getNumber() >= endExtent
+          || uncommittedReleases == MAX_RELEASES_PER_TICK
+          || (extent.isReferenced() && !extent.isPinned())) {
         return;
       }
       if (!extent.isReferenced()) {
@@ -370,6 +393,7 @@ public final class Sweeper {
     uncommittedReleases--;
     if (result.status() == Result.Status.APPLIED) {
       pagesBehindCursor -= extent.getPageCount();
+      padSlotsBehindCursor -= countPadSlots(extent);
       onReleased.accept(extent);
     }
   }
@@ -396,22 +420,37 @@ public final class Sweeper {
   /** Finds how far the cursor must go before every urgent extent can be released. */
   void findUrgentExtents() {
     hasDrainingNode = nodes.getNodes().stream().anyMatch(node -> node.getMember().draining());
-    long lastReferencing = NO_EXTENT;
-    long lastPinningExtent = hasWriteCredit() ? findLastExtentOnOldPads() : NO_EXTENT;
-    lastUrgentExtent = NO_EXTENT;
-    for (Extent extent : context.pages.getDataExtents()) {
+    var scan = new UrgencyScan(hasWriteCredit() ? findLastExtentOnOldPads() : NO_EXTENT);
+    scanner.startScan(scan::visitExtent, scan::publishResult);
+  }
+
+  /** Finds the last urgent extent, and counts the unread pages through it. */
+  private final class UrgencyScan {
+    private long lastExtent;
+    private long lastReferencingExtent = NO_EXTENT;
+    private long visitedPageCount;
+    private long pageCount;
+
+    UrgencyScan(long minLastExtent) {
+      lastExtent = minLastExtent;
+    }
+
+    void visitExtent(Extent extent) {
       // Tracks the references of all earlier extents too, because extents are released in order.
-      lastReferencing = Math.max(lastReferencing, extent.getLastReferencingExtent());
+      lastReferencingExtent = Math.max(lastReferencingExtent, extent.getLastReferencingExtent());
       if (mustBeReplaced(extent)) {
-        lastUrgentExtent = lastReferencing;
+        lastExtent = Math.max(lastExtent, lastReferencingExtent);
+      }
+      visitedPageCount += extent.getUnreadPageCount();
+      if (extent.getNumber() <= lastExtent) {
+        pageCount = visitedPageCount;
       }
     }
-    lastUrgentExtent = Math.max(lastUrgentExtent, lastPinningExtent);
-    urgentPageCount =
-        context.pages.getDataExtents().stream()
-            .takeWhile(extent -> extent.getNumber() <= lastUrgentExtent)
-            .mapToLong(Extent::getUnreadPageCount)
-            .sum();
+
+    void publishResult() {
+      lastUrgentExtent = lastExtent;
+      urgentPageCount = pageCount;
+    }
   }
 
   private boolean hasIrreplaceableDrainingNode(Extent extent) {

@@ -7,11 +7,12 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.function.LongPredicate;
 
 /** Tracks the pages that no round has read, and retires each as a round takes it. */
 public class UnreadPages {
-  /** Most extent numbers belong to log extents, so about one attempt in 30 succeeds. */
+  /** In steady state about a third of the slots are unread pages. */
   private static final int RANDOM_ATTEMPTS = 512;
 
   private final LeaderContext context;
@@ -63,18 +64,10 @@ public class UnreadPages {
 
   /** Draws random slots until one is a candidate, or returns {@link Slots#NONE}. */
   private long drawFromAllSlots(LongPredicate isCandidate) {
-    Extent oldest = context.pages.findDataExtentFrom(0);
-    if (oldest == null) {
-      return Slots.NONE;
-    }
-    for (int attempt = 0; attempt < RANDOM_ATTEMPTS; attempt++) {
-      Extent extent =
-          context.pages.findExtent(
-              context.random.nextLong(oldest.getNumber(), context.pages.getNextExtentNumber()));
-      long slot =
-          extent == null
-              ? Slots.NONE
-              : Slots.of(extent.getNumber(), context.random.nextInt(extent.getCapacity()));
+    List<Extent> extents = context.pages.getDataExtents();
+    for (int attempt = 0; attempt < RANDOM_ATTEMPTS && !extents.isEmpty(); attempt++) {
+      Extent extent = extents.get(context.random.nextInt(extents.size()));
+      long slot = Slots.of(extent.getNumber(), context.random.nextInt(extent.getCapacity()));
       if (isCandidate.test(slot)) {
         return slot;
       }
