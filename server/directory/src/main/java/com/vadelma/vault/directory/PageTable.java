@@ -6,6 +6,7 @@ import com.vadelma.vault.directory.Extent.State;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterators;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
@@ -96,6 +97,11 @@ public final class PageTable {
   /** Returns the pages whose live entries a leader holds in memory, and those read since. */
   public long[] getRecentlyRetiredPages() {
     return recentlyRetired.toLongArray();
+  }
+
+  /** Returns the first {@code maxCount} of {@link #getRecentlyRetiredPages}. */
+  public long[] getOldestRetiredPages(int maxCount) {
+    return LongIterators.unwrap(recentlyRetired.iterator(), maxCount);
   }
 
   public int getRecentlyRetiredCount() {

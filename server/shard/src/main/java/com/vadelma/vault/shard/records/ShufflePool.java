@@ -13,19 +13,17 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.records.PoolCredit.Source;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the live entries of retired pages, log pages included, and serves them until a flush has
  * moved them to a new page.
  *
- * <p>An entry waits for a uniformly random delay, so that the time of its flush says little about
+ * <p>An entry waits for a {@linkplain PoolDelays random delay}, so that the time of its flush says little about
  * the time of its store or read. It is then ready, and pages take ready entries by best fit.
  *
  * <p>Delays run on a clock whose unit is the longest delay. Retired pages advance it, which bounds
@@ -33,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * memory, which shortens all delays alike.
  */
 public class ShufflePool {
-  /** The relative delay of an entry that no client asked for, and that no request time reveals. */
-  static final double UNREQUESTED_DELAY = 0.02;
+  /** The longest delay of an entry that no client asked for, and that no request time reveals. */
+  static final double UNREQUESTED_DELAY = 0.05;
 
   /** The ready entries and those in flushes add a few flushes to this. */
   private static final double WAITING_MEMORY_FRACTION = 0.5;
@@ -50,23 +48,38 @@ public class ShufflePool {
   /** How long a ready entry waits for a full flush, on the pool's clock. */
   private static final double MAX_READY_DELAY = 0.125;
 
+  /** Bounds the work of one event. Each flush that it starts causes another event. */
+  private static final int MAX_RELEASES_PER_EVENT = 2048;
+
+  /** The most pages at the start of the window that one tick examines. */
+  private static final int MAX_EXAMINED_WINDOW_PAGES = 2048;
+
   private final LeaderContext context;
   private final RecordTable records;
   private final Proposer proposer;
   private final RecordCache.Reservation memory;
   private final PoolCredit credit;
-  private final Map<RecordTag, Map<EntryKey, PooledEntry>> entriesByTag = new HashMap<>();
+  private final EntryIndex<PooledEntry> entries = new EntryIndex<>();
+
+  /** The entries that are not urgent. */
+  private final SourceIndex<PooledEntry> sources = new SourceIndex<>();
+
   private final TimingWheel<PooledEntry> waiting = new TimingWheel<>();
   private final ReadyEntries<PooledEntry> ready = new ReadyEntries<>();
   private double clock;
-  private int entryCount;
   private long totalBytes;
   private long waitingBytes;
 
   /** The ready entries that block the release of an extent. */
   private int urgentCount;
 
-  private record EntryKey(RecordTag tag, long version, int fragmentIndex) {}
+  private long lastOverdueExtent = -1;
+
+  private enum State {
+    WAITING,
+    READY,
+    WRITING
+  }
 
   public ShufflePool(
       LeaderContext context,
@@ -101,7 +114,7 @@ public class ShufflePool {
   }
 
   public int size() {
-    return entryCount;
+    return entries.size();
   }
 
   /** Returns the time in units of the longest delay. */
@@ -122,8 +135,7 @@ public class ShufflePool {
   }
 
   @Nullable PageEntry findEntry(RecordTag tag, long version, int fragmentIndex) {
-    PooledEntry pooled =
-        entriesByTag.getOrDefault(tag, Map.of()).get(new EntryKey(tag, version, fragmentIndex));
+    PooledEntry pooled = entries.findEntry(tag, version, fragmentIndex);
     return pooled == null ? null : pooled.entry;
   }
 
@@ -131,24 +143,18 @@ public class ShufflePool {
    * Adds {@code entry} if it is live in the retired page {@code sourceSlot}, and returns whether it
    * is.
    *
-   * @param maxDelay from 0 to 1, on the pool's clock
+   * @param maxDelay 1 for a whole delay. An entry that has already waited for {@code 1 - maxDelay} on
+   *     the pool's clock, as under an earlier leader, gets the rest of the same distribution.
    */
   protected boolean addEntry(
       RecordTag tag, PageEntry entry, long sourceSlot, Source source, double maxDelay) {
-    var pooled =
-        new PooledEntry(
-            new EntryKey(tag, entry.version(), entry.fragmentIndex()),
-            entry,
-            sourceSlot,
-            clock + maxDelay * context.random.nextDouble());
+    double dueTime = clock + PoolDelays.drawRemainingDelay(maxDelay, context.random);
+    var pooled = new PooledEntry(tag, entry, sourceSlot, dueTime);
     if (!pooled.isLive()) {
       return false;
     }
-    if (entriesByTag
-            .computeIfAbsent(tag, _ -> HashMap.newHashMap(1))
-            .putIfAbsent(pooled.key, pooled)
-        == null) {
-      entryCount++;
+    if (entries.tryAddEntry(pooled)) {
+      sources.addEntry(pooled.getSourceExtent(), pooled);
       totalBytes += pooled.size;
       waitingBytes += pooled.size;
       pooled.dueTick = waiting.addElement(pooled, pooled.dueTime);
@@ -159,8 +165,9 @@ public class ShufflePool {
 
   /** Frees the waiting entries that a store or delete of {@code tag} has replaced. */
   void removeDeadEntries(RecordTag tag) {
-    for (PooledEntry pooled : List.copyOf(entriesByTag.getOrDefault(tag, Map.of()).values())) {
-      if (!pooled.isLive() && tryEndWait(pooled)) {
+    for (PooledEntry pooled : entries.listEntries(tag).reversed()) {
+      if (pooled.state == State.WAITING && !pooled.isLive()) {
+        endWait(pooled);
         removeEntry(pooled);
       }
     }
@@ -173,45 +180,68 @@ public class ShufflePool {
   /** Makes the entries ready whose delay has ended, and updates the credit and the cache's size. */
   public void releaseDueEntries() {
     long maxWaitingBytes = getMaxWaitingBytes();
-    while (true) {
-      PooledEntry pooled = waiting.findFirst(waitingBytes > maxWaitingBytes ? clock + 1 : clock);
+    for (int count = 0; count < MAX_RELEASES_PER_EVENT; count++) {
+      PooledEntry pooled = waiting.findFirst(waitingBytes > maxWaitingBytes ? clock + 2 : clock);
       if (pooled == null) {
         break;
       }
+      // Moves the clock only under memory pressure, since the wheel returns no entry early.
       clock = Math.max(clock, pooled.dueTime);
-      tryEndWait(pooled);
+      endWait(pooled);
       makeReady(pooled);
     }
+    releaseOverdueEntries();
     credit.settleDebts(Math.max(0, totalBytes - waitingBytes - getFlushThresholdBytes()));
     memory.setUsedBytes(totalBytes);
   }
 
+  /** Releases one flush at a time, so that a large pool leaves clients their credit. */
+  private void releaseOverdueEntries() {
+    for (int count = 0;
+        count < MAX_RELEASES_PER_EVENT
+            && sources.findFirstExtent() <= lastOverdueExtent
+            && ready.getTotalBytes() <= getFlushThresholdBytes();
+        count++) {
+      makeUrgent(sources.getEntries(sources.findFirstExtent()).iterator().next());
+    }
+  }
+
   /**
-   * Makes the entries from extents up to {@code lastExtentNumber} leave at once, and those that
-   * keep the window of retired pages above twice the longest delay. A page that was read late, as
-   * after a fault, has such entries.
+   * Until the next call, makes the entries from extents up to {@code lastExtentNumber} leave without
+   * delay. So do those that keep the window of retired pages above twice the longest delay. A page
+   * that was read late, as after a fault, has such entries.
    */
   public void flushEntriesThrough(long lastExtentNumber) {
-    int excessPages = context.pages.getRecentlyRetiredCount() - 2 * context.computeMaxPoolDelay();
-    LongSet oldestPages =
-        excessPages > 0
-            ? new LongOpenHashSet(context.pages.getRecentlyRetiredPages(), 0, excessPages)
-            : LongSet.of();
-    Predicate<PooledEntry> isOverdue =
-        pooled ->
-            !pooled.isUrgent
-                && (Slots.getExtentNumber(pooled.sourceSlot) <= lastExtentNumber
-                    || oldestPages.contains(pooled.sourceSlot));
-    for (PooledEntry pooled : waiting.streamElements().filter(isOverdue).toList()) {
-      tryEndWait(pooled);
+    lastOverdueExtent = Math.min(lastExtentNumber, context.pages.getNextExtentNumber() - 1);
+    releaseOverdueEntries();
+    listEntriesBeyondWindow().forEach(this::makeUrgent);
+  }
+
+  private List<PooledEntry> listEntriesBeyondWindow() {
+    long excessPages = context.pages.getRecentlyRetiredCount() - 2L * context.computeMaxPoolDelay();
+    LongSet slots =
+        new LongLinkedOpenHashSet(
+            context.pages.getOldestRetiredPages(
+                Math.clamp(excessPages, 0, MAX_EXAMINED_WINDOW_PAGES)));
+    return slots
+        .longStream()
+        .filter(context.pages::hasLiveEntry)
+        .map(Slots::getExtentNumber)
+        .distinct()
+        .mapToObj(sources::getEntries)
+        .flatMap(Set::stream)
+        .filter(pooled -> slots.contains(pooled.sourceSlot))
+        .toList();
+  }
+
+  private void makeUrgent(PooledEntry pooled) {
+    sources.removeEntry(pooled.getSourceExtent(), pooled);
+    if (pooled.state == State.WAITING) {
+      endWait(pooled);
       makeReady(pooled);
     }
-    for (PooledEntry pooled : ready.getEntries()) {
-      if (isOverdue.test(pooled)) {
-        pooled.isUrgent = true;
-        urgentCount++;
-      }
-    }
+    pooled.isUrgent = true;
+    urgentCount += pooled.state == State.READY ? 1 : 0;
   }
 
   /**
@@ -226,6 +256,7 @@ public class ShufflePool {
       if (pooled == null) {
         return page.isEmpty() ? null : page;
       }
+      pooled.state = State.WRITING;
       urgentCount -= pooled.isUrgent ? 1 : 0;
       if (pooled.isLive()) {
         page.addEntry(pooled);
@@ -240,53 +271,53 @@ public class ShufflePool {
     memory.cancel();
   }
 
-  private boolean tryEndWait(PooledEntry pooled) {
-    boolean wasWaiting = waiting.removeElement(pooled, pooled.dueTick);
-    waitingBytes -= wasWaiting ? pooled.size : 0;
-    return wasWaiting;
+  private void endWait(PooledEntry pooled) {
+    waiting.removeElement(pooled, pooled.dueTick);
+    waitingBytes -= pooled.size;
   }
 
   private void makeReady(PooledEntry pooled) {
+    pooled.state = State.READY;
     urgentCount += pooled.isUrgent ? 1 : 0;
     ready.addEntry(pooled, pooled.size);
   }
 
   private void removeEntry(PooledEntry pooled) {
     Invariants.checkAtMost("the size of a pooled entry", pooled.size, "totalBytes", totalBytes);
-    entriesByTag.computeIfPresent(
-        pooled.key.tag(),
-        (_, entries) -> {
-          entries.remove(pooled.key);
-          return entries.isEmpty() ? null : entries;
-        });
-    entryCount--;
+    entries.removeEntry(pooled);
+    sources.removeEntry(pooled.getSourceExtent(), pooled);
     totalBytes -= pooled.size;
   }
 
   private final class PooledEntry implements OutgoingEntry {
-    private final EntryKey key;
+    private final RecordTag tag;
     private final PageEntry entry;
     private final int size;
     private final long sourceSlot;
     private final double dueTime;
     private long dueTick;
+    private State state = State.WAITING;
     private boolean isUrgent;
 
-    PooledEntry(EntryKey key, PageEntry entry, long sourceSlot, double dueTime) {
-      this.key = key;
+    PooledEntry(RecordTag tag, PageEntry entry, long sourceSlot, double dueTime) {
+      this.tag = tag;
       this.entry = entry;
       this.sourceSlot = sourceSlot;
       this.dueTime = dueTime;
       size = entry.getEncodedSize();
     }
 
+    long getSourceExtent() {
+      return Slots.getExtentNumber(sourceSlot);
+    }
+
     boolean isLive() {
-      return records.findEntrySlot(key.tag(), key.version(), key.fragmentIndex()) == sourceSlot;
+      return records.findEntrySlot(tag, entry.version(), entry.fragmentIndex()) == sourceSlot;
     }
 
     @Override
     public RecordTag getTag() {
-      return key.tag();
+      return tag;
     }
 
     @Override
@@ -296,11 +327,11 @@ public class ShufflePool {
 
     @Override
     public int getFragmentCount() {
-      RecordLocation location = records.findRecord(key.tag());
+      RecordLocation location = records.findRecord(tag);
       // A staged record has no location yet, so the observer gets a lower bound.
-      return location != null && location.version() == key.version()
+      return location != null && location.version() == entry.version()
           ? location.getEntryCount()
-          : key.fragmentIndex() + 2;
+          : entry.fragmentIndex() + 2;
     }
 
     @Override
@@ -311,7 +342,7 @@ public class ShufflePool {
     @Override
     public void onPageDurable(long slot) {
       proposer.enqueueCommand(
-          new Command.Relocate(key.tag(), key.version(), key.fragmentIndex(), slot),
+          new Command.Relocate(tag, entry.version(), entry.fragmentIndex(), slot),
           result -> {
             if (result.status() == Result.Status.REJECTED) {
               onPageFailed();

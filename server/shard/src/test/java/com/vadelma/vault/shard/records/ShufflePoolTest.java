@@ -76,7 +76,7 @@ class ShufflePoolTest {
   }
 
   @Test
-  void delaysAreUniformUpToTheLongest() {
+  void delaysFollowTheDistributionUpToTheLongest() {
     IntStream.range(0, 1000).forEach(id -> storeRecord(id, 1, 10));
 
     var releasedCounts = new ArrayList<Integer>();
@@ -85,8 +85,41 @@ class ShufflePoolTest {
       releasedCounts.add(packDueEntries().size());
     }
 
-    assertThat(releasedCounts).allSatisfy(count -> assertThat(count).isBetween(200, 300));
+    assertThat(releasedCounts)
+        .zipSatisfy(
+            List.of(367, 445, 172, 16),
+            (count, expected) -> assertThat(count).isBetween(Math.max(1, expected - 50), expected + 50));
     assertThat(releasedCounts.stream().mapToInt(Integer::intValue).sum()).isEqualTo(1000);
+  }
+
+  @Test
+  void eventsWithoutRetiredPagesEndNoDelay() {
+    IntStream.range(0, 4000).forEach(id -> storeRecord(id, 1, 10));
+    pool.onPagesRetired(MAX_DELAY_PAGES / 4);
+    assertThat(packDueEntries()).isNotEmpty();
+
+    for (int event = 0; event < 50_000; event++) {
+      assertThat(packDueEntries()).isEmpty();
+    }
+
+    assertThat(pool.getClock()).isEqualTo(0.25);
+  }
+
+  @Test
+  void overdueEntriesLeaveOneFlushAtATimeAndTakeNoCredit() {
+    IntStream.range(0, 500).forEach(id -> storeRecord(id, 1, 400));
+    pool.releaseDueEntries();
+    int freePages = pool.getCredit().countFreePages(PoolCredit.Source.STORE);
+
+    pool.flushEntriesThrough(Long.MAX_VALUE);
+
+    int releasedCount = 0;
+    for (List<PageEntry> flush = packDueEntries(); !flush.isEmpty(); flush = packDueEntries()) {
+      assertThat(flush).hasSizeLessThan(3 * pool.getFlushPages());
+      assertThat(pool.getCredit().countFreePages(PoolCredit.Source.STORE)).isEqualTo(freePages);
+      releasedCount += flush.size();
+    }
+    assertThat(releasedCount).isEqualTo(500);
   }
 
   @Test
