@@ -1,6 +1,8 @@
 package com.vadelma.vault.common;
 
 import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file {@code gateway.json} in a gateway's bundle. The gateway rewrites the membership, keyring
@@ -8,7 +10,8 @@ import java.nio.file.Path;
  *
  * @param host the address to listen on
  * @param tlsDirectory the argument of {@link NodeTls#load}
- * @param cacheMib the size of the record cache of the whole gateway
+ * @param cacheMib the memory of all caches and shuffle pools of the gateway; null if it follows the
+ *     size of the shards that the gateway leads
  * @param keyringFile read and written through {@code keyWrapping}
  * @param postgresqlDirectory holds {@code NAME.json} for each POSTGRESQL member
  */
@@ -25,15 +28,28 @@ public record GatewayConfig(
     Path auditDirectory,
     int shardCount,
     int replicaCount,
-    int cacheMib,
+    @Nullable Integer cacheMib,
     ShardSettings shardSettings,
     Path membershipFile,
     Path keyringFile,
     KeyWrapping keyWrapping,
     Path credentialsFile,
     Path postgresqlDirectory) {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
   public static final String FILE_NAME = "gateway.json";
+
+  /** The least memory of a gateway without a {@code cacheMib}. */
+  public static final int MIN_DEFAULT_CACHE_MIB = 256;
+
+  /** Earlier versions hold {@link #MIN_DEFAULT_CACHE_MIB} if the topology has no value. */
+  private static final int FIRST_VERSION_WITH_OPTIONAL_CACHE = 3;
+
+  public GatewayConfig {
+    if (formatVersion < FIRST_VERSION_WITH_OPTIONAL_CACHE
+        && Objects.equals(cacheMib, MIN_DEFAULT_CACHE_MIB)) {
+      cacheMib = null;
+    }
+  }
 
   /** Reads the configuration of a bundle. All paths in the result are absolute. */
   public static GatewayConfig load(Path bundleDirectory) {

@@ -91,8 +91,8 @@ public record ShardSettings(
 
   /**
    * Returns the longest delay in the shuffle pool of a shard with {@code livePages}, in retired
-   * pages. A larger store has fewer reads of any one age, so what a provider can
-   * confirm depends on the delay as a fraction of the shard.
+   * pages. A larger store has fewer reads of any one age, so what a provider can confirm depends on
+   * the delay as a fraction of the shard.
    */
   public int computeMaxPoolDelay(long livePages) {
     return (int) Math.clamp(livePages * 3 / 8, 2L * minRelocationPoolSize, Integer.MAX_VALUE);

@@ -40,7 +40,9 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--cache-mib",
       paramLabel = "MIB",
-      description = "Record cache of each gateway (default: 256).")
+      description =
+          "Cache and shuffle pools of each gateway (default: 5%% of the shards that it leads, and"
+              + " at least 256).")
   private @Nullable Integer cacheMib;
 
   @Option(

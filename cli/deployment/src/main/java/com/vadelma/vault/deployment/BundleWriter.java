@@ -227,7 +227,7 @@ final class BundleWriter {
         resolveDirectory(gateway.auditDirectory(), gateway.name(), "audit"),
         state.shardCount(),
         state.replicaCount(),
-        topology.resolveCacheMib(),
+        topology.cacheMib(),
         settings,
         MEMBERSHIP_FILE,
         Path.of(Deployment.KEYRING_FILE),

@@ -83,7 +83,10 @@ final class NodeCommandLine {
     }
     long shareMib = memoryMib * GATEWAY_MEMORY_PERCENT / 100 / peerCount;
     return Math.clamp(shareMib, MIN_HEAP_MIB, MAX_GATEWAY_HEAP_MIB)
-        + 2L * GatewayConfig.load(node.bundleDirectory()).cacheMib();
+        + 2L
+            * Objects.requireNonNullElse(
+                GatewayConfig.load(node.bundleDirectory()).cacheMib(),
+                GatewayConfig.MIN_DEFAULT_CACHE_MIB);
   }
 
   private static List<String> readOptions(String resourceName) throws IOException {

@@ -150,10 +150,6 @@ public record Topology(
     return Objects.requireNonNullElse(replicas, 3);
   }
 
-  int resolveCacheMib() {
-    return Objects.requireNonNullElse(cacheMib, 256);
-  }
-
   int resolveCertificateDays() {
     return Objects.requireNonNullElse(certificateDays, 365);
   }

@@ -40,7 +40,7 @@ final class TopologyValidator {
             .formatted(gatewayCount, replicaCount));
     checkSettings();
     checkRange("shards", topology.resolveShardCount(), 1, MAX_SHARD_COUNT);
-    checkRange("cache_mib", topology.resolveCacheMib(), 0, 1 << 20);
+    checkRange("cache_mib", Objects.requireNonNullElse(topology.cacheMib(), 0), 0, 1 << 20);
     checkRange("certificate_days", topology.resolveCertificateDays(), 1, 3650);
     for (int index = 0; index < topology.gateways().size(); index++) {
       checkGateway("gateways[" + index + "].", topology.gateways().get(index));

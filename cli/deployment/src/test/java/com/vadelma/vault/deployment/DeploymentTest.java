@@ -52,6 +52,22 @@ class DeploymentTest {
   }
 
   @Test
+  void cacheFollowsTheShardsUnlessItsSizeWasChosen() throws IOException {
+    assertThat(GatewayConfig.load(deployment.getBundleDirectory("g0")).cacheMib()).isNull();
+    assertThat(loadCacheMib(2, 256)).as("the default of release 0.2.0").isNull();
+    assertThat(loadCacheMib(2, 100)).isEqualTo(100);
+    assertThat(loadCacheMib(GatewayConfig.FORMAT_VERSION, 256)).isEqualTo(256);
+  }
+
+  private Integer loadCacheMib(int formatVersion, int storedMib) throws IOException {
+    Path file = deployment.getBundleDirectory("g0").resolve(GatewayConfig.FILE_NAME);
+    ObjectNode config = Json.readFile(file, ObjectNode.class);
+    Json.writeFileDurably(
+        file, config.put("format_version", formatVersion).put("cache_mib", storedMib));
+    return GatewayConfig.load(file.getParent()).cacheMib();
+  }
+
+  @Test
   void passphraseIsInNoDirectoryThatHoldsAKeyring() throws IOException {
     GatewayConfig config = GatewayConfig.load(deployment.getBundleDirectory("g0"));
     String passphrase = Files.readString(config.keyWrapping().passphraseFile()).strip();

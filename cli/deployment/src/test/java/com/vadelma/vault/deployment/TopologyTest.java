@@ -35,7 +35,7 @@ class TopologyTest {
                 .filter(key -> !key.matches("data_pieces|pad_seed_bytes"))
                 .toList());
     assertThat(explicit.shards()).isEqualTo(implicit.resolveShardCount());
-    assertThat(explicit.cacheMib()).isEqualTo(implicit.resolveCacheMib());
+    assertThat(implicit.cacheMib()).isNull();
     assertThat(explicit.certificateDays()).isEqualTo(implicit.resolveCertificateDays());
   }
 
@@ -84,7 +84,7 @@ class TopologyTest {
           name = "g1"|name = "g0"|gateways[1].name|taken by gateways[0].name
           provider = 3|provider = 4|nodes[21].provider|from 0 to 3
           '#replicas = 3'|replicas = 5|gateways|list at least 5
-          '#cache_mib = 256'|cache_mb = 1|cache_mb|use one of [cache_mib,
+          '#cache_mib = 1024'|cache_mb = 1|cache_mb|use one of [cache_mib,
           '#space_factor = 2'|space_factor = 1|settings|from 1.5 to
           '#relocation_floor = 1000'|data_pieces = 0|settings|from 1 to 4
           '#space_factor = 2'|space = 2|settings|is unknown; use one of

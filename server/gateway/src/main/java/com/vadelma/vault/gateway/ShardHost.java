@@ -62,7 +62,11 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     this.storageLoops = storageLoops;
     postgresql = new PostgresqlStorageTransport(config);
     taskMetrics = new ShardTaskMetrics(frontEnd.getMetrics().getRegistry());
-    cacheMemory = new CacheMemory((long) config.cacheMib() << 20);
+    cacheMemory =
+        config.cacheMib() == null
+            ? CacheMemory.createGrowing(
+                (long) GatewayConfig.MIN_DEFAULT_CACHE_MIB << 20, Runtime.getRuntime().maxMemory())
+            : new CacheMemory((long) config.cacheMib() << 20);
     metrics =
         new PrometheusShardMetrics(
             frontEnd.getMetrics().getRegistry(), frontEnd.getDocuments().getMembership().get());

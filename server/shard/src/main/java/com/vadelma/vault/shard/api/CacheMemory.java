@@ -2,13 +2,41 @@ package com.vadelma.vault.shard.api;
 
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Divides a gateway's memory for caches and shuffle pools among its leaders. Thread-safe. */
+/**
+ * Divides a gateway's memory for caches and shuffle pools among its leaders. Thread-safe.
+ *
+ * <p>A pool that lacks memory shortens its delays, so the memory follows the size of each shard,
+ * within a minimum and a maximum that the leaders share equally.
+ */
 public final class CacheMemory {
-  private final long capacityBytes;
+  /** Of the bytes of a shard's entries, which is 5% of its bodies at a mean of 2 KB. */
+  private static final double LIVE_BYTES_FRACTION = 0.048;
+
+  /** The rest of the heap holds directories, requests and the garbage collector's headroom. */
+  private static final int HEAP_DIVISOR = 4;
+
+  private final long minBytes;
+  private final long maxBytes;
   private final AtomicInteger leaderCount = new AtomicInteger();
 
+  /** Creates a memory of fixed size. */
   public CacheMemory(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+    this(capacityBytes, capacityBytes);
+  }
+
+  private CacheMemory(long minBytes, long maxBytes) {
+    this.minBytes = minBytes;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Creates a memory that grows with the shards from {@code minBytes} to a quarter of the heap. */
+  public static CacheMemory createGrowing(long minBytes, long heapBytes) {
+    return new CacheMemory(minBytes, Math.max(minBytes, heapBytes / HEAP_DIVISOR));
+  }
+
+  /** Returns the memory with which a shard of {@code liveBytes} meets the limits on leakage. */
+  static long computeNeededBytes(long liveBytes) {
+    return (long) (LIVE_BYTES_FRACTION * liveBytes);
   }
 
   void addLeader() {
@@ -19,8 +47,9 @@ public final class CacheMemory {
     leaderCount.decrementAndGet();
   }
 
-  /** Returns the bytes that one leader's cache and shuffle pool may hold together. */
-  long getFairShareBytes() {
-    return capacityBytes / Math.max(1, leaderCount.get());
+  /** Returns the bytes that the cache and the pool of a shard of {@code liveBytes} may hold. */
+  long getFairShareBytes(long liveBytes) {
+    int count = Math.max(1, leaderCount.get());
+    return Math.clamp(computeNeededBytes(liveBytes), minBytes / count, maxBytes / count);
   }
 }

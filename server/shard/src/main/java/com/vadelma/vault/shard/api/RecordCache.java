@@ -13,6 +13,9 @@ public interface RecordCache {
     /** Returns the bytes that the cache and the pool may hold together. */
     long getFairShareBytes();
 
+    /** Sets the size of the shard's live entries, which the fair share may follow. */
+    void setLiveBytes(long byteCount);
+
     /** Shrinks or grows the cache, so that it leaves {@code byteCount} bytes to the pool. */
     void setUsedBytes(long byteCount);
 

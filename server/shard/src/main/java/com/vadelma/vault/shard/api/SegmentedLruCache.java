@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The cache of one shard replica. Confined to the shard thread.
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * working set that moves; see journal/record-cache.md.
  */
 public final class SegmentedLruCache implements RecordCache {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentedLruCache.class);
+
   /** One record may take at most the memory divided by this, so that it cannot evict all others. */
   private static final int MAX_RECORD_DIVISOR = 16;
 
@@ -31,6 +35,7 @@ public final class SegmentedLruCache implements RecordCache {
   private Segment probationary = new Segment();
   private Segment protectedSegment = new Segment();
   private long poolBytes;
+  private long liveBytes;
 
   /** Holds ids, bodies and media types in what the shuffle pool leaves of {@code memory}. */
   public SegmentedLruCache(CacheMemory memory) {
@@ -60,7 +65,7 @@ public final class SegmentedLruCache implements RecordCache {
   @Override
   public void put(RecordTag tag, Outcome.Found record) {
     Segment segment = takeRecord(tag) == null ? probationary : protectedSegment;
-    if (computeWeight(record) <= memory.getFairShareBytes() / MAX_RECORD_DIVISOR) {
+    if (computeWeight(record) <= memory.getFairShareBytes(liveBytes) / MAX_RECORD_DIVISOR) {
       segment.addRecord(tag, record);
       evictRecords();
     }
@@ -83,7 +88,7 @@ public final class SegmentedLruCache implements RecordCache {
   }
 
   private void evictRecords() {
-    long capacityBytes = Math.max(0, memory.getFairShareBytes() - poolBytes);
+    long capacityBytes = Math.max(0, memory.getFairShareBytes(liveBytes) - poolBytes);
     for (int count = 0; count < MAX_EVICTIONS_PER_CALL; count++) {
       if (protectedSegment.weight > PROTECTED_FRACTION * capacityBytes) {
         var oldest = protectedSegment.removeOldest();
@@ -103,9 +108,25 @@ public final class SegmentedLruCache implements RecordCache {
   }
 
   private final class PoolReservation implements Reservation {
+    private boolean hasWarned;
+
+    @Override
+    public void setLiveBytes(long byteCount) {
+      liveBytes = byteCount;
+      long neededMib = CacheMemory.computeNeededBytes(liveBytes) >> 20;
+      if (!hasWarned && getFairShareBytes() >> 20 < neededMib * 3 / 4) {
+        hasWarned = true;
+        LOG.warn(
+            "A shard has {} MiB for its cache and shuffle pool and needs {} MiB, so providers can"
+                + " confirm more fetches. Remove or raise cache_mib; without it, raise the heap.",
+            getFairShareBytes() >> 20,
+            neededMib);
+      }
+    }
+
     @Override
     public long getFairShareBytes() {
-      return memory.getFairShareBytes();
+      return memory.getFairShareBytes(liveBytes);
     }
 
     @Override

@@ -45,7 +45,8 @@ final class EntryIndex<T extends OutgoingEntry> {
   boolean tryAddEntry(T entry) {
     List<T> entries =
         getSegment(entry.getTag()).computeIfAbsent(entry.getTag().high(), _ -> new ArrayList<>(1));
-    int index = searchEntries(entries, entry.getEntry().version(), entry.getEntry().fragmentIndex());
+    int index =
+        searchEntries(entries, entry.getEntry().version(), entry.getEntry().fragmentIndex());
     if (index >= 0) {
       return false;
     }

@@ -5,8 +5,8 @@ import java.util.random.RandomGenerator;
 /**
  * The distribution of delays in the shuffle pool: Beta(2, 4), in units of the longest delay.
  *
- * <p>Its density is zero at both ends. The flush times of a few records that were requested together
- * would locate the edges of a uniform distribution, and with them the time of the request.
+ * <p>Its density is zero at both ends. The flush times of a few records that were requested
+ * together would locate the edges of a uniform distribution, and with them the time of the request.
  */
 final class PoolDelays {
   private static final int BISECTION_STEPS = 24;

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Holds the live entries of retired pages, log pages included, and serves them until a flush has
  * moved them to a new page.
  *
- * <p>An entry waits for a {@linkplain PoolDelays random delay}, so that the time of its flush says little about
- * the time of its store or read. It is then ready, and pages take ready entries by best fit.
+ * <p>An entry waits for a {@linkplain PoolDelays random delay}, so that the time of its flush says
+ * little about the time of its store or read. It is then ready, and pages take ready entries by
+ * best fit.
  *
  * <p>Delays run on a clock whose unit is the longest delay. Retired pages advance it, which bounds
  * how many a new leader must read again. It also jumps ahead while the waiting entries exceed their
@@ -143,8 +144,8 @@ public class ShufflePool {
    * Adds {@code entry} if it is live in the retired page {@code sourceSlot}, and returns whether it
    * is.
    *
-   * @param maxDelay 1 for a whole delay. An entry that has already waited for {@code 1 - maxDelay} on
-   *     the pool's clock, as under an earlier leader, gets the rest of the same distribution.
+   * @param maxDelay 1 for a whole delay. An entry that has already waited for {@code 1 - maxDelay}
+   *     on the pool's clock, as under an earlier leader, gets the rest of the same distribution.
    */
   protected boolean addEntry(
       RecordTag tag, PageEntry entry, long sourceSlot, Source source, double maxDelay) {
@@ -179,6 +180,7 @@ public class ShufflePool {
 
   /** Makes the entries ready whose delay has ended, and updates the credit and the cache's size. */
   public void releaseDueEntries() {
+    memory.setLiveBytes(context.estimateLivePages() * context.pageCapacity);
     long maxWaitingBytes = getMaxWaitingBytes();
     for (int count = 0; count < MAX_RELEASES_PER_EVENT; count++) {
       PooledEntry pooled = waiting.findFirst(waitingBytes > maxWaitingBytes ? clock + 2 : clock);
@@ -207,9 +209,9 @@ public class ShufflePool {
   }
 
   /**
-   * Until the next call, makes the entries from extents up to {@code lastExtentNumber} leave without
-   * delay. So do those that keep the window of retired pages above twice the longest delay. A page
-   * that was read late, as after a fault, has such entries.
+   * Until the next call, makes the entries from extents up to {@code lastExtentNumber} leave
+   * without delay. So do those that keep the window of retired pages above twice the longest delay.
+   * A page that was read late, as after a fault, has such entries.
    */
   public void flushEntriesThrough(long lastExtentNumber) {
     lastOverdueExtent = Math.min(lastExtentNumber, context.pages.getNextExtentNumber() - 1);

@@ -44,6 +44,20 @@ class SegmentedLruCacheTest {
   }
 
   @Test
+  void growingMemoryFollowsTheShardFromItsMinimumToAQuarterOfTheHeap() {
+    var growing = CacheMemory.createGrowing(256_000_000, 4_000_000_000L);
+    RecordCache.Reservation own = new SegmentedLruCache(growing).createReservation();
+    assertThat(own.getFairShareBytes()).isEqualTo(256_000_000);
+
+    own.setLiveBytes(8_000_000_000L);
+    assertThat(own.getFairShareBytes()).isEqualTo(384_000_000);
+    new SegmentedLruCache(growing).createReservation();
+    assertThat(own.getFairShareBytes()).isEqualTo(384_000_000);
+    new SegmentedLruCache(growing).createReservation();
+    assertThat(own.getFairShareBytes()).isEqualTo(1_000_000_000 / 3);
+  }
+
+  @Test
   void scanEvictsNoRecordThatWasUsedTwice() {
     putRecords(0, RECORD_COUNT / 2);
     assertThat(countCachedBytes()).isEqualTo(CAPACITY_BYTES / 2);

@@ -88,7 +88,8 @@ class ShufflePoolTest {
     assertThat(releasedCounts)
         .zipSatisfy(
             List.of(367, 445, 172, 16),
-            (count, expected) -> assertThat(count).isBetween(Math.max(1, expected - 50), expected + 50));
+            (count, expected) ->
+                assertThat(count).isBetween(Math.max(1, expected - 50), expected + 50));
     assertThat(releasedCounts.stream().mapToInt(Integer::intValue).sum()).isEqualTo(1000);
   }
 

@@ -27,7 +27,8 @@ class TimingWheelTest {
       }
       assertThat(ticksByDueTime.headMap(clock - TICK)).isEmpty();
     }
-    ticksByDueTime.forEach((dueTime, tick) -> assertThat(wheel.removeElement(dueTime, tick)).isTrue());
+    ticksByDueTime.forEach(
+        (dueTime, tick) -> assertThat(wheel.removeElement(dueTime, tick)).isTrue());
     assertThat(wheel.findFirst(clock + 2)).isNull();
   }
 }
