@@ -1,20 +1,25 @@
 package com.vadelma.vault.crypto;
 
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The page cipher of format version 2: AES-256-SIV with the page id as associated data.
  *
  * <p>If a page id is sealed twice, as after the restore of a memory image, the two pages reveal
- * only whether their plaintexts are equal. Both authenticate.
+ * only whether their plaintexts are equal. Both authenticate. Thread-safe.
  *
  * <pre>
  * page: synthetic IV (16) | ciphertext
  * </pre>
  */
 public final class SivPageCipher implements PageCipher {
-  private final AesSiv cipher;
+  private final byte[] key;
+
+  /** Unlike the values of a ThreadLocal, these become unreachable together with the key. */
+  private final Map<Thread, AesSiv> ciphersByThread = new ConcurrentHashMap<>();
 
   /** Uses the key of the pages of records of {@code shard} and {@code epoch}. */
   public SivPageCipher(Keyring keyring, int generation, int shard, long epoch) {
@@ -24,17 +29,21 @@ public final class SivPageCipher implements PageCipher {
   }
 
   SivPageCipher(byte[] key) {
-    cipher = new AesSiv(key);
+    this.key = key;
+  }
+
+  private AesSiv getCipher() {
+    return ciphersByThread.computeIfAbsent(Thread.currentThread(), _ -> new AesSiv(key));
   }
 
   @Override
   public byte[] sealPage(long pageId, byte[] plaintext) {
-    return cipher.sealMessage(encodePageId(pageId), plaintext);
+    return getCipher().sealMessage(encodePageId(pageId), plaintext);
   }
 
   @Override
   public byte @Nullable [] openPage(long pageId, byte[] page) {
-    return cipher.openMessage(encodePageId(pageId), page);
+    return getCipher().openMessage(encodePageId(pageId), page);
   }
 
   private static byte[] encodePageId(long pageId) {

@@ -32,6 +32,11 @@ public abstract sealed class ShareRead permits CopyRead, StripeRead {
     void onPieceMissing(StorageNode node);
 
     /**
+     * May be called on the transport's thread, before {@link #onAnswer}, with the authentic share.
+     */
+    default void onShareVerified(byte[] share) {}
+
+    /**
      * Called once.
      *
      * @param share authentic, or null if the nodes did not supply it

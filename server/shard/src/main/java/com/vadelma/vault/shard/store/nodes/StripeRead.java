@@ -185,6 +185,7 @@ public final class StripeRead extends ShareRead {
   void verifyShare(byte @Nullable [] share) {
     if (share != null && authenticator.isAuthentic(position.slot(), share)) {
       verifiedShare = share;
+      listener.onShareVerified(share);
     }
   }
 

@@ -1,9 +1,7 @@
 package com.vadelma.vault.shard.store.pages;
 
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.crypto.ShareAuthenticator;
-import com.vadelma.vault.crypto.XorShares;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
@@ -211,11 +209,11 @@ public final class PageReader {
     private final long slot;
     private final Listener listener;
 
-    /** Obtained when the read begins, since a dead page's extent may be released before it ends. */
-    private final PageCipher cipher;
+    /** Created when the read begins, since a dead page's extent may be released before it ends. */
+    private final PageAssembler assembler;
 
     private final ShareState[] states = new ShareState[Slots.SHARE_COUNT];
-    private final byte[][] shares = new byte[Slots.SHARE_COUNT][];
+
     private boolean isInherited;
     private boolean discardsShares;
 
@@ -224,7 +222,11 @@ public final class PageReader {
       this.listener = listener;
       Arrays.fill(states, initialState);
       context.addCount(ShardMetrics.Counter.PAGES_READ, 1);
-      cipher = keys.getPageCipher(context.pages.getExtentOf(slot));
+      assembler =
+          new PageAssembler(
+              slot,
+              keys.getPageCipher(context.pages.getExtentOf(slot)),
+              context.settings.pageBytes());
     }
 
     ShareRead requestShare(int provider) {
@@ -239,6 +241,13 @@ public final class PageReader {
               if (extent.getState() != Extent.State.RELEASED
                   && !inventory.isIncomplete(extent.getNumber(), node.getId())) {
                 context.metrics.recordBadShare(node.getMember().name());
+              }
+            }
+
+            @Override
+            public void onShareVerified(byte[] share) {
+              if (!discardsShares) {
+                assembler.addShare(provider, share);
               }
             }
 
@@ -271,7 +280,7 @@ public final class PageReader {
       } else {
         enterState(provider, ShareState.RECEIVED);
         if (!discardsShares) {
-          shares[provider] = keys.expandShare(share, context.settings.pageBytes());
+          assembler.addShare(provider, keys.expandShare(share, context.settings.pageBytes()));
         }
       }
       if (hasShareIn(ShareState.DEFERRED) || hasShareIn(ShareState.REQUESTED)) {
@@ -286,7 +295,7 @@ public final class PageReader {
       } else if (discardsShares) {
         listener.onPageOpened(slot, new byte[0]);
       } else {
-        openPage();
+        deliverPage();
       }
     }
 
@@ -298,11 +307,8 @@ public final class PageReader {
       return Arrays.asList(states).contains(state);
     }
 
-    private void openPage() {
-      int length = context.settings.pageBytes() - ShareAuthenticator.MAC_BYTES;
-      byte[] plaintext =
-          cipher.openPage(
-              slot, XorShares.combineShares(shares[0], shares[1], shares[2], shares[3], length));
+    private void deliverPage() {
+      byte[] plaintext = assembler.getPlaintext();
       if (plaintext == null) {
         listener.onPageFailed(slot, true);
       } else {
