@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * A hash table from 96-bit keys to 160-bit values with no object per row, at 40 to 50 bytes a row.
  *
  * <p>Rows live in 256 linear-probing arrays, chosen by the top byte of the key. Each array grows by
- * itself, so no insertion rehashes the whole table, and is copied on the first write after {@link
- * #createSnapshot}, so a snapshot takes constant time.
+ * itself, so no insertion rehashes the whole table. A snapshot takes constant time, and a
+ * later write copies only one block of its {@link BlockArray}.
  *
  * <pre>
  * key high (8) | key low (4) | small value (4) | first value (8), zero if empty | second value (8)
@@ -23,10 +23,10 @@ final class CompactTable {
   static final int PARTITION_COUNT = 256;
   private static final int ROW_LONGS = 4;
   private static final int MIN_CAPACITY = 8;
-  private static final long[] NO_ROWS = new long[0];
+  private static final BlockArray NO_ROWS = new BlockArray(0);
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  private final long[][] partitions = new long[PARTITION_COUNT][];
+  private final BlockArray[] partitions = new BlockArray[PARTITION_COUNT];
   private final int[] rowCounts = new int[PARTITION_COUNT];
   private final boolean[] shared = new boolean[PARTITION_COUNT];
   private long size;
@@ -43,7 +43,7 @@ final class CompactTable {
   }
 
   @Nullable Row get(long keyHigh, int keyLow) {
-    long[] rows = partitions[selectPartition(keyHigh)];
+    BlockArray rows = partitions[selectPartition(keyHigh)];
     if (rows.length == 0) {
       return null;
     }
@@ -60,16 +60,16 @@ final class CompactTable {
     if ((rowCounts[partition] + 1) * 5L > capacity * 4L) {
       resizePartition(partition, Math.max(MIN_CAPACITY, capacity + capacity / 4));
     }
-    long[] rows = getWritableRows(partition);
+    BlockArray rows = getWritableRows(partition);
     int index = findIndex(rows, row.keyHigh(), row.keyLow());
     if (isEmpty(rows, index)) {
       rowCounts[partition]++;
       size++;
     }
-    rows[index] = row.keyHigh();
-    rows[index + 1] = (long) row.keyLow() << Integer.SIZE | Integer.toUnsignedLong(row.small());
-    rows[index + 2] = row.first();
-    rows[index + 3] = row.second();
+    rows.set(index, row.keyHigh());
+    rows.set(index + 1, (long) row.keyLow() << Integer.SIZE | Integer.toUnsignedLong(row.small()));
+    rows.set(index + 2, row.first());
+    rows.set(index + 3, row.second());
   }
 
   /** Removes a row and returns it, or null if the key is absent. */
@@ -79,26 +79,28 @@ final class CompactTable {
       return null;
     }
     int partition = selectPartition(keyHigh);
-    long[] rows = getWritableRows(partition);
+    BlockArray rows = getWritableRows(partition);
     int gap = findIndex(rows, keyHigh, keyLow);
     // Shifts back each following row whose probe sequence passes the gap.
     for (int index = computeNextIndex(rows, gap);
         !isEmpty(rows, index);
         index = computeNextIndex(rows, index)) {
-      int home = computeHomeIndex(rows, rows[index], readKeyLow(rows, index));
+      int home = computeHomeIndex(rows, rows.get(index), readKeyLow(rows, index));
       if (Math.floorMod(index - home, rows.length) >= Math.floorMod(index - gap, rows.length)) {
-        System.arraycopy(rows, index, rows, gap, ROW_LONGS);
+        copyRow(rows, index, rows, gap);
         gap = index;
       }
     }
-    Arrays.fill(rows, gap, gap + ROW_LONGS, 0);
+    for (int column = 0; column < ROW_LONGS; column++) {
+ rows.set(gap + column, 0);
+}
     rowCounts[partition]--;
     size--;
     return removed;
   }
 
   void forEachInPartition(int partition, Consumer<Row> action) {
-    long[] rows = partitions[partition];
+    BlockArray rows = partitions[partition];
     for (int index = 0; index < rows.length; index += ROW_LONGS) {
       if (!isEmpty(rows, index)) {
         action.accept(readRow(rows, index));
@@ -115,7 +117,7 @@ final class CompactTable {
   /** Returns a writer of the present rows, which later changes do not affect. */
   Snapshot createSnapshot() {
     Arrays.fill(shared, true);
-    long[][] frozenPartitions = partitions.clone();
+    BlockArray[] frozenPartitions = partitions.clone();
     int[] frozenCounts = rowCounts.clone();
     return output -> {
       for (int partition = 0; partition < PARTITION_COUNT; partition++) {
@@ -130,8 +132,11 @@ final class CompactTable {
       int rowCount = input.readInt();
       byte[] bytes = new byte[rowCount * ROW_LONGS * Long.BYTES];
       input.readFully(bytes);
-      long[] packedRows = new long[rowCount * ROW_LONGS];
-      ByteBuffer.wrap(bytes).asLongBuffer().get(packedRows);
+      var packedRows = new BlockArray(rowCount * ROW_LONGS);
+      var buffer = ByteBuffer.wrap(bytes);
+      for (int index = 0; index < packedRows.length; index++) {
+        packedRows.set(index, buffer.getLong());
+      }
       table.partitions[partition] = packedRows;
       table.rowCounts[partition] = rowCount;
       table.size += rowCount;
@@ -140,13 +145,14 @@ final class CompactTable {
     return table;
   }
 
-  private static void writePartition(DataOutputStream output, long[] rows, int rowCount)
+  private static void writePartition(DataOutputStream output, BlockArray rows, int rowCount)
       throws IOException {
     var bytes = ByteBuffer.allocate(rowCount * ROW_LONGS * Long.BYTES);
-    var longs = bytes.asLongBuffer();
     for (int index = 0; index < rows.length; index += ROW_LONGS) {
       if (!isEmpty(rows, index)) {
-        longs.put(rows, index, ROW_LONGS);
+        for (int column = 0; column < ROW_LONGS; column++) {
+ bytes.putLong(rows.get(index + column));
+}
       }
     }
     output.writeInt(rowCount);
@@ -154,36 +160,42 @@ final class CompactTable {
   }
 
   private void resizePartition(int partition, int capacity) {
-    long[] oldRows = partitions[partition];
-    long[] rows = new long[capacity * ROW_LONGS];
+    BlockArray oldRows = partitions[partition];
+    BlockArray rows = new BlockArray(capacity * ROW_LONGS);
     for (int index = 0; index < oldRows.length; index += ROW_LONGS) {
       if (!isEmpty(oldRows, index)) {
         int target = findIndex(rows, oldRows[index], readKeyLow(oldRows, index));
-        System.arraycopy(oldRows, index, rows, target, ROW_LONGS);
+        copyRow(oldRows, index, rows, target);
       }
     }
     partitions[partition] = rows;
     shared[partition] = false;
   }
 
-  private long[] getWritableRows(int partition) {
+  private static void copyRow(BlockArray source, int sourceIndex, BlockArray target, int targetIndex) {
+    for (int column = 0; column < ROW_LONGS; column++) {
+      target.set(targetIndex + column, source.get(sourceIndex + column));
+    }
+  }
+
+  private BlockArray getWritableRows(int partition) {
     if (shared[partition]) {
-      partitions[partition] = partitions[partition].clone();
+      partitions[partition] = new BlockArray(partitions[partition]);
       shared[partition] = false;
     }
     return partitions[partition];
   }
 
   /** Returns the index of the key's row, or of the empty row where it belongs. */
-  private static int findIndex(long[] rows, long keyHigh, int keyLow) {
+  private static int findIndex(BlockArray rows, long keyHigh, int keyLow) {
     int index = computeHomeIndex(rows, keyHigh, keyLow);
-    while (!isEmpty(rows, index) && (rows[index] != keyHigh || readKeyLow(rows, index) != keyLow)) {
+    while (!isEmpty(rows, index) && (rows.get(index) != keyHigh || readKeyLow(rows, index) != keyLow)) {
       index = computeNextIndex(rows, index);
     }
     return index;
   }
 
-  private static int computeHomeIndex(long[] rows, long keyHigh, int keyLow) {
+  private static int computeHomeIndex(BlockArray rows, long keyHigh, int keyLow) {
     long hash = (keyHigh ^ keyLow) * GOLDEN_RATIO;
     return (int) Math.unsignedMultiplyHigh(hash, rows.length / ROW_LONGS) * ROW_LONGS;
   }
@@ -192,24 +204,24 @@ final class CompactTable {
     return (int) (keyHigh >>> (Long.SIZE - Byte.SIZE));
   }
 
-  private static int computeNextIndex(long[] rows, int index) {
+  private static int computeNextIndex(BlockArray rows, int index) {
     return index + ROW_LONGS == rows.length ? 0 : index + ROW_LONGS;
   }
 
-  private static boolean isEmpty(long[] rows, int index) {
-    return rows[index + 2] == 0;
+  private static boolean isEmpty(BlockArray rows, int index) {
+    return rows.get(index + 2) == 0;
   }
 
-  private static int readKeyLow(long[] rows, int index) {
-    return (int) (rows[index + 1] >>> Integer.SIZE);
+  private static int readKeyLow(BlockArray rows, int index) {
+    return (int) (rows.get(index + 1) >>> Integer.SIZE);
   }
 
-  private static Row readRow(long[] rows, int index) {
+  private static Row readRow(BlockArray rows, int index) {
     return new Row(
-        rows[index],
+        rows.get(index),
         readKeyLow(rows, index),
-        (int) rows[index + 1],
-        rows[index + 2],
-        rows[index + 3]);
+        (int) rows.get(index + 1),
+        rows.get(index + 2),
+        rows.get(index + 3));
   }
 }

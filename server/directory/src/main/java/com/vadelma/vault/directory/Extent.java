@@ -39,7 +39,10 @@ public final class Extent {
   private final ExtentFormat format;
   private final BatchTable batches = new BatchTable();
   final int[][] replicas;
-  final byte[] flags;
+  private byte[] flags;
+
+  /** Whether a snapshot refers to {@link #flags}, which the next change must then copy. */
+  private boolean areFlagsShared;
 
   /** Per slot and provider, how far before a page its share lies. Written once per slot. */
   final int[] shareDistances;
@@ -224,18 +227,18 @@ public final class Extent {
 
   void setFlags(int offset, int mask) {
     countPads(mask & ~flags[offset], 1);
-    flags[offset] = (byte) (flags[offset] | mask);
+    writeFlags(offset, flags[offset] | mask);
   }
 
   void clearPads(int offset, int providerMask) {
     countPads(providerMask & flags[offset], -1);
-    flags[offset] = (byte) (flags[offset] & ~providerMask);
+    writeFlags(offset, flags[offset] & ~providerMask);
     eraseSeedIfSpent();
   }
 
   void clearAllPads(int providerMask) {
     for (int offset = 0; offset < flags.length; offset++) {
-      flags[offset] = (byte) (flags[offset] & ~providerMask);
+      writeFlags(offset, flags[offset] & ~providerMask);
     }
     for (int provider = 0; provider < unusedPadCounts.length; provider++) {
       if ((providerMask & (1 << provider)) != 0) {
@@ -249,6 +252,14 @@ public final class Extent {
     for (int provider = 0; provider < unusedPadCounts.length; provider++) {
       unusedPadCounts[provider] += change * ((providerMask >> provider) & 1);
     }
+  }
+
+  private void writeFlags(int offset, int value) {
+    if (areFlagsShared) {
+      flags = flags.clone();
+      areFlagsShared = false;
+    }
+    flags[offset] = (byte) value;
   }
 
   void eraseSeedIfSpent() {
@@ -278,7 +289,8 @@ public final class Extent {
    */
   Snapshot createSnapshot() {
     int[][] frozenReplicas = replicas.clone();
-    byte[] frozenFlags = flags.clone();
+    byte[] frozenFlags = flags;
+ areFlagsShared = true;
     State frozenState = state;
     byte[] frozenSeed = wrappedSeed == null ? new byte[0] : wrappedSeed;
     int frozenPageCount = pageCount;

@@ -33,7 +33,7 @@ public final class PageTable {
   private final ExtentList logExtents = new ExtentList();
 
   /** Pages in the order of retirement, from the oldest one that still has a live entry. */
-  private final LongLinkedOpenHashSet recentlyRetired = new LongLinkedOpenHashSet();
+  private final SlotQueue recentlyRetired = new SlotQueue();
 
   private final LongLinkedOpenHashSet quarantined = new LongLinkedOpenHashSet();
 
@@ -96,7 +96,12 @@ public final class PageTable {
 
   /** Returns the pages whose live entries a leader holds in memory, and those read since. */
   public long[] getRecentlyRetiredPages() {
-    return recentlyRetired.toLongArray();
+    return getOldestRetiredPages(recentlyRetired.size());
+  }
+
+  /** Returns the first {@code count} of {@link #getRecentlyRetiredPages}. */
+  public long[] getOldestRetiredPages(int count) {
+    return recentlyRetired.toArray(count);
   }
 
   /** Returns the first {@code maxCount} of {@link #getRecentlyRetiredPages}. */
@@ -415,8 +420,10 @@ public final class PageTable {
   }
 
   private void trimRetiredPages() {
-    while (!recentlyRetired.isEmpty() && !hasLiveEntry(recentlyRetired.firstLong())) {
-      countRecentlyRetired(recentlyRetired.removeFirstLong(), -1);
+    while (!recentlyRetired.isEmpty() && !hasLiveEntry(recentlyRetired.getFirst())) {
+ long slot = recentlyRetired.getFirst();
+ recentlyRetired.remove(slot);
+ countRecentlyRetired(slot, -1);
     }
   }
 
@@ -450,7 +457,7 @@ public final class PageTable {
   Snapshot createSnapshot() {
     List<Snapshot> frozenExtents = extents.values().stream().map(Extent::createSnapshot).toList();
     long frozenNextNumber = nextExtentNumber;
-    long[] frozenRetired = getRecentlyRetiredPages();
+    Snapshot frozenRetired = recentlyRetired.createSnapshot();
     long[] frozenQuarantined = getQuarantinedPages();
     return output -> {
       output.writeLong(frozenNextNumber);
@@ -458,8 +465,8 @@ public final class PageTable {
       for (Snapshot extent : frozenExtents) {
         extent.writeTo(output);
       }
-      writeSlots(output, frozenRetired);
-      writeSlots(output, frozenQuarantined);
+      frozenRetired.writeTo(output);
+      SlotQueue.writeSlots(output, frozenQuarantined);
     };
   }
 
@@ -469,24 +476,12 @@ public final class PageTable {
     for (int count = input.readInt(); count > 0; count--) {
       table.addExtent(Extent.readFrom(input, snapshotVersion));
     }
-    readSlots(input, table.recentlyRetired);
-    readSlots(input, table.quarantined);
-    table.recentlyRetired.forEach(slot -> table.countRecentlyRetired(slot, 1));
+    for (long slot : SlotQueue.readSlots(input)) {
+      table.recentlyRetired.add(slot);
+      table.countRecentlyRetired(slot, 1);
+    }
+    table.quarantined.addAll(LongList.of(SlotQueue.readSlots(input)));
     table.quarantined.forEach(slot -> table.addPins(slot, 1));
     return table;
-  }
-
-  private static void writeSlots(DataOutputStream output, long[] slots) throws IOException {
-    output.writeInt(slots.length);
-    for (long slot : slots) {
-      output.writeLong(slot);
-    }
-  }
-
-  private static void readSlots(DataInputStream input, LongLinkedOpenHashSet slots)
-      throws IOException {
-    for (int count = input.readInt(); count > 0; count--) {
-      slots.add(input.readLong());
-    }
   }
 }

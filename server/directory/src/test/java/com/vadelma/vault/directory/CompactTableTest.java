@@ -1,5 +1,9 @@
 package com.vadelma.vault.directory;
 
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.CompactTable.Row;
@@ -36,6 +40,23 @@ class CompactTableTest {
     assertThat(collectRows(restored)).isEqualTo(expectedInSnapshot);
     assertThat(expectedInSnapshot)
         .allMatch(row -> row.equals(restored.get(row.keyHigh(), row.keyLow())));
+  }
+
+  @Test
+  void writeAfterASnapshotCopiesABlockAndNotAPartition() {
+    var random = new Random(1);
+    var table = new CompactTable();
+    for (int count = 0; count < 500_000; count++) {
+      table.put(new Row(random.nextLong(), 0, 0, 1, 0));
+    }
+    List<Row> rows = new Random(1).longs(100).mapToObj(key -> new Row(key, 0, 0, 2, 0)).toList();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var _ = table.createSnapshot();
+
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    rows.forEach(table::put);
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / rows.size()).isLessThan(8192);
   }
 
   private static void applyRandomChanges(
