@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
@@ -67,6 +70,12 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
   private final PreVoteLimiter preVoteLimiter = new PreVoteLimiter();
   private final LeaderSilenceDetector silenceDetector = new LeaderSilenceDetector();
   private final Lock appendLock = new ReentrantLock();
+
+  /** Keeps Ratis's locks and wake-ups off the proposer's thread. */
+  private final ExecutorService proposalThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().daemon().name("raft-propose").factory());
+
   private volatile boolean isStarted;
   private volatile boolean isClosed;
 
@@ -204,6 +213,14 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
       throw new IllegalArgumentException(
           "entry.length is " + entry.length + ", above the limit of " + MAX_ENTRY_BYTES);
     }
+    try {
+      proposalThread.execute(() -> submitEntry(term, entry, onFailure));
+    } catch (RejectedExecutionException memberIsClosed) {
+      onFailure.run();
+    }
+  }
+
+  private void submitEntry(long term, byte[] entry, Runnable onFailure) {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -336,6 +353,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
     if (isStarted) {
       stopCacheEviction();
     }
+    proposalThread.shutdown();
     server.close();
     // Waits until the division has closed. If Ratis began to close by itself, server.close()
     // returns while the files are still in use.
