@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +44,7 @@ final class CheckpointFile {
     var output =
         new DataOutputStream(
             new BufferedOutputStream(
-                new CheckedOutputStream(Channels.newOutputStream(channel), checksum),
+                new CheckedOutputStream(new PacedOutputStream(channel), checksum),
                 BUFFER_BYTES));
     output.writeInt(VERSION);
     output.writeLong(header.lastEntry().getTerm());

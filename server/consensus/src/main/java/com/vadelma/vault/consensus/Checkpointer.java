@@ -32,6 +32,7 @@ final class Checkpointer implements AutoCloseable {
   /** Bounds the log that is kept for a follower, in checkpoint intervals. */
   private static final int MAX_RETAINED_INTERVAL_COUNT = 32;
 
+  private final ConsensusConfig config;
   private final long intervalBytes;
   private final Duration erasurePeriod;
   private final GroupStorage storage;
@@ -55,6 +56,7 @@ final class Checkpointer implements AutoCloseable {
       StateMachineDriver driver,
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
+    this.config = config;
     intervalBytes = config.checkpointIntervalBytes();
     erasurePeriod = config.getErasurePeriod();
     // The first expiry is due one period after the last checkpoint, not after this start, so that
@@ -93,7 +95,7 @@ final class Checkpointer implements AutoCloseable {
       try {
         files.checkSegments(member.getLog().getLastCommittedIndex());
         expireLog();
-        if (isCheckpointDue()) {
+        if (isCheckpointDue() && isStartAllowed()) {
           writeCheckpoint();
         }
         purgeLog();
@@ -139,6 +141,16 @@ final class Checkpointer implements AutoCloseable {
             || (getCheckpointIndex() < expiredIndex && driver.getAppliedIndex() >= expiredIndex)
             || (newBytes >= intervalBytes
                 && newBytes >= storage.getCheckpointFile().toFile().length()));
+  }
+
+  private boolean isStartAllowed() {
+    return isCheckpointRequested
+        || CheckpointSchedule.allowsStart(
+            config.getDesiredMembers(storage.shard()),
+            config.gatewayName(),
+            storage.getCheckpointFile().toFile().length(),
+            erasurePeriod.dividedBy(4),
+            System.currentTimeMillis());
   }
 
   private void writeCheckpoint() throws IOException, InterruptedException, ExecutionException {

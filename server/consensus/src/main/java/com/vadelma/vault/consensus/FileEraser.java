@@ -2,7 +2,6 @@ package com.vadelma.vault.consensus;
 
 import com.vadelma.vault.common.DurableFiles;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -15,9 +14,6 @@ import java.util.List;
  * stay in the free blocks of the disk.
  */
 final class FileEraser {
-  /** Zeros are synced in steps of this size, so that an fsync of the log waits for little. */
-  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
-
   private FileEraser() {}
 
   /** Erases {@code root} and everything under it. A file with another hard link keeps its bytes. */
@@ -40,13 +36,12 @@ final class FileEraser {
 
   private static void zeroDurably(Path file) throws IOException {
     try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      long size = channel.size();
-      var zeros = ByteBuffer.allocate(MAX_UNSYNCED_BYTES);
-      for (long position = 0; position < size; ) {
-        zeros.clear().limit((int) Math.min(MAX_UNSYNCED_BYTES, size - position));
-        position += channel.write(zeros, position);
-        channel.force(false);
+      var output = new PacedOutputStream(channel);
+      byte[] zeros = new byte[PacedOutputStream.STEP_BYTES];
+      for (long remainingBytes = channel.size(); remainingBytes > 0; remainingBytes -= zeros.length) {
+        output.write(zeros, 0, (int) Math.min(zeros.length, remainingBytes));
       }
+      channel.force(false);
     } catch (IOException e) {
       // On a full disk the file is deleted without being zeroed. A copy-on-write file system needs
       // space to overwrite, and only the deletion frees any.
