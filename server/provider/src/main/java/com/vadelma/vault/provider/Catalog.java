@@ -1,5 +1,6 @@
 package com.vadelma.vault.provider;
 
+import java.util.HashMap;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response.ExtentSummary;
 import java.util.ArrayList;
@@ -27,12 +28,20 @@ final class Catalog {
   private final LongSupplier clock;
   private final Executor writer;
   private final LabelIndex index = new LabelIndex();
-  private final Map<Label, StoredExtent> extents = new LinkedHashMap<>();
+  private final Map<Label, StoredExtent> extents = new HashMap<>();
+
+  /** The same extents, so that a listing does not scan those of other shards. */
+  private final Map<Long, Map<Label, StoredExtent>> extentsByOwner = new HashMap<>();
 
   private static final class StoredExtent {
+    final long owner;
     final List<Chunk> chunks = new ArrayList<>();
     int shareCount;
     long labelDigest;
+
+    StoredExtent(long owner) {
+      this.owner = owner;
+    }
   }
 
   Catalog(LongSupplier clock, Executor writer) {
@@ -130,8 +139,7 @@ final class Catalog {
   }
 
   synchronized List<ExtentSummary> listExtents(long owner) {
-    return extents.entrySet().stream()
-        .filter(entry -> entry.getValue().chunks.getFirst().owner == owner)
+    return extentsByOwner.getOrDefault(owner, Map.of()).entrySet().stream()
         .map(
             entry ->
                 new ExtentSummary(
@@ -141,7 +149,10 @@ final class Catalog {
 
   /** Makes the shares of a durable chunk that pass {@code isAccepted} the copies that are read. */
   synchronized void addChunk(Chunk chunk, Predicate<ShareLocation> isAccepted) {
-    StoredExtent extent = extents.computeIfAbsent(chunk.extent, _ -> new StoredExtent());
+    StoredExtent extent = extents.computeIfAbsent(chunk.extent, _ -> new StoredExtent(chunk.owner));
+    if (extent.chunks.isEmpty()) {
+      extentsByOwner.computeIfAbsent(chunk.owner, _ -> new LinkedHashMap<>()).put(chunk.extent, extent);
+    }
     extent.chunks.add(chunk);
     index.registerChunk(chunk);
     chunk.segment.addChunk(chunk);
@@ -216,6 +227,7 @@ final class Catalog {
     extent.chunks.remove(chunk);
     if (extent.chunks.isEmpty()) {
       extents.remove(chunk.extent);
+      Objects.requireNonNull(extentsByOwner.get(extent.owner)).remove(chunk.extent);
     }
     chunk.segment.markChunkDead(chunk, clock.getAsLong());
   }
