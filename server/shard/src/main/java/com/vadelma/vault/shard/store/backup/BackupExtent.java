@@ -245,9 +245,6 @@ final class BackupExtent {
   private boolean isReplaceable(StorageNode node) {
     long silentNanos = context.nanoTime() - node.getLastReplyNanos();
     return silentNanos > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds())
-        && nodes.getNodes(node.getProvider()).stream()
-            .anyMatch(
-                spare ->
-                    spare.acceptsWrites() && !spare.getMember().draining() && !isStoredOn(spare));
+        && nodes.hasHealthierLayout(node.getProvider(), layouts.get(node.getProvider()));
   }
 }

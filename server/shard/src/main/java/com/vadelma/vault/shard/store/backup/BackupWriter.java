@@ -114,7 +114,7 @@ public final class BackupWriter implements DirectoryBackup {
     this.proposer = proposer;
     tail = backup.tail();
     fallbackWriter = new BackupFallbackWriter(backup);
-    pacer = new FullBackupPacer(context.nanoTime());
+    pacer = new FullBackupPacer(context.nanoTime(), () -> countBacklog() > 0);
     inheritedBackup = new InheritedBackup(tail.getConfirmedPosition());
     inventory.addListener(this::onNodeListed);
   }

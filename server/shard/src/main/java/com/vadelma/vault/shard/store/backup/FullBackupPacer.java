@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.store.backup;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -12,7 +13,8 @@ import java.util.Set;
  * Decides how soon and at what rate a full backup may be written.
  *
  * <p>A full backup cannot be resumed, and older backups stay until one completes. So each aborted
- * one, of this leader or an earlier one, doubles the rate of the next.
+ * one, of this leader or an earlier one, doubles the rate of the next. While the backup lacks a copy,
+ * the rate follows the size of the snapshot, and the pause between full backups is limited.
  */
 final class FullBackupPacer {
   /**
@@ -21,29 +23,41 @@ final class FullBackupPacer {
    */
   private static final long MIN_REWRITE_DELAY_NANOS = SECONDS.toNanos(2);
 
+  /** Each byte goes to 12 nodes, over the link that rounds use. */
+  private static final long MIN_BYTES_PER_SECOND = 750_000;
+
+  /** The time in which a full backup is written while the backup lacks a copy. */
+  private static final long REPAIR_SECONDS = 90;
+
+  private static final long MAX_REPAIR_DELAY_NANOS = SECONDS.toNanos(2 * REPAIR_SECONDS);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
   private static final int MAX_DOUBLING_COUNT = 3;
 
   /** The last complete full backup and all that were started since. */
   private final Set<BackupName> fullBackups = new HashSet<>();
 
+  private final BooleanSupplier lacksCopy;
   private boolean hasCompletedFullBackup;
   private boolean isWriting;
   private long startNanos;
   private long nextStartNanos;
+  private long endNanos;
 
-  FullBackupPacer(long nowNanos) {
+  /** {@code lacksCopy} tells whether an extent that a recovery needs lacks a copy. */
+  FullBackupPacer(long nowNanos, BooleanSupplier lacksCopy) {
+    this.lacksCopy = lacksCopy;
+    endNanos = nowNanos;
     nextStartNanos = nowNanos;
   }
 
   boolean canStartFullBackup(long nowNanos) {
-    return !isWriting && nowNanos - nextStartNanos >= 0;
+    return !isWriting && (nowNanos - nextStartNanos >= 0 || (nowNanos - endNanos >= MAX_REPAIR_DELAY_NANOS && lacksCopy.getAsBoolean()));
   }
 
-  /** Returns the rate of the full backup in progress, as a multiple of the lowest rate. */
-  int getRateMultiple() {
+  /** Returns the rate of the full backup in progress, which has {@code snapshotBytes}. */
+  long getBytesPerSecond(long snapshotBytes) {
     long abortedCount = fullBackups.size() - 2L;
-    return 1 << Math.clamp(abortedCount, 0, MAX_DOUBLING_COUNT);
+    return Math.max(MIN_BYTES_PER_SECOND << Math.clamp(abortedCount, 0, MAX_DOUBLING_COUNT), lacksCopy.getAsBoolean() ? snapshotBytes / REPAIR_SECONDS : 0);
   }
 
   /** Finds the full backups of earlier leaders. */
@@ -65,6 +79,7 @@ final class FullBackupPacer {
 
   void onFullBackupFailed(long nowNanos) {
     isWriting = false;
+    endNanos = nowNanos;
     nextStartNanos = nowNanos + RETRY_DELAY_NANOS;
   }
 
@@ -72,6 +87,7 @@ final class FullBackupPacer {
     fullBackups.retainAll(Set.of(name));
     hasCompletedFullBackup = true;
     isWriting = false;
+    endNanos = nowNanos;
     nextStartNanos = nowNanos + Math.max(MIN_REWRITE_DELAY_NANOS, 2 * (nowNanos - startNanos));
   }
 }

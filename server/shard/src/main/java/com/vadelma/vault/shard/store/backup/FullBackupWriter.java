@@ -14,19 +14,22 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Copies one snapshot of the directory to the providers. Each byte goes to 12 nodes over the link
- * that rounds use, so it sends under 1 MB/s, unless the backup cannot continue without it or {@link
- * FullBackupPacer} raises the rate.
+ * Copies one snapshot of the directory to the providers, at the rate of {@link FullBackupPacer}, or
+ * without pauses if the backup cannot continue without it.
  */
 final class FullBackupWriter {
   private static final int TARGET_BATCH_BYTES = 32 << 10;
-  private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** Bounds the sealing that one task of the shard thread does for a merged batch. */
+  private static final int MAX_MERGED_PAGE_COUNT = 64;
 
   private final LeaderContext context;
   private final BackupTail tail;
   private final BackupExtent extent;
   private final FullBackupPacer pacer;
   private final BooleanConsumer onComplete;
+  private final int pageCapacity;
+  private long snapshotBytes;
 
   private FullBackupWriter(
       BackupContext backup,
@@ -37,6 +40,7 @@ final class FullBackupWriter {
     tail = backup.tail();
     this.extent = extent;
     this.pacer = pacer;
+    pageCapacity = BackupFormat.getPageCapacity(context.settings.pageBytes());
     this.onComplete = onComplete;
   }
 
@@ -49,42 +53,56 @@ final class FullBackupWriter {
     LeaderContext context = backup.leader();
     var writer = new FullBackupWriter(backup, extent, pacer, onComplete);
     Snapshot snapshot = backup.snapshots().get();
-    int pageCapacity = BackupFormat.getPageCapacity(context.settings.pageBytes());
+    int batchBytes = Math.ceilDiv(TARGET_BATCH_BYTES, writer.pageCapacity) * writer.pageCapacity;
     backup
         .backgroundExecutor()
         .execute(
             () -> {
               ArrayDeque<byte[]> batches =
                   serializeSnapshot(
-                      snapshot, Math.ceilDiv(TARGET_BATCH_BYTES, pageCapacity) * pageCapacity);
-              context.execute(() -> writer.writeNextBatch(batches));
+                      snapshot, batchBytes);
+              context.execute(() -> writer.startWriting(batches));
             });
   }
 
-  private void writeNextBatch(ArrayDeque<byte[]> batches) {
+  private void startWriting(ArrayDeque<byte[]> batches) {
+    snapshotBytes = (long) batches.size() * batches.element().length;
+    writeNextBatch(batches, 0);
+  }
+
+  /**
+   * Writes at least one batch. Only one write is in flight, so where its latency would limit the
+   * rate, batches are merged up to {@code dueBytes}.
+   */
+  private void writeNextBatch(ArrayDeque<byte[]> batches, long dueBytes) {
+    long sentNanos = context.nanoTime();
+    byte[] batch = takeMergedBatch(batches, Math.min(dueBytes, (long) MAX_MERGED_PAGE_COUNT * pageCapacity));
     extent.writeBatch(
-        takeMergedBatch(batches),
+        batch,
         isDurable -> {
-          if (isDurable && !batches.isEmpty()) {
-            boolean isUrgent = !tail.hasLogEntriesAfter(tail.getConfirmedPosition());
-            context.schedule(isUrgent ? 0 : BATCH_DELAY_NANOS, () -> writeNextBatch(batches));
-          } else {
+          if (!isDurable || batches.isEmpty()) {
             onComplete.accept(isDurable);
+          } else if (!tail.hasLogEntriesAfter(tail.getConfirmedPosition())) {
+            context.execute(() -> writeNextBatch(batches, Long.MAX_VALUE));
+          } else {
+            double bytesPerNano = (double) pacer.getBytesPerSecond(snapshotBytes) / TimeUnit.SECONDS.toNanos(1);
+            long elapsedNanos = context.nanoTime() - sentNanos;
+            context.schedule(
+                Math.max(0, (long) (batch.length / bytesPerNano) - elapsedNanos),
+                () -> writeNextBatch(batches, (long) (elapsedNanos * bytesPerNano)));
           }
         });
   }
 
   /**
-   * Removes and joins as many batches as the rate multiple. The empty batch that marks the end of a
-   * full backup is never joined to another.
+   * Removes one batch, and joins those that follow up to {@code maxBytes}. The empty batch that
+   * marks the end of a full backup is never joined to another.
    */
-  private byte[] takeMergedBatch(ArrayDeque<byte[]> batches) {
+  private static byte[] takeMergedBatch(ArrayDeque<byte[]> batches, long maxBytes) {
     var merged = new ByteArrayOutputStream();
-    for (int count = Math.clamp(batches.size() - 1L, 1, pacer.getRateMultiple());
-        count > 0;
-        count--) {
+    do {
       merged.writeBytes(batches.remove());
-    }
+    } while (batches.size() > 1 && (long) merged.size() + batches.element().length <= maxBytes);
     return merged.toByteArray();
   }
 
