@@ -44,8 +44,7 @@ final class CheckpointFile {
     var output =
         new DataOutputStream(
             new BufferedOutputStream(
-                new CheckedOutputStream(new PacedOutputStream(channel), checksum),
-                BUFFER_BYTES));
+                new CheckedOutputStream(new PacedOutputStream(channel), checksum), BUFFER_BYTES));
     output.writeInt(VERSION);
     output.writeLong(header.lastEntry().getTerm());
     output.writeLong(header.lastEntry().getIndex());

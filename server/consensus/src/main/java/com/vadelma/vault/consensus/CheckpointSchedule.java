@@ -21,7 +21,11 @@ final class CheckpointSchedule {
    * @param maxDelay no start is delayed if a cycle of the slots is longer than this
    */
   static boolean allowsStart(
-      List<String> members, String member, long checkpointBytes, Duration maxDelay, long nowMillis) {
+      List<String> members,
+      String member,
+      long checkpointBytes,
+      Duration maxDelay,
+      long nowMillis) {
     long cycleMillis = members.size() * SLOT_MILLIS;
     int memberIndex = members.indexOf(member);
     return checkpointBytes < MIN_STAGGERED_BYTES

@@ -38,7 +38,9 @@ final class FileEraser {
     try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       var output = new PacedOutputStream(channel);
       byte[] zeros = new byte[PacedOutputStream.STEP_BYTES];
-      for (long remainingBytes = channel.size(); remainingBytes > 0; remainingBytes -= zeros.length) {
+      for (long remainingBytes = channel.size();
+          remainingBytes > 0;
+          remainingBytes -= zeros.length) {
         output.write(zeros, 0, (int) Math.min(zeros.length, remainingBytes));
       }
       channel.force(false);

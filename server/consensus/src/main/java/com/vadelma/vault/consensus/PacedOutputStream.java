@@ -8,8 +8,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Writes a large file beside the logs. A log's fsync waits for whatever the disk has queued, so
- * this stream syncs in small steps, and after each leaves the disk idle for as long as it took.
- * The caller syncs the last step and closes the channel.
+ * this stream syncs in small steps, and after each leaves the disk idle for as long as it took. The
+ * caller syncs the last step and closes the channel.
  */
 final class PacedOutputStream extends OutputStream {
   static final int STEP_BYTES = 512 << 10;

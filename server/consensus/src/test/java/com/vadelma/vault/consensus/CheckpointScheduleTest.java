@@ -1,10 +1,11 @@
 package com.vadelma.vault.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class CheckpointScheduleTest {
   private static final List<String> MEMBERS = List.of("g0", "g1", "g2");
@@ -30,9 +31,16 @@ class CheckpointScheduleTest {
 
   private static long[] findStartTimes(long dueMillis, long checkpointBytes, Duration maxDelay) {
     return MEMBERS.stream()
-        .mapToLong(member -> LongStream.iterate(dueMillis, millis -> millis + 100)
-            .filter(millis -> CheckpointSchedule.allowsStart(MEMBERS, member, checkpointBytes, maxDelay, millis))
-            .findFirst().orElseThrow())
-        .sorted().toArray();
+        .mapToLong(
+            member ->
+                LongStream.iterate(dueMillis, millis -> millis + 100)
+                    .filter(
+                        millis ->
+                            CheckpointSchedule.allowsStart(
+                                MEMBERS, member, checkpointBytes, maxDelay, millis))
+                    .findFirst()
+                    .orElseThrow())
+        .sorted()
+        .toArray();
   }
 }

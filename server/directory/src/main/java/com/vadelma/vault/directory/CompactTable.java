@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * A hash table from 96-bit keys to 160-bit values with no object per row, at 40 to 50 bytes a row.
  *
  * <p>Rows live in 256 linear-probing arrays, chosen by the top byte of the key. Each array grows by
- * itself, so no insertion rehashes the whole table. A snapshot takes constant time, and a
- * later write copies only one block of its {@link BlockArray}.
+ * itself, so no insertion rehashes the whole table. A snapshot takes constant time, and a later
+ * write copies only one block of its {@link BlockArray}.
  *
  * <pre>
  * key high (8) | key low (4) | small value (4) | first value (8), zero if empty | second value (8)
@@ -92,8 +92,8 @@ final class CompactTable {
       }
     }
     for (int column = 0; column < ROW_LONGS; column++) {
- rows.set(gap + column, 0);
-}
+      rows.set(gap + column, 0);
+    }
     rowCounts[partition]--;
     size--;
     return removed;
@@ -151,8 +151,8 @@ final class CompactTable {
     for (int index = 0; index < rows.length; index += ROW_LONGS) {
       if (!isEmpty(rows, index)) {
         for (int column = 0; column < ROW_LONGS; column++) {
- bytes.putLong(rows.get(index + column));
-}
+          bytes.putLong(rows.get(index + column));
+        }
       }
     }
     output.writeInt(rowCount);
@@ -164,7 +164,7 @@ final class CompactTable {
     BlockArray rows = new BlockArray(capacity * ROW_LONGS);
     for (int index = 0; index < oldRows.length; index += ROW_LONGS) {
       if (!isEmpty(oldRows, index)) {
-        int target = findIndex(rows, oldRows[index], readKeyLow(oldRows, index));
+        int target = findIndex(rows, oldRows.get(index), readKeyLow(oldRows, index));
         copyRow(oldRows, index, rows, target);
       }
     }
@@ -172,7 +172,8 @@ final class CompactTable {
     shared[partition] = false;
   }
 
-  private static void copyRow(BlockArray source, int sourceIndex, BlockArray target, int targetIndex) {
+  private static void copyRow(
+      BlockArray source, int sourceIndex, BlockArray target, int targetIndex) {
     for (int column = 0; column < ROW_LONGS; column++) {
       target.set(targetIndex + column, source.get(sourceIndex + column));
     }
@@ -189,7 +190,8 @@ final class CompactTable {
   /** Returns the index of the key's row, or of the empty row where it belongs. */
   private static int findIndex(BlockArray rows, long keyHigh, int keyLow) {
     int index = computeHomeIndex(rows, keyHigh, keyLow);
-    while (!isEmpty(rows, index) && (rows.get(index) != keyHigh || readKeyLow(rows, index) != keyLow)) {
+    while (!isEmpty(rows, index)
+        && (rows.get(index) != keyHigh || readKeyLow(rows, index) != keyLow)) {
       index = computeNextIndex(rows, index);
     }
     return index;

@@ -290,7 +290,7 @@ public final class Extent {
   Snapshot createSnapshot() {
     int[][] frozenReplicas = replicas.clone();
     byte[] frozenFlags = flags;
- areFlagsShared = true;
+    areFlagsShared = true;
     State frozenState = state;
     byte[] frozenSeed = wrappedSeed == null ? new byte[0] : wrappedSeed;
     int frozenPageCount = pageCount;

@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.LongIterators;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -421,9 +420,9 @@ public final class PageTable {
 
   private void trimRetiredPages() {
     while (!recentlyRetired.isEmpty() && !hasLiveEntry(recentlyRetired.getFirst())) {
- long slot = recentlyRetired.getFirst();
- recentlyRetired.remove(slot);
- countRecentlyRetired(slot, -1);
+      long slot = recentlyRetired.getFirst();
+      recentlyRetired.remove(slot);
+      countRecentlyRetired(slot, -1);
     }
   }
 

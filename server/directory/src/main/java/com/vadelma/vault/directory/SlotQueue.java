@@ -20,7 +20,9 @@ import java.util.List;
 final class SlotQueue {
   private static final int BLOCK_SLOTS = 1024;
 
-  /** The slots by position, with {@link Slots#NONE} for removed ones. Snapshots share the blocks. */
+  /**
+   * The slots by position, with {@link Slots#NONE} for removed ones. Snapshots share the blocks.
+   */
   private final List<long[]> blocks = new ArrayList<>();
 
   /** Maps the bijective hash of a slot to its position, which is the second value of the row. */

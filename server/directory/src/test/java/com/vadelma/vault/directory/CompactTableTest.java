@@ -1,22 +1,22 @@
 package com.vadelma.vault.directory;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import com.vadelma.vault.directory.CompactTable.Row;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,7 +56,8 @@ class CompactTableTest {
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     rows.forEach(table::put);
 
-    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / rows.size()).isLessThan(8192);
+    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / rows.size())
+        .isLessThan(8192);
   }
 
   private static void applyRandomChanges(

@@ -1,6 +1,7 @@
 package com.vadelma.vault.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -22,7 +23,10 @@ class SlotQueueTest {
       Snapshot snapshot = queue.createSnapshot();
       long[] expectedInSnapshot = expected.toLongArray();
       for (int step = 0; step < 5000; step++) {
-        long slot = random.nextInt(5) == 0 && !queue.isEmpty() ? queue.getFirst() : random.nextInt(slotCount);
+        long slot =
+            random.nextInt(5) == 0 && !queue.isEmpty()
+                ? queue.getFirst()
+                : random.nextInt(slotCount);
         if (random.nextBoolean()) {
           assertThat(queue.add(slot)).isEqualTo(expected.add(slot));
         } else {
@@ -33,7 +37,9 @@ class SlotQueueTest {
       snapshot.writeTo(new DataOutputStream(bytes));
 
       assertThat(queue.toArray(queue.size())).isEqualTo(expected.toLongArray());
-      assertThat(SlotQueue.readSlots(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()))))
+      assertThat(
+              SlotQueue.readSlots(
+                  new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()))))
           .isEqualTo(expectedInSnapshot);
     }
   }

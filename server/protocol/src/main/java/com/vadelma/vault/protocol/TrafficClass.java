@@ -20,7 +20,10 @@ public enum TrafficClass {
     boolean isInteractive =
         switch (request) {
           case Request.Probe _ -> true;
-          case Request.Put put -> put.stream() == Request.Put.Stream.LOG || (put.stream() == Request.Put.Stream.BACKUP && put.shares().length <= MAX_INTERACTIVE_BACKUP_BYTES);
+          case Request.Put put ->
+              put.stream() == Request.Put.Stream.LOG
+                  || (put.stream() == Request.Put.Stream.BACKUP
+                      && put.shares().length <= MAX_INTERACTIVE_BACKUP_BYTES);
           case Request.Get get ->
               get.mode() == Request.Get.Mode.IMMEDIATE
                   && get.labels().size() <= MAX_INTERACTIVE_GET_LABELS;

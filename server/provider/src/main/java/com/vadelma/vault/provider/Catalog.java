@@ -1,9 +1,9 @@
 package com.vadelma.vault.provider;
 
-import java.util.HashMap;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response.ExtentSummary;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -151,7 +151,9 @@ final class Catalog {
   synchronized void addChunk(Chunk chunk, Predicate<ShareLocation> isAccepted) {
     StoredExtent extent = extents.computeIfAbsent(chunk.extent, _ -> new StoredExtent(chunk.owner));
     if (extent.chunks.isEmpty()) {
-      extentsByOwner.computeIfAbsent(chunk.owner, _ -> new LinkedHashMap<>()).put(chunk.extent, extent);
+      extentsByOwner
+          .computeIfAbsent(chunk.owner, _ -> new LinkedHashMap<>())
+          .put(chunk.extent, extent);
     }
     extent.chunks.add(chunk);
     index.registerChunk(chunk);

@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard.store.backup;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,13 +7,14 @@ import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.shard.store.extents.Inventory;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides how soon and at what rate a full backup may be written.
  *
  * <p>A full backup cannot be resumed, and older backups stay until one completes. So each aborted
- * one, of this leader or an earlier one, doubles the rate of the next. While the backup lacks a copy,
- * the rate follows the size of the snapshot, and the pause between full backups is limited.
+ * one, of this leader or an earlier one, doubles the rate of the next. While the backup lacks a
+ * copy, the rate follows the size of the snapshot, and the pause between full backups is limited.
  */
 final class FullBackupPacer {
   /**
@@ -51,13 +51,17 @@ final class FullBackupPacer {
   }
 
   boolean canStartFullBackup(long nowNanos) {
-    return !isWriting && (nowNanos - nextStartNanos >= 0 || (nowNanos - endNanos >= MAX_REPAIR_DELAY_NANOS && lacksCopy.getAsBoolean()));
+    return !isWriting
+        && (nowNanos - nextStartNanos >= 0
+            || (nowNanos - endNanos >= MAX_REPAIR_DELAY_NANOS && lacksCopy.getAsBoolean()));
   }
 
   /** Returns the rate of the full backup in progress, which has {@code snapshotBytes}. */
   long getBytesPerSecond(long snapshotBytes) {
     long abortedCount = fullBackups.size() - 2L;
-    return Math.max(MIN_BYTES_PER_SECOND << Math.clamp(abortedCount, 0, MAX_DOUBLING_COUNT), lacksCopy.getAsBoolean() ? snapshotBytes / REPAIR_SECONDS : 0);
+    return Math.max(
+        MIN_BYTES_PER_SECOND << Math.clamp(abortedCount, 0, MAX_DOUBLING_COUNT),
+        lacksCopy.getAsBoolean() ? snapshotBytes / REPAIR_SECONDS : 0);
   }
 
   /** Finds the full backups of earlier leaders. */

@@ -58,9 +58,7 @@ final class FullBackupWriter {
         .backgroundExecutor()
         .execute(
             () -> {
-              ArrayDeque<byte[]> batches =
-                  serializeSnapshot(
-                      snapshot, batchBytes);
+              ArrayDeque<byte[]> batches = serializeSnapshot(snapshot, batchBytes);
               context.execute(() -> writer.startWriting(batches));
             });
   }
@@ -76,7 +74,8 @@ final class FullBackupWriter {
    */
   private void writeNextBatch(ArrayDeque<byte[]> batches, long dueBytes) {
     long sentNanos = context.nanoTime();
-    byte[] batch = takeMergedBatch(batches, Math.min(dueBytes, (long) MAX_MERGED_PAGE_COUNT * pageCapacity));
+    byte[] batch =
+        takeMergedBatch(batches, Math.min(dueBytes, (long) MAX_MERGED_PAGE_COUNT * pageCapacity));
     extent.writeBatch(
         batch,
         isDurable -> {
@@ -85,7 +84,8 @@ final class FullBackupWriter {
           } else if (!tail.hasLogEntriesAfter(tail.getConfirmedPosition())) {
             context.execute(() -> writeNextBatch(batches, Long.MAX_VALUE));
           } else {
-            double bytesPerNano = (double) pacer.getBytesPerSecond(snapshotBytes) / TimeUnit.SECONDS.toNanos(1);
+            double bytesPerNano =
+                (double) pacer.getBytesPerSecond(snapshotBytes) / TimeUnit.SECONDS.toNanos(1);
             long elapsedNanos = context.nanoTime() - sentNanos;
             context.schedule(
                 Math.max(0, (long) (batch.length / bytesPerNano) - elapsedNanos),

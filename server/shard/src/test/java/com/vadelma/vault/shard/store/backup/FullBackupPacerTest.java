@@ -1,8 +1,9 @@
 package com.vadelma.vault.shard.store.backup;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class FullBackupPacerTest {
   private static final long FULL_SHARD_BYTES = 250_000_000;
