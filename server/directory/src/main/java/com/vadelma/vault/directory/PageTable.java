@@ -6,7 +6,6 @@ import com.vadelma.vault.directory.Extent.State;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongIterators;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
@@ -101,11 +100,6 @@ public final class PageTable {
   /** Returns the first {@code count} of {@link #getRecentlyRetiredPages}. */
   public long[] getOldestRetiredPages(int count) {
     return recentlyRetired.toArray(count);
-  }
-
-  /** Returns the first {@code maxCount} of {@link #getRecentlyRetiredPages}. */
-  public long[] getOldestRetiredPages(int maxCount) {
-    return LongIterators.unwrap(recentlyRetired.iterator(), maxCount);
   }
 
   public int getRecentlyRetiredCount() {
