@@ -30,11 +30,15 @@ public final class MemoryProviders implements StorageTransport {
     this.scheduler = scheduler;
   }
 
+  public static long getLatencyNanos(Request request) {
+    return request instanceof Request.Put ? WRITE_LATENCY_NANOS : READ_LATENCY_NANOS;
+  }
+
   @Override
   public void send(
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
     scheduler.schedule(
-        request instanceof Request.Put ? WRITE_LATENCY_NANOS : READ_LATENCY_NANOS,
+        getLatencyNanos(request),
         () -> callback.accept(providers.get(node.provider()).handleRequest(node.id(), request)));
   }
 

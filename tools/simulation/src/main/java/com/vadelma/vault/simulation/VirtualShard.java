@@ -40,6 +40,10 @@ public final class VirtualShard {
     this.random = random;
   }
 
+  public Keyring getKeyring() {
+    return keyring;
+  }
+
   public RecordLocator createLocator() {
     return new RecordLocator(keyring);
   }

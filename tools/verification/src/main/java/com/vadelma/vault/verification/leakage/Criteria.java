@@ -220,15 +220,43 @@ final class Criteria {
 
   /** The full suite includes the small one, which has the controls. */
   static List<Row> listRows(Scale scale) {
+    if (scale == Scale.DEPLOYED_SHARD) {
+      return listTracedRows(scale);
+    }
+    if (scale == Scale.LARGE_SHARD) {
+      return listLargeShardRows();
+    }
     return Stream.of(SMALL_ROWS, CONTROLS, SMALL_LOAD_ROWS, FULL_ROWS, listFullLoadRows())
         .flatMap(List::stream)
         .filter(row -> scale == Scale.FULL || row.experiment.scale() == Scale.SMALL)
         .toList();
   }
 
-  /** Only the limit of the 500 best guesses depends on the size of the shard. */
-  static List<Row> listLargeShardRows() {
+  /**
+   * Returns the rows of {@link BayesAttacker}. A shard of 200,000 records has too few accesses of
+   * charts to hide one among them, so it has no row for naming one.
+   */
+  static List<Row> listTracedRows(Scale scale) {
     var rows = new ArrayList<Row>();
+    for (int load : List.of(1, 5, 30, 100)) {
+      var experiment = new Experiment(Workload.TRACED, scale, Set.of(), load);
+      rows.addAll(createConfirmationRows(experiment));
+      if (scale != Scale.FULL) {
+        rows.add(new Row(LinkingTest.CHART_LINKING, experiment, 0.02));
+      }
+    }
+    return rows;
+  }
+
+  private static List<Row> createConfirmationRows(Experiment experiment) {
+    return List.of(
+        new Row(LinkingTest.BAYES_FETCH, experiment, 0.012),
+        new Row(LinkingTest.BAYES_CHART, experiment, 0.10));
+  }
+
+  /** Only the limit of the 500 best guesses depends on the size of the shard. */
+  private static List<Row> listLargeShardRows() {
+    var rows = new ArrayList<>(listTracedRows(Scale.LARGE_SHARD));
     for (int load : List.of(1, 5, 30, 100)) {
       rows.add(createLoadRow(TWO_TIMES, Scale.LARGE_SHARD, load, 0.33));
       rows.add(createLoadRow(TWO_TIMES_SELECTIVE, Scale.LARGE_SHARD, load, 0.50));
@@ -244,7 +272,7 @@ final class Criteria {
 
   /** The limits of the busy run hold at every load. */
   private static List<Row> listFullLoadRows() {
-    var rows = new ArrayList<Row>();
+    var rows = new ArrayList<>(listTracedRows(Scale.FULL));
     for (int load : List.of(1, 5, 10, 20, 30, 60, 100)) {
       rows.add(createLoadRow(TWO_TIMES, Scale.FULL, load, 0.33));
       rows.add(createLoadRow(RETIRED_LABELS, Scale.FULL, load, 0.12));
@@ -294,6 +322,7 @@ final class Criteria {
    */
   static List<Row> listAllTests(Experiment experiment) {
     return Arrays.stream(LinkingTest.values())
+        .filter(test -> test.needsTrace == experiment.workload().isTraced())
         .filter(test -> test != DISK_ORDER || experiment.workload().isSequential())
         .map(test -> new Row(test, experiment, NO_LIMIT))
         .toList();

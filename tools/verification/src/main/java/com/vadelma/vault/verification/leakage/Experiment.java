@@ -65,6 +65,10 @@ record Experiment(
     return Math.min(1, virtualLoad / FLOOR_OPERATIONS_PER_ROUND);
   }
 
+  long getCacheBytes() {
+    return (long) scale.getCacheMib(workload) << 20;
+  }
+
   String getName() {
     var name = new StringBuilder(scale == Scale.FULL ? "" : scale + "-").append(workload.name());
     name.append(isVirtual() ? "-at-" + virtualLoad : "");
@@ -80,34 +84,39 @@ record Experiment(
       ClusterOverrides overrides,
       boolean usesPostgresql)
       throws IOException {
+    ShardSettings shardSettings =
+        scale.createSettings(workload, overrides.getSettings()).toSettings();
+    if (workload.isTraced()) {
+      return new TraceRun(this, shardSettings, seed).runTests(tests);
+    }
     Path truthDirectory = directory.resolve("truth");
     String[] settings = StatementLog.createSettings(StatementLog.SHORT_PARAMETER_BYTES);
     try (var server =
         usesPostgresql && !isVirtual() ? PostgresqlServer.startPrimary(settings) : null) {
       Recording recording =
           isVirtual()
-              ? runInVirtualTime(truthDirectory, seed, overrides)
+              ? runInVirtualTime(truthDirectory, seed, shardSettings)
               : runOnCluster(server, directory, truthDirectory, seed, overrides);
-      int roundMicros =
-          scale.createSettings(workload, overrides.getSettings()).toSettings().roundDelayMicros();
       return testRecording(
-          recording, GroundTruth.readDirectory(truthDirectory, roundMicros), seed, tests);
+          recording,
+          GroundTruth.readDirectory(truthDirectory, shardSettings.roundDelayMicros()),
+          seed,
+          tests);
     }
   }
 
-  private Recording runInVirtualTime(Path truthDirectory, long seed, ClusterOverrides overrides)
+  private Recording runInVirtualTime(Path truthDirectory, long seed, ShardSettings settings)
       throws IOException {
-    ShardSettings settings = scale.createSettings(workload, overrides.getSettings()).toSettings();
     double periodFraction = getPeriodFraction();
     try (var run = new VirtualRun(this, settings, seed, truthDirectory)) {
-      run.loadRecords();
-      run.runOperations((int) (periodFraction * scale.getPeriodOperations(workload)));
+      run.client.loadRecords();
+      run.client.runOperations((int) (periodFraction * scale.getPeriodOperations(workload)));
       long startMicros = run.getTimeMicros();
       int operationCount = (int) (periodFraction * scale.getMeasuredOperations(workload));
       Histogram latencies =
           workload == Workload.REFILL
               ? run.runWithRestarts(operationCount)
-              : run.runOperations(operationCount);
+              : run.client.runOperations(operationCount);
 
       return new Recording(
           run.logs, startMicros, latencies, List.of(), List.of(), run.indexCharts());

@@ -46,6 +46,11 @@ public final class LeakageCommand implements Callable<Integer> {
   private boolean largeShard;
 
   @Option(
+      names = "--deployed-shard",
+      description = "Run only the rows for 3,750,000 records, in virtual time.")
+  private boolean deployedShard;
+
+  @Option(
       names = "--runs",
       paramLabel = "REGEX",
       description =
@@ -130,8 +135,8 @@ public final class LeakageCommand implements Callable<Integer> {
     }
     if (workloads.stream().anyMatch(Workload::needsVirtualTime) && virtualLoads.isEmpty()) {
       throw new ConfigException(
-          "--workload charts, log_cap and refill run only in virtual time; add for example"
-              + " --virtual-load 30");
+          "--workload charts, traced, lying, log_cap and refill run only in virtual time; add for"
+              + " example --virtual-load 30");
     }
     if (usesPostgresql && (clusterFile != null || workloads.contains(Workload.FAULTY))) {
       throw new ConfigException(
@@ -140,6 +145,12 @@ public final class LeakageCommand implements Callable<Integer> {
     if (largeShard && (small || (!workloads.isEmpty() && virtualLoads.isEmpty()))) {
       throw new ConfigException(
           "--large-shard excludes --small, and with --workload it needs --virtual-load");
+    }
+    if (deployedShard
+        && (small || largeShard || !workloads.stream().allMatch(Workload::isTraced))) {
+      throw new ConfigException(
+          "--deployed-shard excludes --small and --large-shard, and its --workload is traced or"
+              + " lying");
     }
     // Refuses an invalid --set before any cluster starts.
     overrides.getSettings();
@@ -161,7 +172,7 @@ public final class LeakageCommand implements Callable<Integer> {
     // The nodes of the small form run in this process, and their logs would hide the results.
     System.setProperty("org.slf4j.simpleLogger.log.com.vadelma.vault", "error");
     System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis", "off");
-    Scale scale = small ? Scale.SMALL : largeShard ? Scale.LARGE_SHARD : Scale.FULL;
+    Scale scale = selectScale();
     try (var suite =
         new LeakageSuite(
             directory,
@@ -170,7 +181,7 @@ public final class LeakageCommand implements Callable<Integer> {
             usesPostgresql,
             clusterCount,
             specification.commandLine().getErr())) {
-      if (workloads.isEmpty() && (largeShard || runPattern != null)) {
+      if (workloads.isEmpty() && (largeShard || deployedShard || runPattern != null)) {
         suite.checkRows(selectRows(scale), report);
       } else if (workloads.isEmpty()) {
         suite.runSuite(scale, report);
@@ -184,15 +195,20 @@ public final class LeakageCommand implements Callable<Integer> {
     }
   }
 
+  private Scale selectScale() {
+    if (deployedShard) {
+      return Scale.DEPLOYED_SHARD;
+    }
+    return small ? Scale.SMALL : largeShard ? Scale.LARGE_SHARD : Scale.FULL;
+  }
+
   private List<Criteria.Row> selectRows(Scale scale) {
     List<Criteria.Row> rows =
-        (largeShard ? Criteria.listLargeShardRows() : Criteria.listRows(scale))
-            .stream()
-                .filter(
-                    row ->
-                        runPattern == null
-                            || runPattern.matcher(row.experiment().getName()).matches())
-                .toList();
+        Criteria.listRows(scale).stream()
+            .filter(
+                row ->
+                    runPattern == null || runPattern.matcher(row.experiment().getName()).matches())
+            .toList();
     if (rows.isEmpty()) {
       throw new ConfigException(
           "--runs is " + runPattern + ", which matches no run; try for example busy-at-30");

@@ -1,5 +1,7 @@
 package com.vadelma.vault.verification.leakage;
 
+import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The statistical tests. */
@@ -30,6 +32,16 @@ enum LinkingTest {
   FETCH_CONFIRMATION(
       "Confirming a fetch from a known store", LikelihoodTests::measureFetchConfirmation),
   CHART_CONFIRMATION("Confirming the fetch of a chart", LikelihoodTests::measureChartConfirmation),
+  BAYES_FETCH("Confirming a fetch, by its posterior", BayesAttacker::measureFetchConfirmation),
+  BAYES_CHART(
+      "Confirming a chart, by its posterior",
+      (trace, random) ->
+          BayesAttacker.measureChartConfirmation(
+              trace, random, LikelihoodTests.FALSE_POSITIVE_RATE)),
+  BAYES_CHART_LENIENT(
+      "The same, at 1% false positives",
+      (trace, random) -> BayesAttacker.measureChartConfirmation(trace, random, 0.01)),
+  CHART_LINKING("Naming a chart's previous access", BayesAttacker::measureChartLinking),
   ROUND_TYPE("Store or miss, by the round's requests", TimingTests::measureRoundType),
   OPERATION_TYPE("Store or miss, with the client's latency", TimingTests::measureOperationType),
   VERSIONS("Two versions of one record", PairLinking::measureVersions),
@@ -56,8 +68,23 @@ enum LinkingTest {
   @SuppressWarnings("ImmutableEnumChecker") // The functions are stateless.
   final Function<Observation, Score> function;
 
+  @SuppressWarnings("ImmutableEnumChecker") // The functions are stateless.
+  final BiFunction<ReadTrace, Random, Score> traceFunction;
+
+  /** Whether the test scores a {@link TraceRun}, and not request logs. */
+  final boolean needsTrace;
+
   LinkingTest(String title, Function<Observation, Score> function) {
     this.title = title;
     this.function = function;
+    traceFunction = (_, _) -> Score.TOO_FEW_SAMPLES;
+    needsTrace = false;
+  }
+
+  LinkingTest(String title, BiFunction<ReadTrace, Random, Score> traceFunction) {
+    this.title = title;
+    this.traceFunction = traceFunction;
+    function = _ -> Score.TOO_FEW_SAMPLES;
+    needsTrace = true;
   }
 }

@@ -13,8 +13,10 @@ import java.util.TreeMap;
 enum Scale {
   /** The published figures, with one process for each node. */
   FULL(20_000, 200_000, 10_000, 12, 32),
-  /** A busy shard whose shuffle pool has reached its bound. Runs only in virtual time. */
+  /** The largest shard of the regression tests. Runs only in virtual time. */
   LARGE_SHARD(20_000, 1_000_000, 10_000, 12, 32),
+  /** One of the 16 shards of 60 million records. Runs only in a {@link TraceRun}. */
+  DEPLOYED_SHARD(20_000, 3_750_000, 10_000, 12, 32),
   /** The regression test, with all nodes of a statistical run in this process. */
   SMALL(4_000, 12_000, 4_000, 3, 96);
 

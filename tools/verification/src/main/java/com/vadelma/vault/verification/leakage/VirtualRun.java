@@ -1,21 +1,14 @@
 package com.vadelma.vault.verification.leakage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.ShardSettings;
-import com.vadelma.vault.directory.Precondition;
-import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.ShardReplica;
-import com.vadelma.vault.shard.api.Operation;
-import com.vadelma.vault.shard.api.Outcome;
-import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.simulation.VirtualShard;
 import com.vadelma.vault.verification.instrumentation.GroundTruthWriter;
@@ -30,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -39,8 +31,6 @@ import org.HdrHistogram.Histogram;
  * The operations per round are exact, whatever the load of the machine.
  */
 final class VirtualRun implements Closeable {
-  private static final int LOAD_RECORDS_PER_ROUND = 50;
-  private static final int SETTLING_ROUNDS = 50;
   private static final int RESTART_COUNT = 6;
   private static final int NODES_PER_PROVIDER = 6;
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
@@ -50,15 +40,13 @@ final class VirtualRun implements Closeable {
           .limit(Membership.PROVIDER_COUNT)
           .toList();
 
+  final VirtualClient client;
+
   private final Workload workload;
   private final VirtualShard shard;
-  private final RecordLocator locator;
   private final WorkloadGenerator generator;
   private final GroundTruthWriter truthWriter;
   private final ShardReplica leader;
-  private final long roundNanos;
-  private final int operationsPerRound;
-  private final double periodFraction;
   private int logProvider;
   private long turnStartNanos;
 
@@ -66,16 +54,12 @@ final class VirtualRun implements Closeable {
       throws IOException {
     shard = new VirtualShard(seed, new SplittableRandom(seed).split(), NODES_PER_PROVIDER);
     workload = experiment.workload();
-    locator = shard.createLocator();
     generator = new WorkloadGenerator(experiment.workload(), experiment.scale(), seed);
     truthWriter = new GroundTruthWriter(truthDirectory, this::getTimeMicros);
-    roundNanos = MICROSECONDS.toNanos(settings.roundDelayMicros());
-    operationsPerRound = experiment.virtualLoad();
-    periodFraction = experiment.getPeriodFraction();
     leader =
         shard.startLeader(
             settings,
-            (long) experiment.scale().getCacheMib(experiment.workload()) << 20,
+            experiment.getCacheBytes(),
             experiment.disabledMechanisms(),
             ShardMetrics.NONE,
             truthWriter,
@@ -83,28 +67,21 @@ final class VirtualRun implements Closeable {
                 truthWriter.observeRequests(
                     logRequests(
                         workload == Workload.LOG_CAP ? stallLogBatches(transport) : transport)));
+    client =
+        new VirtualClient(
+            experiment, settings, generator, shard, leader, new VirtualClient.Listener() {});
   }
 
   long getTimeMicros() {
     return NANOSECONDS.toMicros(shard.getNowNanos());
   }
 
-  void loadRecords() {
-    List<RecordRequest> stores = generator.listInitialStores();
-    sendRequests(stores.size(), LOAD_RECORDS_PER_ROUND, step -> List.of(stores.get(step)));
-  }
-
-  /** Runs {@code count} operations and returns their latencies in microseconds. */
-  Histogram runOperations(int count) {
-    return sendRequests(count, operationsPerRound, _ -> drawRequests());
-  }
-
-  /** The same, in several parts. A new leader refills the shuffle pool as each part begins. */
+  /** Runs {@code count} operations in parts. A new leader refills the pool as each part begins. */
   Histogram runWithRestarts(int count) {
     var latencies = new Histogram(2);
     for (int restart = 0; restart < RESTART_COUNT; restart++) {
       shard.startLeading(leader);
-      latencies.add(runOperations(count / RESTART_COUNT));
+      latencies.add(client.runOperations(count / RESTART_COUNT));
     }
     return latencies;
   }
@@ -114,7 +91,7 @@ final class VirtualRun implements Closeable {
     var chartsByRecord = new HashMap<Long, Integer>();
     for (int chart = 0; chart < generator.chartCount; chart++) {
       for (RecordRequest request : generator.listChartRequests(false, chart)) {
-        chartsByRecord.put(locator.computeTag(request.id().getBytes(UTF_8)).high(), chart);
+        chartsByRecord.put(client.computeTag(request).high(), chart);
       }
     }
     return chartsByRecord;
@@ -123,44 +100,6 @@ final class VirtualRun implements Closeable {
   @Override
   public void close() throws IOException {
     truthWriter.close();
-  }
-
-  /** Advances the time evenly over {@code count} steps, each of which submits its requests. */
-  private Histogram sendRequests(
-      int count, int countPerRound, IntFunction<List<RecordRequest>> requestsByStep) {
-    var latencies = new Histogram(2);
-    for (int step = 0; step < count; step++) {
-      requestsByStep.apply(step).forEach(request -> submitRequest(request, latencies));
-      shard.runFor(roundNanos / countPerRound);
-    }
-    shard.runFor(SETTLING_ROUNDS * roundNanos);
-    return latencies;
-  }
-
-  private List<RecordRequest> drawRequests() {
-    var requests = new ArrayList<>(generator.drawChartRequests(periodFraction));
-    requests.add(generator.drawRequest());
-    return requests;
-  }
-
-  private void submitRequest(RecordRequest request, Histogram latencies) {
-    long startMicros = getTimeMicros();
-    leader.submit(
-        toOperation(request),
-        outcome -> {
-          if (!(outcome instanceof Outcome.Found || outcome instanceof Outcome.Stored)) {
-            throw new IllegalStateException("an operation failed: " + outcome);
-          }
-          latencies.recordValue(getTimeMicros() - startMicros);
-        });
-  }
-
-  private Operation toOperation(RecordRequest request) {
-    byte[] id = request.id().getBytes(UTF_8);
-    RecordTag tag = locator.computeTag(id);
-    return request.isStore()
-        ? new Operation.Store(tag, Precondition.NONE, null, id, new byte[request.size()])
-        : new Operation.Fetch(tag, Precondition.NONE, false);
   }
 
   /**

@@ -16,6 +16,10 @@ enum Workload {
   BUSY(100, 0.99, 0, 0, 4.2),
   /** Busy, and a tenth of the records form charts. Runs only in virtual time. */
   CHARTS(100, 0.99, 0, 0, 4.2),
+  /** The workload of {@link #CHARTS} in a {@link TraceRun}. */
+  TRACED(100, 0.99, 0, 0, 4.2),
+  /** Traced, and one provider tells {@link ProviderLies}. */
+  LYING(100, 0.99, 0, 0, 4.2),
   /** Busy, and two providers stall their log batches. Runs only in virtual time. */
   LOG_CAP(100, 0.99, 0, 0, 4.2),
   /** Busy, and the leader restarts again and again. Runs only in virtual time. */
@@ -60,7 +64,15 @@ enum Workload {
     return operationsPerRound == 1;
   }
 
+  boolean isTraced() {
+    return this == TRACED || this == LYING;
+  }
+
+  boolean hasCharts() {
+    return this == CHARTS || isTraced();
+  }
+
   boolean needsVirtualTime() {
-    return this == CHARTS || this == LOG_CAP || this == REFILL;
+    return hasCharts() || this == LOG_CAP || this == REFILL;
   }
 }

@@ -6,6 +6,7 @@ import com.vadelma.vault.crypto.PageEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -28,7 +29,11 @@ final class WorkloadGenerator {
   private static final int ENTRY_OVERHEAD_BYTES = 56;
 
   /** A store or fetch of a record of {@code size} bytes. */
-  record RecordRequest(boolean isStore, String id, int size) {}
+  record RecordRequest(boolean isStore, int record, int size) {
+    String id() {
+      return HexFormat.of().toHexDigits(record, ID_LENGTH);
+    }
+  }
 
   private final Workload workload;
   private final Scale scale;
@@ -43,12 +48,34 @@ final class WorkloadGenerator {
     random = new Random(seed);
     recordSizes = IntStream.range(0, scale.getRecordCount(workload)).map(this::drawSize).toArray();
     chartCount =
-        workload == Workload.CHARTS
+        workload.hasCharts()
             ? (int) (CHART_RECORD_FRACTION * recordSizes.length) / RECORDS_PER_CHART
             : 0;
     cumulativeWeights = new double[recordSizes.length - chartCount * RECORDS_PER_CHART];
     Arrays.setAll(cumulativeWeights, record -> Math.pow(record + 1.0, -workload.zipfExponent));
     Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+  }
+
+  int getRecordCount() {
+    return recordSizes.length;
+  }
+
+  boolean isInChart(int record) {
+    return record >= cumulativeWeights.length;
+  }
+
+  /**
+   * Returns the first record of the chart of {@code record}, or {@code record} if it is in none.
+   */
+  int findUnit(int record) {
+    return isInChart(record)
+        ? record - (record - cumulativeWeights.length) % RECORDS_PER_CHART
+        : record;
+  }
+
+  boolean fitsInOnePage(int record) {
+    return recordSizes[record]
+        <= PageCodec.getFragmentCapacity(scale.getPageBytes(workload), ID_LENGTH);
   }
 
   /** Returns the size that fills the same fraction of the suite's pages as of default pages. */
@@ -112,8 +139,6 @@ final class WorkloadGenerator {
   }
 
   private RecordRequest createRequest(boolean isStore, int record) {
-    String digits = Integer.toString(record);
-    return new RecordRequest(
-        isStore, "0".repeat(ID_LENGTH - digits.length()) + digits, recordSizes[record]);
+    return new RecordRequest(isStore, record, recordSizes[record]);
   }
 }
