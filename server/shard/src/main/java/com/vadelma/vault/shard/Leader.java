@@ -248,6 +248,10 @@ final class Leader {
         : RefusalCause.PROVIDER_UNAVAILABLE;
   }
 
+  void checkMaintainedState() {
+    store.checkMaintainedState();
+  }
+
   LeaderStatus getStatus() {
     RefusalCause cause = findOutage();
     if (cause == null && (phase != Phase.SERVING || !store.isReady())) {

@@ -55,6 +55,16 @@ public final class ShardReplica implements Shard {
     return directory;
   }
 
+  /**
+   * Throws IllegalStateException if state that events maintain differs from a scan of the shard.
+   * For checkers; use it only on the shard thread, between two tasks.
+   */
+  public void checkMaintainedState() {
+    if (leader != null) {
+      leader.checkMaintainedState();
+    }
+  }
+
   /** Submits an operation that has waited in no earlier queue. */
   public void submit(Operation operation, Consumer<Outcome> callback) {
     submit(operation, callback, environment.scheduler().nanoTime());

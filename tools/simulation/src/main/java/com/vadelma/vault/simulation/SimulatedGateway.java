@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedGateway implements SimulatedNode {
   static final int SHARD = 0;
 
+  /** No multiple of a leader's tick, so that checks fall at all times between two ticks. */
+  private static final long STATE_CHECK_PERIOD_NANOS = 73_000_000;
+
   private final String name;
   private final SimulatedCluster cluster;
   private Incarnation current;
@@ -91,7 +94,13 @@ final class SimulatedGateway implements SimulatedNode {
                 new FifoCache(cluster.scenario.cacheRecordCount(), new LinkedHashMap<>()),
                 cluster.metrics,
                 cluster.observer));
+    checkPeriodically(process, replica);
     return new Incarnation(process, replica, cluster.log.addMember(name, process, replica));
+  }
+
+  private static void checkPeriodically(SimulatedProcess process, ShardReplica replica) {
+    replica.checkMaintainedState();
+    process.schedule(STATE_CHECK_PERIOD_NANOS, () -> checkPeriodically(process, replica));
   }
 
   @Override
@@ -114,6 +123,10 @@ final class SimulatedGateway implements SimulatedNode {
     if (!current.process().isAlive()) {
       current = createIncarnation(name, cluster);
     }
+  }
+
+  ShardReplica getReplica() {
+    return current.replica();
   }
 
   boolean believesItLeads() {

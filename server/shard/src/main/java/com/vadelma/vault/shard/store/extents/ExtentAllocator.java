@@ -12,6 +12,7 @@ import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
 import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.NodeRateLimit;
+import com.vadelma.vault.shard.store.nodes.ReplicaSet;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -207,6 +208,7 @@ public final class ExtentAllocator {
                               && repairCloseLimit.tryCountEvent(node)));
       if (needsMoveOrRepair
           || current.size() < extent.getReplicas(provider).length
+          || new ReplicaSet(nodes, Layout.of(extent, provider)).lacksMachine()
           || nodes.hasHealthierLayout(provider, Layout.of(extent, provider))) {
         return true;
       }

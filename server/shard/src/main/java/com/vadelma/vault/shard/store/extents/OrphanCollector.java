@@ -1,7 +1,6 @@
 package com.vadelma.vault.shard.store.extents;
 
 import com.vadelma.vault.crypto.ItemId;
-import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.core.DirectoryBackup;
@@ -9,7 +8,9 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Deletes the data extents that a node lists and should not hold: released ones whose deletion it
@@ -19,33 +20,61 @@ public final class OrphanCollector {
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
+  private final Inventory inventory;
   private final Repairer repairer;
   private final DirectoryBackup backup;
+  private final Set<StorageNode> nodesBeingCollected = new HashSet<>();
 
   public OrphanCollector(
       LeaderContext context,
       StorageNodes nodes,
       ShardKeys keys,
+      Inventory inventory,
       Repairer repairer,
       DirectoryBackup backup) {
     this.context = context;
     this.nodes = nodes;
     this.keys = keys;
+    this.inventory = inventory;
     this.repairer = repairer;
     this.backup = backup;
   }
 
   public void deleteOrphans(StorageNode node, Inventory.Listing listing) {
+    if (nodesBeingCollected.add(node)) {
+      deleteSlice(node, listing.surplusExtents(), 0);
+    }
+  }
+
+  /** Begins each slice after the deletion of the previous one, so no task handles two. */
+  private void deleteSlice(StorageNode node, List<ItemId> extents, int startIndex) {
+    int endIndex = Math.min(extents.size(), startIndex + ListingChecker.EXTENTS_PER_SLICE);
     List<ItemId> orphans =
-        listing.shareCounts().keySet().stream()
-            .filter(id -> id.kind() == ItemId.KIND_DATA && isOrphan(node, id))
+        extents.subList(startIndex, endIndex).stream()
+            .filter(id -> isOrphan(node, id))
             .sorted(Comparator.comparingLong(ItemId::sequence))
             .toList();
-    if (!orphans.isEmpty()) {
-      // Waits for the barrier, so that a deposed leader does not act on outdated replica sets.
-      context.barrier.addWaiter(
-          () -> backup.awaitBackup(() -> deleteRemainingOrphans(node, orphans)));
+    Runnable startNextSlice =
+        () -> {
+          if (endIndex < extents.size()) {
+            context.schedule(
+                CopyIndex.SLICE_DELAY_NANOS, () -> deleteSlice(node, extents, endIndex));
+          } else {
+            nodesBeingCollected.remove(node);
+          }
+        };
+    if (orphans.isEmpty()) {
+      startNextSlice.run();
+      return;
     }
+    // Waits for the barrier, so that a deposed leader does not act on outdated replica sets.
+    context.barrier.addWaiter(
+        () ->
+            backup.awaitBackup(
+                () -> {
+                  deleteRemainingOrphans(node, orphans);
+                  startNextSlice.run();
+                }));
   }
 
   /**
@@ -64,11 +93,13 @@ public final class OrphanCollector {
   }
 
   private boolean isOrphan(StorageNode node, ItemId id) {
-    Extent extent = context.pages.findExtent(id.sequence());
-    if (extent == null) {
+    if (context.pages.findExtent(id.sequence()) == null) {
       return id.sequence() < context.pages.getNextExtentNumber();
     }
-    return !nodes.findNodes(extent.getReplicas(node.getProvider())).contains(node)
-        && repairer.isFullyReplicated(extent, node.getProvider());
+    ExtentPart part = inventory.index.findPart(id.sequence(), node.getProvider());
+    return part != null
+        && part.findCopy(node.getId()) == null
+        && inventory.redundancy.hasAllCopies(part)
+        && !repairer.isUnderRepair(part);
   }
 }

@@ -10,35 +10,37 @@ import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.store.extents.ExtentPart.Content;
+import com.vadelma.vault.shard.store.extents.ExtentPart.Copy;
 import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.NodeRateLimit;
 import com.vadelma.vault.shard.store.nodes.ReplicaPlacement;
+import com.vadelma.vault.shard.store.nodes.ReplicaSet;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Brings each extent back to a full set of copies. Nodes copy or rebuild pieces from their peers;
  * the leader only says which, so repair cannot bring back an extent that the directory has
  * released.
  *
- * <p>A replica in which {@link CopyChecker} finds a gap is recopied. One that drains, has left or
- * stays away is replaced by a spare node of the same operator, which receives its copy before the
- * directory names it. If the sources of a share disagree, only a gateway can tell which is
- * authentic, so the sweep rewrites the extent.
+ * <p>A copy with a gap is recopied. A node that drains, has left, stays away or shares its machine
+ * with another of the extent is replaced by a spare from {@link ReplicaSet}, which receives its
+ * copy before the directory names it. The sweep rewrites what no node can repair: an extent that
+ * lacks a spare to drain or spread to, and one whose sources disagree, since only a gateway can
+ * tell which is authentic.
  */
 public final class Repairer {
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -54,18 +56,27 @@ public final class Repairer {
   /** The sweeps that one node's reports of forgery may start at once, and per erasure deadline. */
   private static final int MAX_FORGERY_SWEEPS = 3;
 
+  /** The most parts that one task examines, and that one tick resumes, at a provider. */
+  private static final int PARTS_PER_SLICE = 16;
+
+  private static final long SLICE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A task that failed is not repeated for this long. Other tasks of its part may start. */
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
+  private final RedundancyTracker redundancy;
   private final CopyChecker checker;
   private final StripeIndex stripeIndex;
   private final Proposer proposer;
-  private final Consumer<Extent> onForgeryFound;
-  private final Set<Task> running = new HashSet<>();
-
-  /** Tasks that are not repeated before their node has been listed again. */
-  private final Set<Task> attempted = new HashSet<>();
-
+  private final Consumer<Extent> onRewriteNeeded;
+  private final List<RepairQueue> queues =
+      Stream.generate(RepairQueue::new).limit(Membership.PROVIDER_COUNT).toList();
+  private final Map<ExtentPart, Task> runningTasks = new HashMap<>();
+  private final Set<Task> failedTasks = new HashSet<>();
+  private final BitSet providersWithScheduledSlice = new BitSet();
   private final NodeRateLimit forgerySweepLimit;
 
   /** For each node, the next extent number when its last report of a forgery started a sweep. */
@@ -74,136 +85,163 @@ public final class Repairer {
   /**
    * {@code column} is the index that {@code target} has, or will have, among the extent's nodes.
    */
-  private record Task(Extent extent, StorageNode target, int column) {}
+  private record Task(ExtentPart part, StorageNode target, int column) {
+    Extent extent() {
+      return part.extent;
+    }
+  }
 
   public Repairer(
       LeaderContext context,
       StorageNodes nodes,
       ShardKeys keys,
-      CopyChecker checker,
-      StripeIndex stripeIndex,
+      Inventory inventory,
       Proposer proposer,
-      Consumer<Extent> onForgeryFound) {
+      Consumer<Extent> onRewriteNeeded) {
     this.context = context;
     this.nodes = nodes;
     this.keys = keys;
-    this.checker = checker;
-    this.stripeIndex = stripeIndex;
+    redundancy = inventory.redundancy;
+    stripeIndex = inventory.getStripeIndex();
+    checker = new CopyChecker(nodes, keys, stripeIndex);
     this.proposer = proposer;
-    this.onForgeryFound = onForgeryFound;
+    this.onRewriteNeeded = onRewriteNeeded;
     forgerySweepLimit =
         new NodeRateLimit(
             context,
             MAX_FORGERY_SWEEPS,
             Duration.ofSeconds(context.settings.erasureDeadlineSeconds())
                 .dividedBy(MAX_FORGERY_SWEEPS));
+    redundancy.addListener(this::updateQueue);
   }
 
-  public void onNodeListed(StorageNode node) {
-    attempted.removeIf(task -> task.target().equals(node));
+  RepairQueue getQueue(int provider) {
+    return queues.get(provider);
   }
 
-  /** Returns whether every replica has been listed with all shares and no repair is under way. */
-  boolean isFullyReplicated(Extent extent, int provider) {
-    return checker.hasAllCopies(extent, provider) && !isUnderRepair(extent, provider);
+  boolean isUnderRepair(ExtentPart part) {
+    return runningTasks.containsKey(part);
+  }
+
+  private void updateQueue(ExtentPart part) {
+    if (part.lacksCopy && part.extent.getState() != Extent.State.OPEN && !isUnderRepair(part)) {
+      getQueue(part.provider).addPart(part, redundancy.countSurplusCopies(part));
+    } else {
+      getQueue(part.provider).removePart(part);
+    }
   }
 
   public void startRepairs() {
-    IntStream.range(0, Membership.PROVIDER_COUNT).forEach(this::startRepairs);
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      getQueue(provider).resumeDeferredParts(PARTS_PER_SLICE);
+      startRepairs(provider);
+    }
+  }
+
+  private void startRepairs(int provider) {
+    for (int count = 0; count < PARTS_PER_SLICE; count++) {
+      ExtentPart part =
+          countTasks(target -> target.getProvider() == provider) < MAX_REPAIRS_PER_PROVIDER
+              ? getQueue(provider).takePart(this::isFree)
+              : null;
+      if (part == null) {
+        return;
+      }
+      startRepair(part);
+    }
+    if (!providersWithScheduledSlice.get(provider)) {
+      providersWithScheduledSlice.set(provider);
+      context.schedule(
+          SLICE_DELAY_NANOS,
+          () -> {
+            providersWithScheduledSlice.clear(provider);
+            startRepairs(provider);
+          });
+    }
+  }
+
+  /** Starts a task for the first column that has a free target, or tells the queue why not. */
+  private void startRepair(ExtentPart part) {
+    var replicas = new ReplicaSet(nodes, part.getLayout());
+    StorageNode busyTarget = null;
+    for (int column = 0; column < part.copies.size(); column++) {
+      List<StorageNode> targets = listTargets(part, replicas, column);
+      List<StorageNode> freeTargets = targets.stream().filter(this::isFree).toList();
+      if (!freeTargets.isEmpty()) {
+        StorageNode target =
+            ReplicaPlacement.chooseSpare(
+                    freeTargets, replicas.listOtherMembers(column), context.random)
+                .orElse(freeTargets.getFirst());
+        startTask(new Task(part, target, column));
+        return;
+      }
+      busyTarget =
+          targets.isEmpty() ? busyTarget : targets.get(context.random.nextInt(targets.size()));
+    }
+    if (busyTarget == null) {
+      getQueue(part.provider).deferPart(part);
+    } else {
+      getQueue(part.provider).waitForTarget(part, busyTarget);
+    }
   }
 
   /**
-   * Starts repairs at {@code provider}, newest extent first: new extents hold the unused pads, and
-   * the sweep may free old ones before their repair.
+   * Returns the spares that can replace the node of {@code column}, or else that node if it needs a
+   * recopy. Asks for a rewrite of the extent if waiting for a spare is futile.
    */
-  private void startRepairs(int provider) {
-    long runningCount = streamRunningTasks(provider).count();
-    for (Extent extent : List.copyOf(context.pages.getExtents()).reversed()) {
-      if (runningCount < MAX_REPAIRS_PER_PROVIDER
-          && extent.getState() != Extent.State.OPEN
-          && checker.lacksCopy(extent, provider)
-          && !isUnderRepair(extent, provider)
-          && startRepair(extent, provider)) {
-        runningCount++;
+  private List<StorageNode> listTargets(ExtentPart part, ReplicaSet replicas, int column) {
+    Copy copy = part.copies.get(column);
+    StorageNode node = nodes.findNode(copy.nodeId);
+    boolean isLeaving = node == null || node.getMember().draining();
+    boolean isColocated = node != null && replicas.isColocated(node);
+    if (node == null || isLeaving || isColocated || redundancy.hasFailed(node)) {
+      List<StorageNode> spares = replicas.listSpares(column);
+      if (isLeaving
+          ? spares.stream().allMatch(redundancy::hasFailed)
+          : isColocated && spares.isEmpty()) {
+        onRewriteNeeded.accept(part.extent);
+      }
+      List<StorageNode> targets =
+          spares.stream()
+              .filter(spare -> spare.getWritePenalty() == 0)
+              .filter(spare -> canStart(new Task(part, spare, column)))
+              .toList();
+      if (!targets.isEmpty()) {
+        return targets;
       }
     }
+    return node != null && part.needsRecopy(copy) && canStart(new Task(part, node, column))
+        ? List.of(node)
+        : List.of();
   }
 
-  private boolean startRepair(Extent extent, int provider) {
-    int[] replicaIds = extent.getReplicas(provider);
-    for (int index = 0; index < replicaIds.length; index++) {
-      StorageNode node = nodes.findNode(replicaIds[index]);
-      if ((node == null || shouldReplace(node)) && startReplacement(extent, provider, index)) {
-        return true;
-      }
-      if (node != null
-          && checker.needsRecopy(extent, node)
-          && startCopy(new Task(extent, node, index), null)) {
-        return true;
-      }
-    }
-    return false;
+  private boolean canStart(Task task) {
+    Layout layout = task.part().getLayout();
+    return task.target().acceptsWrites()
+        && !failedTasks.contains(task)
+        && listPeers(layout, task.target()).size() >= nodes.getRedundancy(layout).width();
   }
 
-  private boolean shouldReplace(StorageNode node) {
-    long silentNanos = node.isReachable() ? 0 : context.nanoTime() - node.getLastReplyNanos();
-    return node.getMember().draining()
-        || silentNanos > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds());
+  private boolean isFree(StorageNode target) {
+    return countTasks(target::equals) < MAX_REPAIRS_PER_TARGET;
   }
 
-  private boolean startReplacement(Extent extent, int provider, int replacedIndex) {
-    int[] oldIds = extent.getReplicas(provider);
-    List<StorageNode> replicas = nodes.findNodes(oldIds);
-    if (replicas.isEmpty()) {
-      return false;
-    }
-    var kept = new ArrayList<>(replicas);
-    kept.removeIf(node -> node.getId() == oldIds[replacedIndex]);
-    ShareCode code = nodes.getCode(Layout.of(extent, provider));
-    List<StorageNode> spares =
-        nodes.getNodes(provider).stream()
-            .filter(node -> node.getWritePenalty() == 0 && !replicas.contains(node))
-            .filter(
-                node ->
-                    kept.stream()
-                        .allMatch(other -> code.canShareExtent(other.getId(), node.getId())))
-            .filter(
-                node ->
-                    node.getMember().operator().equals(replicas.getFirst().getMember().operator()))
-            .toList();
-    Optional<StorageNode> spare = ReplicaPlacement.chooseSpare(spares, kept, context.random);
-    if (spare.isEmpty()) {
-      return false;
-    }
-    int[] newIds = oldIds.clone();
-    newIds[replacedIndex] = spare.get().getId();
-    var replace = new Command.SetReplicas(extent.getNumber(), provider, newIds);
-    // Replaces the node only once the spare is complete. A share may exist only at the replaced
-    // node and at an unreachable one, and a second replacement would then lose it.
-    return startCopy(new Task(extent, spare.get(), replacedIndex), replace);
+  private long countTasks(Predicate<StorageNode> isTarget) {
+    return runningTasks.values().stream().map(Task::target).filter(isTarget).count();
   }
 
-  /** Proposes {@code replacement}, if any, once the target holds every committed share. */
-  private boolean startCopy(Task task, Command.@Nullable SetReplicas replacement) {
-    StorageNode target = task.target();
-    if (!target.acceptsWrites()
-        || attempted.contains(task)
-        || running.stream().filter(other -> other.target().equals(target)).count()
-            >= MAX_REPAIRS_PER_TARGET) {
-      return false;
-    }
-    Layout layout = Layout.of(task.extent(), target.getProvider());
-    List<StorageNode> peers = listPeers(layout, target);
-    if (peers.size() < nodes.getRedundancy(layout).width()) {
-      return false;
-    }
-    running.add(task);
+  private void startTask(Task task) {
+    runningTasks.put(task.part(), task);
+    updateQueue(task.part());
+    Layout layout = task.part().getLayout();
+    List<StorageNode> peers = listPeers(layout, task.target());
+    // Spreads the load, because normally only the first sources send pieces.
+    Collections.shuffle(peers, context.random);
     nodes.sendRequest(
-        target,
+        task.target(),
         createRequest(task, layout, peers),
         REPAIR_TIMEOUT_NANOS,
-        response -> handleResponse(task, response, replacement));
-    return true;
+        response -> handleResponse(task, response));
   }
 
   private Request createRequest(Task task, Layout layout, List<StorageNode> peers) {
@@ -236,43 +274,67 @@ public final class Repairer {
         stripeIndex.listBatches(task.extent(), provider));
   }
 
-  /**
-   * Returns the reachable peers in random order. That spreads the load, because normally only the
-   * first sources send pieces.
-   */
   private List<StorageNode> listPeers(Layout layout, StorageNode target) {
-    List<StorageNode> replicas = nodes.findNodes(layout.nodeIds());
-    Collections.shuffle(replicas, context.random);
-    return replicas.stream()
-        .filter(node -> node.isReachable() && !node.equals(target))
-        .filter(node -> node.getMember().kind() == Membership.StorageKind.NATIVE)
-        .toList();
+    List<StorageNode> peers = nodes.findNodes(layout.nodeIds());
+    peers.removeIf(
+        node ->
+            !node.isReachable()
+                || node.equals(target)
+                || node.getMember().kind() != Membership.StorageKind.NATIVE);
+    return peers;
   }
 
-  private void handleResponse(
-      Task task, Response response, Command.@Nullable SetReplicas replacement) {
+  private void handleResponse(Task task, Response response) {
     if (response instanceof Response.Done) {
       context.addCount(ShardMetrics.Counter.EXTENTS_REPAIRED, 1);
       checker.checkCopy(
           task.extent(),
           task.target(),
           task.column(),
-          isComplete -> {
-            if (isComplete && replacement != null) {
-              // Ends the task only once the new replica set is applied, so that no other task
-              // starts from the old one.
-              proposer.enqueueCommand(replacement, _ -> endTask(task));
-            } else {
-              endTask(task);
-            }
-          });
+          content -> completeTask(task, content),
+          () -> failTask(task));
       return;
     }
     if (response instanceof Response.Rejected rejected
         && rejected.reason().equals(Request.Repair.SOURCES_DISAGREE)
         && tryAcceptForgeryReport(task)) {
-      onForgeryFound.accept(task.extent());
+      onRewriteNeeded.accept(task.extent());
     }
+    failTask(task);
+  }
+
+  /** Records that the target holds {@code content}, which includes every committed share. */
+  private void completeTask(Task task, Content content) {
+    ExtentPart part = task.part();
+    Copy copy = part.findCopy(task.target().getId());
+    if (copy != null) {
+      copy.isIncomplete = false;
+      copy.listedContent = content;
+      copy.checkedContent = content;
+      redundancy.assessPart(part);
+      endTask(task);
+      return;
+    }
+    // Replaces a node only now that the spare is complete. A share may exist only at the replaced
+    // node and at an unreachable one, and a second replacement would otherwise lose it.
+    int[] newIds = task.extent().getReplicas(part.provider).clone();
+    newIds[task.column()] = task.target().getId();
+    proposer.enqueueCommand(
+        new Command.SetReplicas(task.extent().getNumber(), part.provider, newIds),
+        _ -> {
+          // Ends the task only once the new replica set is applied, so that no other task starts
+          // from the old one. The replaced copy is kept until a listing confirms the new one.
+          Copy newCopy = part.findCopy(task.target().getId());
+          if (newCopy != null) {
+            newCopy.checkedContent = content;
+          }
+          endTask(task);
+        });
+  }
+
+  private void failTask(Task task) {
+    failedTasks.add(task);
+    context.schedule(RETRY_DELAY_NANOS, () -> failedTasks.remove(task));
     endTask(task);
   }
 
@@ -298,17 +360,9 @@ public final class Repairer {
   private void endTask(Task task) {
     context.barrier.addWaiter(
         () -> {
-          running.remove(task);
-          attempted.add(task);
+          runningTasks.remove(task.part());
+          updateQueue(task.part());
           startRepairs(task.target().getProvider());
         });
-  }
-
-  private boolean isUnderRepair(Extent extent, int provider) {
-    return streamRunningTasks(provider).anyMatch(task -> task.extent().equals(extent));
-  }
-
-  private Stream<Task> streamRunningTasks(int provider) {
-    return running.stream().filter(task -> task.target().getProvider() == provider);
   }
 }

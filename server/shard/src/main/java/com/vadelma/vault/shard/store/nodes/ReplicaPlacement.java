@@ -78,7 +78,7 @@ public final class ReplicaPlacement {
     }
     StorageNode firstHealthy =
         Collections.min(ring, Comparator.comparingInt(StorageNode::getWritePenalty));
-    ring.removeIf(node -> !node.member.operator().equals(firstHealthy.member.operator()));
+    ring.removeIf(node -> !node.member.isPeerOf(firstHealthy.member));
     int replicaCount = firstHealthy.member.kind().getReplicaCount(width);
     var replicas = new ArrayList<StorageNode>();
     for (int count = 0; count < replicaCount; count++) {

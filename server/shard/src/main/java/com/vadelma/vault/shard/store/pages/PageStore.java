@@ -16,17 +16,16 @@ import com.vadelma.vault.shard.store.backup.BackupContext;
 import com.vadelma.vault.shard.store.backup.BackupPadPool;
 import com.vadelma.vault.shard.store.backup.BackupTail;
 import com.vadelma.vault.shard.store.backup.BackupWriter;
-import com.vadelma.vault.shard.store.extents.CopyChecker;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator;
 import com.vadelma.vault.shard.store.extents.ExtentDeleter;
 import com.vadelma.vault.shard.store.extents.Inventory;
+import com.vadelma.vault.shard.store.extents.InventoryAudit;
 import com.vadelma.vault.shard.store.extents.OrphanCollector;
 import com.vadelma.vault.shard.store.extents.PadPool;
 import com.vadelma.vault.shard.store.extents.Repairer;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
 import com.vadelma.vault.shard.store.extents.StripeIndexLoader;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -64,7 +63,6 @@ public final class PageStore {
   private final BatchSender sender;
   private final LogExtents logExtents;
   private final WriteAheadLog log;
-  private final CopyChecker copyChecker;
   private final Repairer repairer;
   private final UnreadPages unreadPages;
   private final PageReader reader;
@@ -127,20 +125,9 @@ public final class PageStore {
             unreadPages,
             deferredPages,
             deleter::onExtentReleased);
-    copyChecker = new CopyChecker(context, nodes, keys, inventory);
-    repairer =
-        new Repairer(
-            context,
-            nodes,
-            keys,
-            copyChecker,
-            inventory.getStripeIndex(),
-            proposer,
-            sweeper::markForged);
-    inventory.addListener(copyChecker::onNodeListed);
-    inventory.addListener((node, _) -> repairer.onNodeListed(node));
+    repairer = new Repairer(context, nodes, keys, inventory, proposer, sweeper::markForged);
     inventory.addListener(
-        new OrphanCollector(context, nodes, keys, repairer, backup)::deleteOrphans);
+        new OrphanCollector(context, nodes, keys, inventory, repairer, backup)::deleteOrphans);
     nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));
   }
 
@@ -204,7 +191,7 @@ public final class PageStore {
   }
 
   public void startPeriodicListings() {
-    context.runPeriodically(Inventory.LISTING_PERIOD_NANOS, inventory::listNodes);
+    inventory.startPeriodicChecks();
   }
 
   /** Returns whether pages can be logged, flushed and backed up. */
@@ -215,7 +202,13 @@ public final class PageStore {
   }
 
   public void onLogEntryApplied(LogEntry logEntry) {
+    inventory.onLogEntryApplied(logEntry);
     backup.onLogEntryApplied(logEntry);
+  }
+
+  /** Throws if state that events maintain differs from a scan. Only for checkers. */
+  public void checkMaintainedState() {
+    new InventoryAudit(context.pages, nodes, inventory, repairer).checkMaintainedState();
   }
 
   public void refreshMembership() {
@@ -289,7 +282,6 @@ public final class PageStore {
 
   /** Returns the leader's status, given the two values that this store cannot know. */
   public LeaderStatus getStatus(@Nullable RefusalCause refusalCause, int relocationPoolSize) {
-    Int2IntMap extentCounts = inventory.countExtentsByNode();
     List<NodeStatus> nodeStatuses =
         nodes.getNodes().stream()
             .map(
@@ -298,7 +290,7 @@ public final class PageStore {
                         node.getMember().name(),
                         node.isReachable() && node.isVerified(),
                         node.isLowOnSpace(),
-                        extentCounts.get(node.getId()) + backup.countExtentsOn(node)))
+                        inventory.countExtentsOn(node) + backup.countExtentsOn(node)))
             .toList();
     return new LeaderStatus(
         refusalCause,
@@ -306,7 +298,7 @@ public final class PageStore {
         padPool.size(),
         relocationPoolSize,
         Math.max(0, sweeper.getBacklog()),
-        copyChecker.countBacklog(),
+        inventory.countBacklog(),
         backup.countBacklog(),
         nodeStatuses);
   }

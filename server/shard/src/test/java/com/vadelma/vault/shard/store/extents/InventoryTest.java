@@ -49,7 +49,7 @@ class InventoryTest {
     inventory.listUnverifiedNodes();
     fixture.runFor(Duration.ofMillis(100));
     StorageNode node = nodes.getNodes(0).getFirst();
-    Extent extent = inventory.findExtentsOf(node).getFirst();
+    Extent extent = inventory.index.getPartsOn(node.getId()).firstEntry().getValue().extent;
     assertThat(node.isVerified()).isTrue();
     assertThat(inventory.isIncomplete(extent.getNumber(), node.getId())).isFalse();
 
@@ -64,8 +64,8 @@ class InventoryTest {
         _ -> {});
     long incarnation = hasRestarted ? 2 : 1;
     forcedResponse.set(new Response.Extents(new Response.NodeState(incarnation, false), List.of()));
-    inventory.listNodes();
-    fixture.runFor(Duration.ofMillis(100));
+    inventory.startPeriodicChecks();
+    fixture.runFor(Duration.ofMillis(2100));
 
     assertThat(node.isVerified()).isTrue();
     assertThat(inventory.isIncomplete(extent.getNumber(), node.getId())).isEqualTo(hasRestarted);
