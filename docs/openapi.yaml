@@ -16,19 +16,9 @@ security:
 paths:
   /v1/records/{id}:
     parameters:
-      - name: id
-        in: path
-        required: true
-        description: 1 to 256 bytes of UTF-8, percent-encoded, compared byte for byte.
-        schema: {type: string, minLength: 1, maxLength: 256}
-      - name: If-Match
-        in: header
-        description: The ETag that the record must have, or `*` for any.
-        schema: {type: string}
-      - name: If-None-Match
-        in: header
-        description: On a store, `*` to create only. On a fetch, the ETag that the caller has.
-        schema: {type: string}
+      - $ref: "#/components/parameters/Id"
+      - $ref: "#/components/parameters/IfMatch"
+      - $ref: "#/components/parameters/IfNoneMatch"
     get:
       operationId: fetchRecord
       summary: Fetch a record
@@ -73,8 +63,10 @@ paths:
         4XX: {description: The request is invalid or not permitted.}
         "503": {description: The cluster cannot answer now.}
     put:
-      operationId: storeRecord
-      summary: Create or replace a record
+      operationId: storeRawRecord
+      # Generators skip this operation: several send a file's path, or JSON, for a binary body.
+      x-internal: true
+      summary: Create or replace a record from its bytes
       description: >-
         A body that does not match its Content-Digest, Repr-Digest, Digest or Content-MD5 header
         gets 400. One with a Content-Encoding gets 415. Content-Type is stored with the record. It
@@ -111,6 +103,37 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "204": {description: "Deleted, or already absent."}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/envelopes/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+      - $ref: "#/components/parameters/IfMatch"
+      - $ref: "#/components/parameters/IfNoneMatch"
+    put:
+      operationId: storeRecord
+      summary: Create or replace a record from a JSON envelope
+      description: The same as PUT /v1/records/{id} with the decoded bytes and the media type.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Envelope"}
+      responses:
+        "200":
+          description: Replaced.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Shard: {$ref: "#/components/headers/Shard"}
+        "201":
+          description: Created.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Vadelma-Shard: {$ref: "#/components/headers/Shard"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
         4XX: {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Refused"}
@@ -183,6 +206,7 @@ paths:
                     required: [id, body_base64]
                     properties:
                       id: {type: string}
+                      etag: {type: string}
                       media_type: {type: string, description: Absent if the store gave none.}
                       body_base64: {type: string}
                   - type: object
@@ -190,6 +214,13 @@ paths:
                     properties:
                       end: {const: true}
                       count: {type: integer}
+                  - type: object
+                    description: The end of a partition of which some records are unreadable.
+                    required: [end, readable_count, unreadable_id_hashes]
+                    properties:
+                      end: {const: false}
+                      readable_count: {type: integer}
+                      unreadable_id_hashes: {type: array, items: {type: string}}
         4XX: {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Refused"}
   /v1/routing:
@@ -211,6 +242,9 @@ paths:
                   routing_key:
                     type: [string, "null"]
                     description: Maps ids to shards; only for a credential that may read all ids.
+                  requests_per_second:
+                    type: integer
+                    description: The credential's rate limit at each gateway, or 0.
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/status:
     get:
@@ -262,6 +296,27 @@ paths:
                   nodes: {type: array, items: {type: object}}
                   membership: {$ref: "#/components/schemas/Membership"}
         4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/admin/audit/search:
+    post:
+      operationId: searchAudit
+      summary: Search the audit logs of all gateways
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AuditQuery"}
+      responses:
+        "200":
+          description: The result is complete if its end line is present and has no errors.
+          content:
+            application/x-ndjson:
+              schema: {type: string, format: binary}
+              x-line-schema:
+                oneOf:
+                  - {type: object, required: [time, gateway, caller, action, status]}
+                  - {type: object, required: [end, errors, warnings]}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
   /v1/admin/membership:
     put:
       operationId: changeMembership
@@ -445,6 +500,22 @@ components:
       description: The record's shard, an index into `leaders` of `/v1/routing`.
       schema: {type: integer}
   parameters:
+    Id:
+      name: id
+      in: path
+      required: true
+      description: 1 to 256 bytes of UTF-8, percent-encoded, compared byte for byte.
+      schema: {type: string, minLength: 1, maxLength: 256}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: The ETag that the record must have, or `*` for any.
+      schema: {type: string}
+    IfNoneMatch:
+      name: If-None-Match
+      in: header
+      description: On a store, `*` to create only. On a fetch, the ETag that the caller has.
+      schema: {type: string}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -454,7 +525,9 @@ components:
       schema: {type: string, minLength: 1, maxLength: 256}
   responses:
     NotFound:
-      description: The record does not exist.
+      description: The record does not exist. A 404 without Vadelma-Shard does not mean that.
+      headers:
+        Vadelma-Shard: {$ref: "#/components/headers/Shard"}
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
@@ -512,6 +585,26 @@ components:
               oldest_needed_generation: {type: integer}
               obstacles: {type: array, items: {type: string}}
   schemas:
+    Envelope:
+      type: object
+      required: [body_base64]
+      additionalProperties: false
+      properties:
+        body_base64: {type: string, description: "0 bytes to 16 MiB, in Base64 with padding."}
+        media_type: {type: string, description: The Content-Type that fetches return.}
+    AuditQuery:
+      description: An entry matches if it satisfies every property that is given.
+      type: object
+      additionalProperties: false
+      properties:
+        ids: {type: [array, "null"], items: {type: string}}
+        id_hashes: {type: [array, "null"], items: {type: string}}
+        caller: {type: string, description: The name of a credential.}
+        credential_id: {type: string}
+        end_user: {type: string}
+        from: {type: string, description: "The earliest time, in RFC 3339."}
+        to: {type: string, description: The first time that is excluded.}
+        writes_only: {type: boolean}
     BatchResult:
       description: Has etag, media_type and body_base64 with status 200, and otherwise code and detail.
       type: object
@@ -567,4 +660,4 @@ components:
              precondition_failed, body_too_large, idempotency_conflict, rate_limited, internal_error,
              overloaded, no_leader, no_quorum, provider_unavailable, disk_full, page_unreadable,
              recovery_required, audit_unavailable, not_ready, outcome_unknown, digest_mismatch,
-             unsupported_encoding, reply_too_large]
+             unsupported_encoding, reply_too_large, unsupported_interaction]

@@ -12,6 +12,7 @@
 
   <properties>
     <commonmark.version>0.33.0</commonmark.version>
+    <hapi.version>9.0.0</hapi.version>
   </properties>
 
   <dependencies>
@@ -46,6 +47,18 @@
       <groupId>org.commonmark</groupId>
       <artifactId>commonmark-ext-heading-anchor</artifactId>
       <version>${commonmark.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>ca.uhn.hapi.fhir</groupId>
+      <artifactId>hapi-fhir-client</artifactId>
+      <version>${hapi.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>ca.uhn.hapi.fhir</groupId>
+      <artifactId>hapi-fhir-structures-r4</artifactId>
+      <version>${hapi.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -116,6 +129,10 @@
                   <groupId>org.openapitools</groupId>
                   <artifactId>jackson-databind-nullable</artifactId>
                   <version>0.2.13</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>com.fasterxml.jackson.datatype</groupId>
+                  <artifactId>jackson-datatype-jsr310</artifactId>
                 </artifactItem>
               </artifactItems>
             </configuration>

@@ -4,33 +4,31 @@ import java.io.File;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import org.openapitools.client.ApiClient;
 import org.openapitools.client.ApiException;
 import org.openapitools.client.ApiResponse;
 import org.openapitools.client.api.DefaultApi;
+import org.openapitools.client.model.Envelope;
 
 /**
- * Runs GeneratedClientTest's commands with the generated Java client. The arguments and lines are
- * those of driver.py. Bodies pass through files in the working directory.
+ * Runs GeneratedClientTest's commands with a generated Java client. The lines, and the arguments of
+ * the two main classes, are those of driver.py.
  */
 public final class Driver {
   private record Command(
       String operation,
       String id,
       String body,
+      String media_type,
       String if_match,
       String if_none_match,
       Integer partition) {}
 
   private record Result(int status, String etag, String body) {}
 
-  public static void main(String[] arguments) throws Exception {
-    var client = new ApiClient().setBasePath(arguments[0]).setTempFolderPath(".");
-    client.setSslCaCert(Files.newInputStream(Path.of(arguments[1])));
-    client.setBearerToken(Files.readString(Path.of(arguments[2])).strip());
+  static void executeCommands(ApiClient client) throws Exception {
     var api = new DefaultApi(client);
     var gson = new Gson();
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
@@ -61,8 +59,8 @@ public final class Driver {
     String ifNoneMatch = command.if_none_match();
     return switch (command.operation()) {
       case "storeRecord" -> {
-        Path file = Files.write(Path.of("body"), Base64.getDecoder().decode(command.body()));
-        yield api.storeRecordWithHttpInfo(id, file.toFile(), null, ifMatch, ifNoneMatch);
+        var envelope = new Envelope().bodyBase64(command.body()).mediaType(command.media_type());
+        yield api.storeRecordWithHttpInfo(id, envelope, null, ifMatch, ifNoneMatch);
       }
       case "fetchRecord" -> api.fetchRecordWithHttpInfo(id, ifMatch, ifNoneMatch);
       case "fetchRecordMetadata" -> api.fetchRecordMetadataWithHttpInfo(id, ifMatch, ifNoneMatch);

@@ -17,7 +17,9 @@ def execute_command(api, command):
     arguments = {key: value for key, value in command.items() if value is not None}
     operation = re.sub("(?=[A-Z])", "_", arguments.pop("operation")).lower()
     if "body" in arguments:
-        arguments["body"] = base64.b64decode(arguments["body"])
+        arguments["envelope"] = openapi_client.Envelope(
+            body_base64=arguments.pop("body"), media_type=arguments.pop("media_type", None)
+        )
     try:
         response = getattr(api, operation + "_with_http_info")(**arguments)
     except openapi_client.ApiException as error:

@@ -56,6 +56,10 @@ public record ApiRequest(
     return new ApiRequest(method, path, headers, newBody, recordId);
   }
 
+  ApiRequest withEndUser(@Nullable String endUser) {
+    return endUser == null ? this : withHeader("vadelma-end-user", endUser);
+  }
+
   boolean isForRecord() {
     return path.startsWith(RecordLimits.PATH_PREFIX);
   }

@@ -2,6 +2,7 @@ package com.vadelma.vault.client;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.security.GeneralSecurityException;
@@ -24,7 +25,8 @@ final class ResponseStreams {
     this.trust = trust;
   }
 
-  InputStream openStream(Gateway gateway, String path) throws IOException {
+  InputStream openStream(Gateway gateway, ApiRequest request) throws IOException {
+    String path = request.path();
     if (!path.startsWith("/")) {
       throw new IllegalArgumentException("path must start with '/'");
     }
@@ -38,6 +40,14 @@ final class ResponseStreams {
     connection.setConnectTimeout(TIMEOUT_MILLIS);
     connection.setReadTimeout(TIMEOUT_MILLIS);
     connection.setRequestProperty("Authorization", gateway.authorization.toString());
+    connection.setRequestMethod(request.method());
+    request.headers().forEach(connection::setRequestProperty);
+    if (request.body().length > 0) {
+      connection.setDoOutput(true);
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(request.body());
+      }
+    }
     int status = connection.getResponseCode();
     if (status == 200) {
       return connection.getInputStream();

@@ -43,6 +43,7 @@ final class RetryingCall {
   private final RetryBudget budget;
   private final Attempts attempts;
   private final long retryTimeoutNanos;
+  private final @Nullable String endUser;
   private final CompletableFuture<ApiResponse> result = new CompletableFuture<>();
   private ApiRequest request;
   private long deadlineNanos;
@@ -57,7 +58,9 @@ final class RetryingCall {
       Router router,
       RetryBudget budget,
       Attempts attempts,
-      long retryTimeoutNanos) {
+      long retryTimeoutNanos,
+      @Nullable String endUser) {
+    this.endUser = endUser;
     this.transport = transport;
     this.router = router;
     this.budget = budget;
@@ -79,7 +82,7 @@ final class RetryingCall {
 
   private void sendAttempt() {
     gatewayIndex = router.chooseGateway(request, gatewayIndex);
-    var exchange = new Exchange(request, expectedResponseBytes);
+    var exchange = new Exchange(request.withEndUser(endUser), expectedResponseBytes);
     boolean isSentToLeader = router.findLeader(request.recordId()) == gatewayIndex;
     exchange.mayAbort = () -> hasTimeForRetry() || (isSentToLeader && isLeaderReplaced());
     transport

@@ -21,6 +21,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client of a Vadelma Vault cluster. Thread-safe; share one instance.
@@ -37,7 +38,8 @@ public final class VaultClient implements AutoCloseable {
   private final ResponseStreams streams;
   private final Transport transport;
   private final Router router;
-  private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
+  private final RetryBudget retryBudget;
+  private final @Nullable String endUser;
   private final long retryTimeoutNanos;
   private final String idempotencyKeyPrefix = UUID.randomUUID() + "-";
   private final AtomicLong idempotencyKeyCount = new AtomicLong();
@@ -49,7 +51,27 @@ public final class VaultClient implements AutoCloseable {
     transport = new Transport(config, trust);
     router = new Router(transport.gateways, config.routeCacheSize);
     retryTimeoutNanos = config.retryTimeout.toNanos();
+    retryBudget = new RetryBudget(System.nanoTime());
+    endUser = null;
     new GatewayMonitor(transport, router).start();
+  }
+
+  private VaultClient(VaultClient parent, String endUser) {
+    streams = parent.streams;
+    transport = parent.transport;
+    router = parent.router;
+    retryBudget = parent.retryBudget;
+    retryTimeoutNanos = parent.retryTimeoutNanos;
+    this.endUser = endUser;
+  }
+
+  /**
+   * Returns a view whose requests name {@code userId}, at most 128 printable ASCII characters, in
+   * the audit log. It uses this client's connections, and closing it does nothing.
+   */
+  public VaultClient withEndUser(String userId) {
+    ApiRequest.requirePrintable("userId", userId, ' ');
+    return new VaultClient(this, userId);
   }
 
   /** Creates a client with default settings from a cluster.json. */
@@ -151,7 +173,8 @@ public final class VaultClient implements AutoCloseable {
   }
 
   private CompletableFuture<ApiResponse> startCall(RetryingCall.Attempts attempts) {
-    return new RetryingCall(transport, router, retryBudget, attempts, retryTimeoutNanos).start();
+    return new RetryingCall(transport, router, retryBudget, attempts, retryTimeoutNanos, endUser)
+        .start();
   }
 
   /**
@@ -165,12 +188,33 @@ public final class VaultClient implements AutoCloseable {
   public CompletableFuture<ApiResponse> sendAsync(int gatewayIndex, ApiRequest request) {
     // Returns a copy, because the caller may complete it on any thread, and an exchange belongs to
     // an I/O thread.
-    return transport.sendAttempt(gatewayIndex, new Exchange(request, 0)).copy();
+    return transport
+        .sendAttempt(gatewayIndex, new Exchange(request.withEndUser(endUser), 0))
+        .copy();
   }
 
-  /** Streams the response to {@code GET path} from a reachable gateway, without retries. */
+  /** Streams the response to {@code GET path}; see {@link #openStream(ApiRequest)}. */
   public InputStream openStream(String path) throws IOException {
-    return streams.openStream(transport.gateways.get(router.chooseRandomGateway(-1)), path);
+    return openStream(ApiRequest.of("GET", path));
+  }
+
+  /**
+   * Streams the response to {@code request}, which must be safe to repeat. It tries each gateway at
+   * most once, until one responds.
+   */
+  public InputStream openStream(ApiRequest request) throws IOException {
+    List<Gateway> gateways = transport.gateways;
+    int firstIndex = router.chooseRandomGateway(-1);
+    for (int attempt = 0; ; attempt++) {
+      try {
+        return streams.openStream(
+            gateways.get((firstIndex + attempt) % gateways.size()), request.withEndUser(endUser));
+      } catch (IOException e) {
+        if (attempt == gateways.size() - 1) {
+          throw e;
+        }
+      }
+    }
   }
 
   public List<URI> getGatewayUrls() {
@@ -190,7 +234,9 @@ public final class VaultClient implements AutoCloseable {
   /** Closes all connections. Unfinished operations fail. */
   @Override
   public void close() {
-    transport.close();
+    if (endUser == null) {
+      transport.close();
+    }
   }
 
   private ApiRequest applyOptions(ApiRequest plainRequest, WriteOptions options) {

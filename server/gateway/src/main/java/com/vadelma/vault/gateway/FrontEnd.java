@@ -7,6 +7,7 @@ import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.access.Authenticator;
 import com.vadelma.vault.gateway.audit.AuditLog;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
+import com.vadelma.vault.gateway.endpoints.AuditRoutes;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes;
@@ -140,6 +141,9 @@ final class FrontEnd {
         () -> readiness.listNetworkFaults().size());
     var routes = new ArrayList<>(status.getRoutes());
     routes.add(metrics.getRoute());
+    routes.add(
+        new AuditRoutes(auditLog, documents.getMembership(), routerList.getFirst(), callHandlers)
+            .getRoute());
     routes.addAll(new ExportRoutes(shards, routerList, callHandlers, environment).getRoutes());
     routes.addAll(new CredentialRoutes(documents.getCredentials()).getRoutes());
     routes.addAll(new KeyRoutes(documents, routerList.getFirst(), config.shardCount()).getRoutes());

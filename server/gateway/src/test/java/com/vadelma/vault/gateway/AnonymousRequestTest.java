@@ -131,7 +131,8 @@ class AnonymousRequestTest extends FakeClusterTestBase {
 
     List<AuditEvent> events = readAuditLog(1);
     assertThat(events.size()).isLessThan(100);
-    assertThat(events).anyMatch(event -> event.caller().equals("admin") && event.status() == 201);
+    assertThat(events)
+        .anyMatch(event -> event.actor().caller().equals("admin") && event.status() == 201);
     assertThat(events).anyMatch(event -> event.status() == 401 && event.tag() != null);
     assertThat(events.stream().mapToLong(AnonymousRequestTest::countDenials).sum())
         .isEqualTo(requestCount);

@@ -10,17 +10,14 @@ import com.vadelma.vault.client.RefusedException;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.audit.AuditReader;
 import com.vadelma.vault.shard.api.Outcome;
-import com.vadelma.vault.shard.api.RecordLocator;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -98,12 +95,12 @@ class BatchGetTest extends FakeClusterTestBase {
 
     FakeCluster.waitUntil(() -> readAuditEvents("lab").size() >= 4);
     assertThat(readAuditEvents("lab"))
-        .extracting(AuditEvent::tag, AuditEvent::status, AuditEvent::version)
+        .extracting(AuditEvent::id, AuditEvent::status, AuditEvent::version)
         .containsExactlyInAnyOrder(
-            tuple(computeTag("Other/1"), 403, 0L),
-            tuple(computeTag("Lab/1"), 200, cluster.store.countWrites()),
-            tuple(computeTag("Lab/2"), 404, 0L),
-            tuple(computeTag("Other/2"), 403, 0L));
+            tuple("Other/1", 403, 0L),
+            tuple("Lab/1", 200, cluster.store.countWrites()),
+            tuple("Lab/2", 404, 0L),
+            tuple("Other/2", 403, 0L));
     try (var client = new VaultClient(createConfig(token))) {
       assertThatThrownBy(() -> client.getAll(List.of("Lab/1", "Other/1")))
           .isInstanceOfSatisfying(
@@ -235,15 +232,10 @@ class BatchGetTest extends FakeClusterTestBase {
     return records.findValues("status").stream().map(JsonNode::asInt).toList();
   }
 
-  private RecordTag computeTag(String id) throws IOException {
-    return new RecordLocator(cluster.readKeyring(1))
-        .computeTag(id.getBytes(StandardCharsets.UTF_8));
-  }
-
   private List<AuditEvent> readAuditEvents(String caller) throws IOException {
     var events = new ArrayList<AuditEvent>();
     AuditReader.readLog(
         cluster.getConfig(1).auditDirectory(), cluster.readKeyring(1), "g1", null, events::add);
-    return events.stream().filter(event -> event.caller().equals(caller)).toList();
+    return events.stream().filter(event -> event.actor().caller().equals(caller)).toList();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.deployment.Polling;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +32,10 @@ final class GeneratedClient implements AutoCloseable {
   private final Process process;
   private final Path errorFile;
 
-  /** Generates the client of {@code language}, java or python, in {@code directory}. */
+  /**
+   * Generates the client of {@code language}, which is java, java-native or python, in {@code
+   * directory}.
+   */
   GeneratedClient(String language, Path directory, TestCluster cluster) throws IOException {
     var generator =
         new ProcessBuilder(
@@ -40,16 +44,26 @@ final class GeneratedClient implements AutoCloseable {
             TOOLS.resolve("openapi-generator-cli.jar").toString(),
             "generate",
             "--input-spec=docs/openapi.yaml",
-            "--generator-name=" + language,
+            "--generator-name=" + (language.equals("python") ? language : "java"),
             "--output=" + directory);
+    boolean isNative = language.equals("java-native");
+    if (isNative) {
+      generator.command().add("--library=native");
+    }
     CommandResult.run(generator, new byte[0]).assertSuccess();
     var command = new ArrayList<String>();
-    if (language.equals("java")) {
-      // The source launcher compiles the packages beside the file that it runs.
-      Path driver =
-          Files.copy(
-              DRIVERS.resolve("Driver.java"), directory.resolve("src/main/java/Driver.java"));
-      command.addAll(List.of(JAVA, "-cp", TOOLS.resolve("lib/*").toString(), driver.toString()));
+    if (language.startsWith("java")) {
+      // The source launcher compiles the classes and packages beside the file that it runs.
+      Path sources = directory.resolve("src/main/java");
+      String mainFile = isNative ? "NativeDriver.java" : "OkHttpDriver.java";
+      Files.copy(DRIVERS.resolve("Driver.java"), sources.resolve("Driver.java"));
+      Path driver = Files.copy(DRIVERS.resolve(mainFile), sources.resolve(mainFile));
+      // The native client takes Jackson from the tests' class path.
+      String classPath =
+          TOOLS.resolve("lib/*")
+              + (isNative ? File.pathSeparator + System.getProperty("java.class.path") : "");
+      command.addAll(
+          List.of(JAVA, "-Djava.io.tmpdir=" + directory, "-cp", classPath, driver.toString()));
     } else {
       Path driver = Files.copy(DRIVERS.resolve("driver.py"), directory.resolve("driver.py"));
       command.addAll(List.of("python3", driver.toString()));

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.client.StoredRecord;
-import com.vadelma.vault.client.WriteOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the clients that openapi-generator writes from docs/openapi.yaml with default options. */
+/** Runs the clients that openapi-generator writes from docs/openapi.yaml. */
 @ExtendWith(SharedCluster.class)
 class GeneratedClientTest {
   private final TestCluster cluster;
@@ -25,7 +24,7 @@ class GeneratedClientTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"java", "python"})
+  @ValueSource(strings = {"java", "java-native", "python"})
   void generatedClientWorks(String language, @TempDir Path directory) throws IOException {
     try (var client = new GeneratedClient(language, directory, cluster)) {
       String idPrefix = "generated-" + language + "/";
@@ -50,7 +49,8 @@ class GeneratedClientTest {
   private void checkMediaTypes(GeneratedClient client, String id) throws IOException {
     byte[] body = {'{', ' ', (byte) 0xff};
     for (String mediaType : List.of("application/json", "application/fhir+json", "text/plain")) {
-      cluster.client.put(id, body, WriteOptions.UNCONDITIONAL.withMediaType(mediaType));
+      client.callOperation("storeRecord", Map.of("id", id, "body", body, "media_type", mediaType));
+      assertThat(cluster.client.get(id).map(StoredRecord::mediaType)).contains(mediaType);
       assertThat(assertStatus(200, client, "fetchRecord", Map.of("id", id)).body())
           .as(mediaType)
           .isEqualTo(body);

@@ -106,6 +106,14 @@ class OpenApiTest {
       assertResponse(
           401, ApiRequest.of(method, RECORD).withHeader("Authorization", "Bearer unknown"));
     }
+    ApiRequest envelope = ApiRequest.of("PUT", "/v1/envelopes/openapi");
+    assertResponse(200, envelope.withBody(Json.toBytes(Map.of("body_base64", new byte[16 << 20]))));
+    assertResponse(
+        413, envelope.withBody(Json.toBytes(Map.of("body_base64", new byte[(16 << 20) + 1]))));
+    assertResponse(400, envelope.withBody(Json.toBytes(Map.of("body_base64", "/tmp/scan.pdf"))));
+    ApiRequest search = ApiRequest.of("POST", "/v1/admin/audit/search");
+    assertResponse(200, search.withBody(Json.toBytes(Map.of("ids", List.of("openapi")))));
+    assertResponse(400, search.withBody(Json.toBytes(Map.of("from", "yesterday"))));
     ApiRequest batch = ApiRequest.of("POST", "/v1/batch/get");
     assertResponse(
         200, batch.withBody(Json.toBytes(Map.of("ids", List.of("openapi", "openapi-absent")))));

@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An authenticated credential and its rate limit at this gateway. Thread-safe. */
 public final class Caller {
+  private static final int CREDENTIAL_ID_LENGTH = 8;
+
   private final Credential credential;
+  private final String credentialId;
   private final List<byte[]> idPrefixes;
   private final @Nullable Bucket bucket;
 
   Caller(Credential credential) {
     this.credential = credential;
+    credentialId = computeCredentialId(credential);
     idPrefixes =
         credential.idPrefixes().stream()
             .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
@@ -37,6 +41,20 @@ public final class Caller {
 
   public String getName() {
     return credential.name();
+  }
+
+  /** Returns the start of the token's hash, which tells apart credentials that had one name. */
+  public static String computeCredentialId(Credential credential) {
+    return credential.tokenSha256().substring(0, CREDENTIAL_ID_LENGTH);
+  }
+
+  public String getCredentialId() {
+    return credentialId;
+  }
+
+  /** Returns the rate limit at each gateway, or 0. */
+  public int getRequestsPerSecond() {
+    return credential.requestsPerSecond();
   }
 
   public boolean hasRight(Right right) {

@@ -1,11 +1,16 @@
 package com.vadelma.vault.gateway.audit;
 
+import com.vadelma.vault.crypto.AuditCipher;
 import com.vadelma.vault.crypto.KeyedHash;
 import com.vadelma.vault.crypto.Keyring;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.zip.Deflater;
+import java.util.zip.InflaterInputStream;
 
 /**
  * Seals the blocks of one gateway's audit log. Each block's MAC covers the previous block's MAC, so
@@ -15,9 +20,13 @@ import java.util.Arrays;
  * <pre>
  * format version (4) | event bytes (4) | number (8) | previous MAC (32) | events | MAC (32)
  * </pre>
+ *
+ * <p>In format 2 the events are compressed with zlib and then encrypted by {@link AuditCipher},
+ * once for the whole block. In format 1 they are plain.
  */
 final class AuditChain {
-  static final int FORMAT_VERSION = 1;
+  static final int PLAIN_FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   static final int MAC_BYTES = 32;
   static final int HEADER_BYTES = 16 + MAC_BYTES;
   static final int MAX_EVENT_BYTES = 16 << 20;
@@ -46,8 +55,8 @@ final class AuditChain {
       return new Head(getHeadBefore().nextNumber() + 1, mac);
     }
 
-    ByteBuffer getEvents() {
-      return ByteBuffer.wrap(content).position(HEADER_BYTES);
+    int getFormatVersion() {
+      return ByteBuffer.wrap(content).getInt();
     }
 
     int getLength() {
@@ -56,23 +65,56 @@ final class AuditChain {
   }
 
   private final KeyedHash hash;
+  private final AuditCipher cipher;
   private final byte[] gatewayName;
 
   AuditChain(Keyring keyring, String gatewayName) {
     hash = new KeyedHash(keyring, "audit-chain");
+    cipher = new AuditCipher(keyring);
     this.gatewayName = gatewayName.getBytes(StandardCharsets.UTF_8);
   }
 
-  Block sealBlock(Head head, ByteBuffer events) {
+  static boolean isKnownFormat(int formatVersion) {
+    return formatVersion == FORMAT_VERSION || formatVersion == PLAIN_FORMAT_VERSION;
+  }
+
+  Block sealBlock(Head head, ByteBuffer plainEvents) {
+    byte[] events = cipher.encryptBlock(compressEvents(plainEvents));
     byte[] content =
-        ByteBuffer.allocate(HEADER_BYTES + events.remaining())
+        ByteBuffer.allocate(HEADER_BYTES + events.length)
             .putInt(FORMAT_VERSION)
-            .putInt(events.remaining())
+            .putInt(events.length)
             .putLong(head.nextNumber())
             .put(head.mac())
             .put(events)
             .array();
     return new Block(content, computeMac(content));
+  }
+
+  private static byte[] compressEvents(ByteBuffer events) {
+    try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
+      // Exceeds zlib's bound for input that does not compress.
+      byte[] output = new byte[events.remaining() + events.remaining() / 4 + 64];
+      deflater.setInput(events);
+      deflater.finish();
+      int length = deflater.deflate(output);
+      if (!deflater.finished()) {
+        throw new IllegalStateException("compressed events exceed " + output.length + " bytes");
+      }
+      return Arrays.copyOf(output, length);
+    }
+  }
+
+  /** Returns the encoded events of an authentic {@code block}. */
+  ByteBuffer openEvents(Block block) throws IOException {
+    byte[] events = Arrays.copyOfRange(block.content(), HEADER_BYTES, block.content().length);
+    if (block.getFormatVersion() == PLAIN_FORMAT_VERSION) {
+      return ByteBuffer.wrap(events);
+    }
+    try (var input =
+        new InflaterInputStream(new ByteArrayInputStream(cipher.decryptBlock(events)))) {
+      return ByteBuffer.wrap(input.readAllBytes());
+    }
   }
 
   boolean isAuthentic(Block block) {

@@ -9,22 +9,25 @@ import org.jspecify.annotations.Nullable;
  * One line of the audit log.
  *
  * <pre>
- * time (8) | action (1) | status (2) | version (8) | tag (12) | caller length (1) | caller
+ * event:            time (8) | action (1) | status (2) | version (8) | rest
+ * rest in format 2: caller | credential id | address | end user | id, each as length (2) | UTF-8
+ * rest in format 1: tag (12) | caller length (1) | caller
  * </pre>
  *
- * @param caller the name of the credential; empty if the request had no valid one
- * @param tag the keyed hash of the record id; null if the request named no valid id
+ * @param id the record id; empty if the request named no valid one, and in format 1
+ * @param tag the keyed hash that stands for the id in format 1; otherwise null
  * @param version the record version that was returned or created; otherwise 0
  * @param status the HTTP status of the response
  */
 public record AuditEvent(
     long timeMillis,
     Action action,
-    String caller,
+    Actor actor,
+    String id,
     @Nullable RecordTag tag,
     long version,
     int status) {
-  static final int MAX_BYTES = 32 + 255;
+  static final int MAX_BYTES = 1024;
   private static final RecordTag NO_TAG = new RecordTag(0, 0);
   private static final Action[] ACTIONS = Action.values();
 
@@ -50,35 +53,70 @@ public record AuditEvent(
     CHANGE_MEMBERSHIP,
     REVOKE_CERTIFICATES,
     /** As many requests without a valid token as the version field says got no event each. */
-    UNAUTHENTICATED
+    UNAUTHENTICATED,
+    SEARCH_AUDIT
   }
 
-  static AuditEvent createMarker(Action action, long count) {
-    return new AuditEvent(System.currentTimeMillis(), action, "", null, count, 0);
+  /** Creates an event that happens now. */
+  public static AuditEvent createEvent(
+      Action action, Actor actor, String id, long version, int status) {
+    return new AuditEvent(System.currentTimeMillis(), action, actor, id, null, version, status);
+  }
+
+  /** Creates an event of the log itself. */
+  public static AuditEvent createMarker(Action action, long count) {
+    return createEvent(action, Actor.NONE, "", count, 0);
+  }
+
+  /** Returns whether this is a store or delete that took effect, or may have. */
+  boolean isWrite() {
+    return (action == Action.STORE || action == Action.DELETE)
+        && (status / 100 == 2 || status == 504);
   }
 
   void writeTo(ByteBuffer output) {
-    RecordTag storedTag = tag == null ? NO_TAG : tag;
-    byte[] callerBytes = caller.getBytes(StandardCharsets.UTF_8);
     output.putLong(timeMillis).put((byte) action.ordinal()).putShort((short) status);
-    output.putLong(version).putLong(storedTag.high()).putInt(storedTag.low());
-    output.put((byte) callerBytes.length).put(callerBytes);
+    output.putLong(version);
+    writeText(actor.caller(), output);
+    writeText(actor.credentialId(), output);
+    writeText(actor.address(), output);
+    writeText(actor.endUser(), output);
+    writeText(id, output);
   }
 
-  static AuditEvent readFrom(ByteBuffer input) {
+  static AuditEvent readFrom(ByteBuffer input, int formatVersion) {
     long timeMillis = input.getLong();
     Action action = ACTIONS[input.get()];
     int status = input.getShort();
     long version = input.getLong();
-    var tag = new RecordTag(input.getLong(), input.getInt());
-    byte[] caller = new byte[Byte.toUnsignedInt(input.get())];
-    input.get(caller);
-    return new AuditEvent(
-        timeMillis,
-        action,
-        new String(caller, StandardCharsets.UTF_8),
-        tag.equals(NO_TAG) ? null : tag,
-        version,
-        status);
+    if (formatVersion == AuditChain.PLAIN_FORMAT_VERSION) {
+      var tag = new RecordTag(input.getLong(), input.getInt());
+      var actor = new Actor(readText(input, Byte.toUnsignedInt(input.get())), "", "", "");
+      return new AuditEvent(
+          timeMillis, action, actor, "", tag.equals(NO_TAG) ? null : tag, version, status);
+    }
+    var actor = new Actor(readText(input), readText(input), readText(input), readText(input));
+    return new AuditEvent(timeMillis, action, actor, readText(input), null, version, status);
+  }
+
+  private static void writeText(String text, ByteBuffer output) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    output.putShort((short) bytes.length).put(bytes);
+  }
+
+  private static String readText(ByteBuffer input) {
+    return readText(input, input.getShort());
+  }
+
+  private static String readText(ByteBuffer input, int length) {
+    byte[] bytes = new byte[length];
+    input.get(bytes);
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  /** Omits the id and the actor. */
+  @Override
+  public String toString() {
+    return "AuditEvent[%s, status %d]".formatted(action, status);
   }
 }

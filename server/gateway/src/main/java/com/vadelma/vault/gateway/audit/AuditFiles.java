@@ -51,6 +51,14 @@ final class AuditFiles {
     }
   }
 
+  /** Returns the block at the start of {@code file}, or null if that is not authentic. */
+  static @Nullable Block readFirstBlock(Path file, AuditChain chain) throws IOException {
+    try (var channel = FileChannel.open(file)) {
+      Block block = readBlock(channel, 0, channel.size());
+      return block != null && chain.isAuthentic(block) ? block : null;
+    }
+  }
+
   /** Visits every authentic block of {@code file}, also those that follow damaged bytes. */
   static Scan readBlocks(Path file, AuditChain chain, BlockVisitor visitor) throws IOException {
     try (var channel = FileChannel.open(file)) {
@@ -81,13 +89,13 @@ final class AuditFiles {
     }
   }
 
-  /** Returns the next offset, from {@code start}, that holds the format version; or {@code end}. */
+  /** Returns the next offset, from {@code start}, that holds a format version; or {@code end}. */
   private static long findHeader(FileChannel channel, long start, long end) throws IOException {
     for (long offset = start; offset < end; offset += SEARCH_WINDOW_BYTES) {
       var window =
           ByteBuffer.wrap(readBytes(channel, offset, SEARCH_WINDOW_BYTES + Integer.BYTES - 1));
       for (int index = 0; index + Integer.BYTES <= window.limit(); index++) {
-        if (window.getInt(index) == AuditChain.FORMAT_VERSION) {
+        if (AuditChain.isKnownFormat(window.getInt(index))) {
           return offset + index;
         }
       }
@@ -123,7 +131,7 @@ final class AuditFiles {
   /** Returns the length of the header and the events, or -1 if the header is invalid. */
   private static int getContentLength(byte[] header) {
     var fields = ByteBuffer.wrap(header);
-    boolean knownFormat = fields.getInt() == AuditChain.FORMAT_VERSION;
+    boolean knownFormat = AuditChain.isKnownFormat(fields.getInt());
     int eventBytes = fields.getInt();
     return knownFormat && eventBytes >= 0 && eventBytes <= AuditChain.MAX_EVENT_BYTES
         ? header.length + eventBytes

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +34,9 @@ public final class AuditLog implements AutoCloseable {
    */
   private static final int MAX_BACKLOG_BYTES = AuditChain.MAX_EVENT_BYTES / 2;
 
+  private final Path directory;
+  private final Keyring keyring;
+  private final String gatewayName;
   private final AuditWriter writer;
   private final ScheduledExecutorService flusher =
       Executors.newSingleThreadScheduledExecutor(
@@ -45,6 +50,9 @@ public final class AuditLog implements AutoCloseable {
   /** Opens the log in {@code directory} and starts a new file after {@code rotationBytes}. */
   public AuditLog(Path directory, Keyring keyring, String gatewayName, long rotationBytes)
       throws IOException {
+    this.directory = directory;
+    this.keyring = keyring.retainIndexSecretOnly();
+    this.gatewayName = gatewayName;
     writer = new AuditWriter(directory, new AuditChain(keyring, gatewayName), rotationBytes);
     head = writer.getHead();
     appendEvent(AuditEvent.createMarker(Action.START, 0));
@@ -76,6 +84,19 @@ public final class AuditLog implements AutoCloseable {
     if (backlog.position() > MAX_BACKLOG_BYTES) {
       available = false;
     }
+  }
+
+  /** Searches the log, including every event that was appended before this call. Blocks. */
+  AuditReader.Report searchEntries(
+      AuditQuery query, Consumer<AuditEntry> consumer, Runnable cancellationCheck)
+      throws IOException {
+    CompletableFuture.runAsync(this::flushBacklog, flusher).join();
+    AuditReader.Report report =
+        AuditReader.searchLog(directory, keyring, gatewayName, query, consumer, cancellationCheck);
+    if (!available) {
+      report.errors().add("the newest events are not on disk; free the audit disk");
+    }
+    return report;
   }
 
   private void flushBacklog() {

@@ -4,6 +4,7 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditChain.Block;
 import com.vadelma.vault.gateway.audit.AuditChain.Head;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
+import com.vadelma.vault.shard.api.RecordLocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -24,6 +25,11 @@ public final class AuditReader {
    */
   public record Report(long eventCount, String head, List<String> errors, List<String> warnings) {}
 
+  /** Covers events that are appended out of order, and small steps of the clock. */
+  private static final long ORDER_TOLERANCE_MILLIS = 60_000;
+
+  private final AuditChain chain;
+  private final AuditFilter filter;
   private final Consumer<AuditEvent> consumer;
   private final List<String> errors = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
@@ -33,7 +39,13 @@ public final class AuditReader {
   private long firstNumber;
   private long eventCount;
 
-  private AuditReader(@Nullable String knownHead, Consumer<AuditEvent> consumer) {
+  private AuditReader(
+      AuditChain chain,
+      AuditFilter filter,
+      @Nullable String knownHead,
+      Consumer<AuditEvent> consumer) {
+    this.chain = chain;
+    this.filter = filter;
     unseenHead = knownHead;
     this.consumer = consumer;
   }
@@ -50,15 +62,68 @@ public final class AuditReader {
       @Nullable String knownHead,
       Consumer<AuditEvent> consumer)
       throws IOException {
-    return new AuditReader(knownHead, consumer)
-        .readFiles(AuditFiles.listFiles(directory), new AuditChain(keyring, gatewayName));
+    return new AuditReader(
+            new AuditChain(keyring, gatewayName),
+            new AuditFilter(AuditQuery.ALL, new RecordLocator(keyring)),
+            knownHead,
+            consumer)
+        .readFiles(AuditFiles.listFiles(directory));
   }
 
-  private Report readFiles(List<Path> files, AuditChain chain) throws IOException {
-    firstNumber = files.isEmpty() ? 0 : AuditFiles.getFirstBlockNumber(files.getFirst());
-    if (firstNumber > 0) {
-      warnings.add("the log starts at block " + firstNumber + "; older files are elsewhere");
+  /**
+   * Passes the entries that match {@code query} to {@code consumer}, in order. It reads, and
+   * reports on, only the files that overlap the query's time range.
+   *
+   * @param cancellationCheck runs for every event, and may throw to end the search
+   */
+  public static Report searchLog(
+      Path directory,
+      Keyring keyring,
+      String gatewayName,
+      AuditQuery query,
+      Consumer<AuditEntry> consumer,
+      Runnable cancellationCheck)
+      throws IOException {
+    var locator = new RecordLocator(keyring);
+    var filter = new AuditFilter(query, locator);
+    Consumer<AuditEvent> selector =
+        event -> {
+          cancellationCheck.run();
+          if (filter.matchesEvent(event)) {
+            consumer.accept(AuditEntry.fromEvent(gatewayName, event, locator));
+          }
+        };
+    return new AuditReader(new AuditChain(keyring, gatewayName), filter, null, selector)
+        .readFiles(AuditFiles.listFiles(directory));
+  }
+
+  private List<Path> selectFiles(List<Path> files) throws IOException {
+    int firstIndex = 0;
+    int endIndex = Math.min(1, files.size());
+    for (int index = 1; index < files.size(); index++) {
+      Long startMillis = readStartMillis(files.get(index));
+      if (startMillis != null
+          && firstIndex == index - 1
+          && startMillis + ORDER_TOLERANCE_MILLIS < filter.fromMillis) {
+        firstIndex = index;
+      }
+      if (startMillis == null || startMillis - ORDER_TOLERANCE_MILLIS < filter.toMillis) {
+        endIndex = index + 1;
+      }
     }
+    return files.subList(firstIndex, endIndex);
+  }
+
+  private @Nullable Long readStartMillis(Path file) throws IOException {
+    Block block = AuditFiles.readFirstBlock(file, chain);
+    return block == null
+        ? null
+        : AuditEvent.readFrom(chain.openEvents(block), block.getFormatVersion()).timeMillis();
+  }
+
+  private Report readFiles(List<Path> allFiles) throws IOException {
+    List<Path> files = selectFiles(allFiles);
+    firstNumber = files.isEmpty() ? 0 : AuditFiles.getFirstBlockNumber(files.getFirst());
     for (Path file : files) {
       AuditFiles.Scan scan = AuditFiles.readBlocks(file, chain, block -> readBlock(file, block));
       if (scan.damageOffset() >= 0) {
@@ -83,7 +148,7 @@ public final class AuditReader {
         eventCount, AuditLog.formatHead(head == null ? Head.EMPTY : head), errors, warnings);
   }
 
-  private void readBlock(Path file, Block block) {
+  private void readBlock(Path file, Block block) throws IOException {
     Head before = block.getHeadBefore();
     long expectedNumber = head == null ? firstNumber : head.nextNumber();
     if (before.nextNumber() != expectedNumber || (head != null && !head.matches(before))) {
@@ -95,15 +160,30 @@ public final class AuditReader {
     if (unseenHead != null && unseenHead.equals(AuditLog.formatHead(head))) {
       unseenHead = null;
     }
-    for (ByteBuffer events = block.getEvents(); events.hasRemaining(); ) {
-      readEvent(AuditEvent.readFrom(events));
+    for (ByteBuffer events = chain.openEvents(block); events.hasRemaining(); ) {
+      readEvent(AuditEvent.readFrom(events, block.getFormatVersion()));
     }
   }
 
   private void readEvent(AuditEvent event) {
-    if (event.action() == Action.START
-        && previousEvent != null
-        && previousEvent.action() != Action.STOP) {
+    if (event.timeMillis() >= filter.fromMillis) {
+      reportGapBefore(event);
+    }
+    previousEvent = event;
+    eventCount++;
+    consumer.accept(event);
+  }
+
+  private void reportGapBefore(AuditEvent event) {
+    if (previousEvent == null) {
+      if (firstNumber > 0) {
+        warnings.add(
+            "the log starts at block %d, at %s; older files are elsewhere"
+                .formatted(firstNumber, Instant.ofEpochMilli(event.timeMillis())));
+      } else if (filter.fromMillis > 0) {
+        warnings.add("the log was created at " + Instant.ofEpochMilli(event.timeMillis()));
+      }
+    } else if (event.action() == Action.START && previousEvent.action() != Action.STOP) {
       warnings.add(
           "the gateway crashed; events just after %s may be missing"
               .formatted(Instant.ofEpochMilli(previousEvent.timeMillis())));
@@ -112,8 +192,5 @@ public final class AuditReader {
           "%d events before %s were lost while the disk failed"
               .formatted(event.version(), Instant.ofEpochMilli(event.timeMillis())));
     }
-    previousEvent = event;
-    eventCount++;
-    consumer.accept(event);
   }
 }

@@ -4,6 +4,7 @@ import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Credentials.Credential;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.documents.ReplicatedDocument;
 import com.vadelma.vault.gateway.http.Problem;
@@ -81,7 +82,11 @@ public final class CredentialRoutes {
               current.version() + 1,
               Stream.concat(current.credentials().stream(), Stream.of(credential)).toList());
         });
-    LOG.info("{} issued credential {}", request.requireCaller().getName(), credential.name());
+    LOG.info(
+        "{} issued credential {} with id {}",
+        request.requireCaller().getName(),
+        credential.name(),
+        Caller.computeCredentialId(credential));
     return Reply.ofJson(201, new IssuedToken(credential.name(), token));
   }
 

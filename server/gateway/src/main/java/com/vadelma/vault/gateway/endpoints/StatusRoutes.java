@@ -35,7 +35,10 @@ public record StatusRoutes(
   private record ReadyBody(String status, List<String> problems) {}
 
   private record Routing(
-      int shardCount, List<@Nullable String> leaders, @Nullable String routingKey) {}
+      int shardCount,
+      List<@Nullable String> leaders,
+      @Nullable String routingKey,
+      int requestsPerSecond) {}
 
   public List<Route> getRoutes() {
     return List.of(
@@ -88,7 +91,7 @@ public record StatusRoutes(
         caller.mayReadAllIds()
             ? HexFormat.of().formatHex(RecordLocator.deriveRoutingKey(documents.getKeyring().get()))
             : null;
-    return new Routing(shards.getShardCount(), leaders, routingKey);
+    return new Routing(shards.getShardCount(), leaders, routingKey, caller.getRequestsPerSecond());
   }
 
   private @Nullable String findUrl(String gateway) {

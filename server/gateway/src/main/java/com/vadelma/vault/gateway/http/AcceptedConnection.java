@@ -3,6 +3,8 @@ package com.vadelma.vault.gateway.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.AttributeKey;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 
 /**
  * A connection that a {@link ConnectionLimiter} counts. Confined to its event loop.
@@ -18,12 +20,17 @@ public final class AcceptedConnection {
 
   private final Channel channel;
   private final ConnectionLimiter limiter;
+  private final String peerAddress;
   private boolean anonymous = true;
   private int authenticatedRequestCount;
 
   private AcceptedConnection(Channel channel, ConnectionLimiter limiter) {
     this.channel = channel;
     this.limiter = limiter;
+    peerAddress =
+        channel.remoteAddress() instanceof InetSocketAddress peer
+            ? NetUtil.toAddressString(peer.getAddress())
+            : "";
   }
 
   static void attachTo(Channel channel, ConnectionLimiter limiter) {
@@ -32,6 +39,10 @@ public final class AcceptedConnection {
 
   public static AcceptedConnection of(Channel channel) {
     return channel.attr(KEY).get();
+  }
+
+  String getPeerAddress() {
+    return peerAddress;
   }
 
   boolean isAnonymous() {

@@ -31,9 +31,7 @@ final class AnonymousAudit {
     long omittedCount = requestCount - MAX_EVENTS_PER_INTERVAL;
     requestCount = 0;
     if (omittedCount > 0) {
-      log.accept(
-          new AuditEvent(
-              System.currentTimeMillis(), Action.UNAUTHENTICATED, "", null, omittedCount, 0));
+      log.accept(AuditEvent.createMarker(Action.UNAUTHENTICATED, omittedCount));
     }
   }
 }

@@ -1,8 +1,10 @@
 package com.vadelma.vault.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.vadelma.vault.common.Credentials.Right;
-import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.audit.Actor;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.shard.api.Operation;
 import io.netty.util.AsciiString;
@@ -12,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What one request means. Its {@link Exchange} calls these methods in order, on the event loop. */
 abstract class ApiCall {
+  static final byte[] NO_ID = {};
+
   final LoopContext context;
   final RequestHead head;
   private final boolean credentialsCurrent;
   private final @Nullable Caller caller;
+  private final Actor actor;
 
   ApiCall(LoopContext context, RequestHead head) {
     this.context = context;
@@ -24,6 +29,23 @@ abstract class ApiCall {
     // credentials never counts as current.
     credentialsCurrent = context.getEnvironment().credentialsCurrent().getAsBoolean();
     caller = context.getEnvironment().authenticator().findCaller(head.authorization);
+    actor =
+        caller == null
+            ? new Actor("", "", head.peerAddress, "")
+            : new Actor(
+                caller.getName(),
+                caller.getCredentialId(),
+                head.peerAddress,
+                head.endUser != null && isValidEndUser(head.endUser) ? head.endUser : "");
+  }
+
+  private static boolean isValidEndUser(String endUser) {
+    return endUser.length() <= Actor.MAX_END_USER_LENGTH
+        && endUser.chars().allMatch(character -> character >= ' ' && character <= '~');
+  }
+
+  final Actor getActor() {
+    return actor;
   }
 
   /** Returns whether the request has no valid token. */
@@ -36,6 +58,11 @@ abstract class ApiCall {
     return false;
   }
 
+  /** Returns whether the request is refused when its caller exceeds the rate limit. */
+  boolean isRateLimited() {
+    return true;
+  }
+
   /** Checks everything that the head decides; throws {@link ProblemException} to refuse. */
   abstract void admitRequest();
 
@@ -45,26 +72,41 @@ abstract class ApiCall {
   /** Audits and counts the answer, before it is sent. */
   abstract void recordReply(Reply reply);
 
-  void addHeaders(BiConsumer<AsciiString, CharSequence> headers) {}
+  /** Returns {@code reply} in the representation of this call's API. */
+  Reply convertReply(Reply reply) {
+    return reply;
+  }
+
+  void addHeaders(Reply reply, BiConsumer<AsciiString, CharSequence> headers) {
+    reply.addHeaders(headers);
+  }
+
+  int getMaxBodyBytes() {
+    return Operation.MAX_BODY_BYTES;
+  }
 
   /** Throws {@link ProblemException} if a body of {@code length} bytes is too long. */
   void checkBodyLength(long length) {
-    if (length > Operation.MAX_BODY_BYTES) {
+    if (length > getMaxBodyBytes()) {
       throw new ProblemException(Problem.BODY_TOO_LARGE);
     }
   }
 
   /** Refuses a query, and the headers that only a request for one record supports. */
-  final void refuseUnsupportedOptions() {
+  void refuseUnsupportedOptions() {
     if (head.target.length() > head.getPath().length() + 1) {
       throw new ProblemException(
           Problem.INVALID_ARGUMENT, "This path takes no query parameters. Remove them.");
     }
+    refuseRecordHeaders();
+  }
+
+  final void refuseRecordHeaders() {
     if (head.ifMatch != null
         || (!head.isRead() && (head.ifNoneMatch != null || head.idempotencyKey != null))) {
       throw new ProblemException(
           Problem.INVALID_HEADER,
-          "If-Match, If-None-Match and Idempotency-Key apply only to /v1/records/. Remove them.");
+          "If-Match, If-None-Match and Idempotency-Key apply only to single records. Remove them.");
     }
   }
 
@@ -73,8 +115,14 @@ abstract class ApiCall {
     if (caller == null) {
       throw new ProblemException(Problem.UNAUTHENTICATED);
     }
-    if (!caller.tryCountRequest()) {
+    if (isRateLimited() && !caller.tryCountRequest()) {
       throw new ProblemException(Problem.RATE_LIMITED);
+    }
+    if (head.endUser != null && !head.endUser.equals(actor.endUser())) {
+      throw new ProblemException(
+          Problem.INVALID_HEADER,
+          "Vadelma-End-User must be at most %d printable ASCII characters. Send a user id, or percent-encode it."
+              .formatted(Actor.MAX_END_USER_LENGTH));
     }
     return caller;
   }
@@ -98,14 +146,13 @@ abstract class ApiCall {
     }
   }
 
-  final void appendAuditEvent(AuditEvent.Action action, @Nullable RecordTag tag, Reply reply) {
+  final void appendAuditEvent(AuditEvent.Action action, byte[] id, Reply reply) {
     if (reply.problem() == Problem.AUDIT_UNAVAILABLE) {
       return;
     }
-    String name = caller == null ? "" : caller.getName();
     var event =
-        new AuditEvent(
-            System.currentTimeMillis(), action, name, tag, reply.version(), reply.status());
+        AuditEvent.createEvent(
+            action, actor, new String(id, UTF_8), reply.version(), reply.status());
     if (caller == null) {
       context.getAnonymousAudit().appendOrCount(event);
     } else {

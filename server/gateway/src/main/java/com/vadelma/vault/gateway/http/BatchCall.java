@@ -7,7 +7,7 @@ import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
-import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A request to {@code /v1/batch/get}. Each id is a fetch of its own: it is counted against the rate
  * limit, authorized, routed and audited like a {@link RecordCall}.
  */
-final class BatchCall extends ApiCall {
+class BatchCall extends ApiCall {
   static final String PATH = "/v1/batch/get";
 
   /** Holds the longest ids even if each of their bytes is written as a six-byte escape. */
@@ -40,11 +40,32 @@ final class BatchCall extends ApiCall {
               + BatchIds.MAX_ID_COUNT
               + " ids.");
 
+  /** Encodes the results of a batch, which arrive in any order. */
+  interface ReplyEncoder {
+    void setRecord(int index, Outcome.Found record);
+
+    void setProblem(int index, Problem problem);
+
+    CharSequence getContentType();
+
+    /** Returns the body, once every result is set. */
+    ByteBuf getContent();
+  }
+
   private final long startNanos = System.nanoTime();
   private @Nullable Caller admittedCaller;
 
   BatchCall(LoopContext context, RequestHead head) {
     super(context, head);
+  }
+
+  /** Returns the requested ids, or throws {@link ProblemException}. */
+  List<byte[]> parseIds(byte[] body) {
+    return BatchIds.parseBody(body);
+  }
+
+  ReplyEncoder createEncoder(List<byte[]> ids) {
+    return new BatchReply(ids);
   }
 
   @Override
@@ -69,7 +90,7 @@ final class BatchCall extends ApiCall {
   void executeRequest(byte[] body, Exchange exchange) {
     List<byte[]> ids;
     try {
-      ids = BatchIds.parseBody(body);
+      ids = parseIds(body);
     } catch (ProblemException e) {
       exchange.sendReply(e.getReply());
       return;
@@ -84,7 +105,7 @@ final class BatchCall extends ApiCall {
   @Override
   void recordReply(Reply reply) {
     if (reply.problem() != null) {
-      appendAuditEvent(Action.FETCH, null, reply);
+      appendAuditEvent(Action.FETCH, NO_ID, reply);
     }
     context.getEnvironment().metrics().recordBatch(reply.problem(), System.nanoTime() - startNanos);
   }
@@ -94,7 +115,7 @@ final class BatchCall extends ApiCall {
     private final List<byte[]> ids;
     private final Caller caller;
     private final Exchange exchange;
-    private final BatchReply reply;
+    private final ReplyEncoder reply;
     private int startedCount;
     private int finishedCount;
     private int recordBytes;
@@ -111,7 +132,7 @@ final class BatchCall extends ApiCall {
       this.ids = ids;
       this.caller = caller;
       this.exchange = exchange;
-      reply = new BatchReply(ids);
+      reply = createEncoder(ids);
     }
 
     void startFetchesOrReply() {
@@ -124,7 +145,7 @@ final class BatchCall extends ApiCall {
       }
       isStarting = false;
       if (finishedCount == ids.size()) {
-        exchange.sendBuffer(HttpHeaderValues.APPLICATION_JSON, reply.getContent());
+        exchange.sendBuffer(reply.getContentType(), reply.getContent());
       }
     }
 
@@ -132,13 +153,13 @@ final class BatchCall extends ApiCall {
       RecordTag tag = context.getLocator().computeTag(ids.get(index));
       Problem refusal = findRefusal(index);
       if (refusal != null) {
-        failFetch(index, tag, refusal);
+        failFetch(index, refusal);
       } else {
         context
             .getRouter()
             .routeOperation(
                 new Operation.Fetch(tag, Precondition.NONE, false),
-                outcome -> handleOutcome(index, tag, outcome));
+                outcome -> handleOutcome(index, outcome));
       }
     }
 
@@ -156,39 +177,39 @@ final class BatchCall extends ApiCall {
       return omissionCause;
     }
 
-    private void handleOutcome(int index, RecordTag tag, Outcome outcome) {
+    private void handleOutcome(int index, Outcome outcome) {
       switch (outcome) {
-        case Outcome.Found record -> addRecord(index, tag, record);
-        case Outcome.NotFound() -> failFetch(index, tag, Problem.RECORD_NOT_FOUND);
-        case Outcome.Refused(var cause) -> failFetch(index, tag, Problem.fromRefusal(cause));
+        case Outcome.Found record -> addRecord(index, record);
+        case Outcome.NotFound() -> failFetch(index, Problem.RECORD_NOT_FOUND);
+        case Outcome.Refused(var cause) -> failFetch(index, Problem.fromRefusal(cause));
         default ->
             throw new IllegalStateException(
                 "an unconditional fetch ended as " + outcome.getClass().getSimpleName());
       }
     }
 
-    private void addRecord(int index, RecordTag tag, Outcome.Found record) {
+    private void addRecord(int index, Outcome.Found record) {
       if (recordBytes + record.body().length > MAX_RECORD_BYTES) {
         omissionCause = Problem.REPLY_TOO_LARGE;
-        failFetch(index, tag, omissionCause);
+        failFetch(index, omissionCause);
       } else if (!exchange.tryReserveMore(BatchReply.computeEncodedBytes(record))) {
         omissionCause = Problem.OVERLOADED;
-        failFetch(index, tag, omissionCause);
+        failFetch(index, omissionCause);
       } else {
         recordBytes += record.body().length;
         reply.setRecord(index, record);
-        finishFetch(tag, Reply.ofVersion(200, record.version()));
+        finishFetch(index, Reply.ofVersion(200, record.version()));
       }
     }
 
-    private void failFetch(int index, RecordTag tag, Problem problem) {
+    private void failFetch(int index, Problem problem) {
       reply.setProblem(index, problem);
       context.getEnvironment().metrics().countError(problem);
-      finishFetch(tag, Reply.ofProblem(problem));
+      finishFetch(index, Reply.ofProblem(problem));
     }
 
-    private void finishFetch(RecordTag tag, Reply result) {
-      appendAuditEvent(Action.FETCH, tag, result);
+    private void finishFetch(int index, Reply result) {
+      appendAuditEvent(Action.FETCH, ids.get(index), result);
       finishedCount++;
       startFetchesOrReply();
     }

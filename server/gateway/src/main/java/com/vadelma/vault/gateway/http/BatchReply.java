@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.vadelma.vault.shard.api.Outcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.List;
  * The JSON body of a batch reply. Each result is encoded when it arrives, in any order, so the
  * records need not be kept and the reply is never copied as a whole.
  */
-final class BatchReply {
+final class BatchReply implements BatchCall.ReplyEncoder {
   private static final JsonStringEncoder STRINGS = JsonStringEncoder.getInstance();
   private static final byte[] REPLY_START = encodeText("{\"records\":[");
   private static final byte[] REPLY_END = encodeText("]}");
@@ -36,21 +37,28 @@ final class BatchReply {
     return 4 * Math.ceilDiv(record.body().length, 3) + 2 * record.mediaType().getText().length();
   }
 
-  void setRecord(int index, Outcome.Found record) {
+  @Override
+  public void setRecord(int index, Outcome.Found record) {
     StringBuilder text = startResult(index, 200);
     appendField(text, "etag", EntityTags.formatTag(record.version()));
     appendField(text, "media_type", ContentTypes.formatHeader(record.mediaType()));
     finishResult(index, text, "body_base64", Base64.getEncoder().encode(record.body()));
   }
 
-  void setProblem(int index, Problem problem) {
+  @Override
+  public void setProblem(int index, Problem problem) {
     StringBuilder text = startResult(index, problem.getStatus());
     appendField(text, "code", problem.getCode());
     finishResult(index, text, "detail", STRINGS.quoteAsUTF8(problem.getDetail()));
   }
 
-  /** Returns the body, once every result is set. */
-  ByteBuf getContent() {
+  @Override
+  public CharSequence getContentType() {
+    return HttpHeaderValues.APPLICATION_JSON;
+  }
+
+  @Override
+  public ByteBuf getContent() {
     return Unpooled.wrappedBuffer(parts);
   }
 

@@ -16,6 +16,7 @@ enum CheckedHeader {
   IF_MODIFIED_SINCE("If-Modified-Since"),
   IF_UNMODIFIED_SINCE("If-Unmodified-Since"),
   IF("If"),
+  IF_NONE_EXIST("If-None-Exist"),
   EXPECT("Expect"),
   X_HTTP_METHOD_OVERRIDE("X-HTTP-Method-Override"),
   X_HTTP_METHOD("X-HTTP-Method"),
@@ -60,6 +61,9 @@ enum CheckedHeader {
         }
       }
       case IF -> throw createFailure("is not supported. Use If-Match.");
+      case IF_NONE_EXIST ->
+          throw createFailure(
+              "is not supported, since there is no search. Use PUT with If-None-Match: *.");
       case EXPECT -> throw createFailure("supports only 100-continue. Remove it.");
       case X_HTTP_METHOD_OVERRIDE, X_HTTP_METHOD, X_METHOD_OVERRIDE ->
           throw createFailure("is not supported. Send the request with that method.");

@@ -1,7 +1,6 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.gateway.routing.MemoryBudget;
-import com.vadelma.vault.shard.api.Operation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -83,6 +82,7 @@ final class Exchange {
     this.context = context;
     this.responder = responder;
     this.head = head;
+    head.peerAddress = connection.getPeerAddress();
     call = context.createCall(head);
   }
 
@@ -135,7 +135,7 @@ final class Exchange {
       throw new ProblemException(UNEXPECTED_BODY);
     }
     call.checkBodyLength(requiredBytes);
-    int capacity = Math.clamp(2L * body.length, (int) requiredBytes, Operation.MAX_BODY_BYTES);
+    int capacity = Math.clamp(2L * body.length, (int) requiredBytes, call.getMaxBodyBytes());
     if (!call.isPublic() && !tryReserve(capacity)) {
       throw new ProblemException(Problem.OVERLOADED);
     }
@@ -232,7 +232,8 @@ final class Exchange {
     }
   }
 
-  private void writeReply(Reply reply) {
+  private void writeReply(Reply plainReply) {
+    Reply reply = call.convertReply(plainReply);
     byte[] content = head.method.equals("HEAD") ? Reply.NO_BODY : reply.body();
     writeReply(reply, Unpooled.wrappedBuffer(content));
   }
@@ -282,14 +283,7 @@ final class Exchange {
     idleSeconds = 0;
     writePending = true;
     call.recordReply(reply);
-    return responder.sendHead(
-        reply,
-        headers -> {
-          reply.addHeaders(headers);
-          call.addHeaders(headers);
-        },
-        content,
-        last);
+    return responder.sendHead(reply, headers -> call.addHeaders(reply, headers), content, last);
   }
 
   private ChannelFuture sendContent(ByteBuf content, boolean last) {

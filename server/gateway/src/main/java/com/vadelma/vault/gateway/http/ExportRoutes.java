@@ -76,6 +76,7 @@ public final class ExportRoutes {
   }
 
   private Reply exportPartition(Route.Request request) throws InterruptedException {
+    request.requireCaller().awaitRateLimit();
     int partition = parsePartition(request.argument());
     Router router = routers.get(partition / shards.getShardCount() % routers.size());
     List<RecordTag> tags = listTags(router, partition);
@@ -86,8 +87,7 @@ public final class ExportRoutes {
         "application/x-ndjson",
         output -> {
           try {
-            new ExportWriter(router, environment, request.requireCaller(), output)
-                .writeRecords(tags);
+            new ExportWriter(router, environment, request, output).writeRecords(tags);
           } finally {
             permits.release();
           }

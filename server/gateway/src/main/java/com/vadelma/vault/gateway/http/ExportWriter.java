@@ -6,6 +6,8 @@ import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.audit.Actor;
+import com.vadelma.vault.gateway.audit.AuditEntry;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.shard.api.Operation;
@@ -15,14 +17,18 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Fetches records ahead of the client and writes them as NDJSON. Runs on a virtual thread. */
 final class ExportWriter {
   private static final int MAX_PREFETCHED_RECORDS = 64;
   private static final int MAX_ATTEMPTS = 10;
+  private static final int MAX_UNREADABLE_ATTEMPTS = 3;
+  private static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
 
   /** A {@link Outcome.Found} outcome holds a memory reservation until it is released. */
@@ -31,16 +37,21 @@ final class ExportWriter {
   private final Router router;
   private final ApiEnvironment environment;
   private final Caller caller;
+  private final Actor actor;
   private final JsonGenerator json;
   private final Queue<Prefetch> prefetches = new ArrayDeque<>();
   private final Queue<RecordTag> refusedTags = new ArrayDeque<>();
+  private final List<String> unreadableIdHashes = new ArrayList<>();
   private long recordCount;
+  private long flushNanos = System.nanoTime();
 
-  ExportWriter(Router router, ApiEnvironment environment, Caller caller, OutputStream output)
+  ExportWriter(
+      Router router, ApiEnvironment environment, Route.Request request, OutputStream output)
       throws IOException {
     this.router = router;
     this.environment = environment;
-    this.caller = caller;
+    caller = request.requireCaller();
+    actor = request.actor();
     json = Json.MAPPER.createGenerator(output).setRootValueSeparator(null);
   }
 
@@ -52,33 +63,61 @@ final class ExportWriter {
         if (prefetches.size() == MAX_PREFETCHED_RECORDS) {
           drainPrefetches(MAX_PREFETCHED_RECORDS / 2);
         }
+        flushIfDue();
       }
       drainPrefetches(0);
     } finally {
       prefetches.forEach(prefetch -> prefetch.outcome().thenAccept(this::releaseOutcome));
     }
     json.writeStartObject();
-    json.writeBooleanField("end", true);
-    json.writeNumberField("count", recordCount);
+    json.writeBooleanField("end", unreadableIdHashes.isEmpty());
+    if (unreadableIdHashes.isEmpty()) {
+      json.writeNumberField("count", recordCount);
+    } else {
+      // Lacks "count", so a reader that knows only complete streams takes this one as failed.
+      json.writeNumberField("readable_count", recordCount);
+      json.writePOJOField("unreadable_id_hashes", unreadableIdHashes);
+    }
     finishLine();
     json.flush();
+  }
+
+  /** Keeps the client's read timeout from expiring under a rate limit or a narrow id prefix. */
+  private void flushIfDue() throws IOException {
+    if (System.nanoTime() - flushNanos > FLUSH_INTERVAL_NANOS) {
+      json.writeRaw(' ');
+      json.flush();
+      flushNanos = System.nanoTime();
+    }
   }
 
   /** Retries refused records one at a time, after the others have released their memory. */
   private void drainPrefetches(int remainingCount) throws IOException, InterruptedException {
     while (prefetches.size() > (refusedTags.isEmpty() ? remainingCount : 0)) {
       Prefetch prefetch = prefetches.remove();
-      if (!tryWriteRecord(prefetch)) {
+      if (finishFetch(prefetch) instanceof Outcome.Refused) {
         refusedTags.add(prefetch.tag());
       }
     }
-    while (!refusedTags.isEmpty()) {
-      RecordTag tag = refusedTags.remove();
-      for (int attempt = 1; !tryWriteRecord(startFetch(tag)); attempt++) {
-        if (attempt == MAX_ATTEMPTS) {
-          throw new IOException("the shard refused a record " + MAX_ATTEMPTS + " times");
-        }
+    for (int attempt = 1; !refusedTags.isEmpty(); attempt++) {
+      if (attempt > 1) {
         Thread.sleep(RETRY_DELAY);
+      }
+      for (int count = refusedTags.size(); count > 0; count--) {
+        retryFetch(refusedTags.remove(), attempt);
+        flushIfDue();
+      }
+    }
+  }
+
+  private void retryFetch(RecordTag tag, int attempt) throws IOException {
+    if (finishFetch(startFetch(tag)) instanceof Outcome.Refused(var cause)) {
+      if (cause == Outcome.RefusalCause.PAGE_UNREADABLE && attempt >= MAX_UNREADABLE_ATTEMPTS) {
+        unreadableIdHashes.add(AuditEntry.formatIdHash(tag));
+      } else if (attempt == MAX_ATTEMPTS) {
+        throw new IOException("the shard refused a record " + MAX_ATTEMPTS + " times");
+      } else {
+        refusedTags.add(tag);
       }
     }
   }
@@ -107,34 +146,31 @@ final class ExportWriter {
     }
   }
 
-  private boolean tryWriteRecord(Prefetch prefetch) throws IOException {
+  /** Writes the record, if the caller may read it, and returns the outcome of its fetch. */
+  private Outcome finishFetch(Prefetch prefetch) throws IOException {
     Outcome outcome = prefetch.outcome().join();
     try {
       if (outcome instanceof Outcome.Found found && caller.mayUseId(found.id())) {
-        writeRecord(prefetch.tag(), found);
+        writeRecord(found);
       }
-      return !(outcome instanceof Outcome.Refused);
+      return outcome;
     } finally {
       releaseOutcome(outcome);
     }
   }
 
-  private void writeRecord(RecordTag tag, Outcome.Found found) throws IOException {
+  private void writeRecord(Outcome.Found found) throws IOException {
     if (!environment.auditLog().isAvailable() || !environment.authenticator().isValid(caller)) {
       throw new IOException("the audit log is not writable, or the credential was revoked");
     }
+    String id = new String(found.id(), StandardCharsets.UTF_8);
     environment
         .auditLog()
         .appendEvent(
-            new AuditEvent(
-                System.currentTimeMillis(),
-                AuditEvent.Action.EXPORT,
-                caller.getName(),
-                tag,
-                found.version(),
-                200));
+            AuditEvent.createEvent(AuditEvent.Action.EXPORT, actor, id, found.version(), 200));
     json.writeStartObject();
-    json.writeStringField("id", new String(found.id(), StandardCharsets.UTF_8));
+    json.writeStringField("id", id);
+    json.writeStringField("etag", EntityTags.formatTag(found.version()));
     if (!found.mediaType().equals(MediaType.NONE)) {
       json.writeStringField("media_type", found.mediaType().getText());
     }

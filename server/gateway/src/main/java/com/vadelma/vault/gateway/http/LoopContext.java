@@ -77,6 +77,12 @@ final class LoopContext {
     if (head.target.startsWith(RecordCall.PATH_PREFIX)) {
       return new RecordCall(this, head);
     }
+    if (head.target.startsWith(EnvelopeCall.ENVELOPE_PATH_PREFIX)) {
+      return new EnvelopeCall(this, head);
+    }
+    if (FhirTarget.isFhirPath(head.getPath())) {
+      return FhirTarget.createCall(this, head);
+    }
     return head.getPath().equals(BatchCall.PATH)
         ? new BatchCall(this, head)
         : new RouteCall(this, head);

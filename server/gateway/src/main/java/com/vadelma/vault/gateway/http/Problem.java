@@ -10,6 +10,10 @@ public enum Problem {
   INVALID_HEADER(400, "A header is invalid. Correct it."),
   INVALID_ARGUMENT(400, "An argument is invalid. Correct it."),
   DIGEST_MISMATCH(400, "The body does not match its digest. Send the request again."),
+  UNSUPPORTED_INTERACTION(
+      400,
+      "Search, history, transactions and operations are not supported, since records are indexed"
+          + " only by id. Read Type/id, or send a batch of such reads."),
   UNAUTHENTICATED(
       401, "The token is missing, unknown or revoked. Send 'Authorization: Bearer TOKEN'."),
   FORBIDDEN(403, "The credential lacks the right, or the id prefix. Ask an administrator for it."),

@@ -20,8 +20,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A request to {@code /v1/records/{id}}. */
-final class RecordCall extends ApiCall {
+/** A request to {@code /v1/records/{id}}. Subclasses serve other representations of a record. */
+class RecordCall extends ApiCall {
   static final String PATH_PREFIX = "/v1/records/";
 
   private static final AsciiString SHARD_HEADER = AsciiString.cached("vadelma-shard");
@@ -34,7 +34,7 @@ final class RecordCall extends ApiCall {
 
   private final long startNanos = System.nanoTime();
   private final Action action;
-  private byte[] id = Reply.NO_BODY;
+  private byte[] id = NO_ID;
   private @Nullable RecordTag tag;
   private String callerName = "";
   private Precondition precondition = Precondition.NONE;
@@ -42,9 +42,14 @@ final class RecordCall extends ApiCall {
   private int shard = -1;
 
   RecordCall(LoopContext context, RequestHead head) {
+    this(context, head, head.method);
+  }
+
+  /** {@code method} is that of the equivalent request to {@code /v1/records/}. */
+  RecordCall(LoopContext context, RequestHead head, String method) {
     super(context, head);
     action =
-        switch (head.method) {
+        switch (method) {
           case "GET" -> Action.FETCH;
           case "HEAD" -> Action.HEAD;
           case "PUT" -> Action.STORE;
@@ -53,13 +58,27 @@ final class RecordCall extends ApiCall {
         };
   }
 
+  /** Returns the record's id, or throws {@link ProblemException}. */
+  byte[] decodeId() {
+    return RecordIds.decodeId(head.target, PATH_PREFIX.length());
+  }
+
+  String getAllowedMethods() {
+    return "GET, HEAD, PUT, DELETE";
+  }
+
+  /** Replaces the media type that the request's Content-Type gave. */
+  final void setMediaType(MediaType storedType) {
+    mediaType = storedType;
+  }
+
   @Override
   void admitRequest() {
     checkAvailability();
     try {
       // Decodes the id first, so that a denial is audited with it. If both the id and the token are
       // bad, the answer is 401.
-      id = RecordIds.decodeId(head.target, PATH_PREFIX.length());
+      id = decodeId();
       RecordIds.verifyChecksum(id, head.idChecksum);
       tag = context.getLocator().computeTag(id);
     } catch (ProblemException invalidId) {
@@ -88,7 +107,7 @@ final class RecordCall extends ApiCall {
       case FETCH, HEAD -> Right.READ;
       case STORE -> Right.WRITE;
       case DELETE -> Right.DELETE;
-      default -> throw new ProblemException(Reply.ofWrongMethod("GET, HEAD, PUT, DELETE"));
+      default -> throw new ProblemException(Reply.ofWrongMethod(getAllowedMethods()));
     };
   }
 
@@ -193,7 +212,7 @@ final class RecordCall extends ApiCall {
 
   @Override
   void recordReply(Reply reply) {
-    appendAuditEvent(action, tag, reply);
+    appendAuditEvent(action, id, reply);
     context
         .getEnvironment()
         .metrics()
@@ -201,7 +220,8 @@ final class RecordCall extends ApiCall {
   }
 
   @Override
-  void addHeaders(BiConsumer<AsciiString, CharSequence> headers) {
+  void addHeaders(Reply reply, BiConsumer<AsciiString, CharSequence> headers) {
+    super.addHeaders(reply, headers);
     if (shard >= 0) {
       headers.accept(SHARD_HEADER, Integer.toString(shard));
     }

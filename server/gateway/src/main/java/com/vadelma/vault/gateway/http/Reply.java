@@ -60,7 +60,7 @@ public record Reply(
     return new Reply(200, contentType, contentLength, NO_BODY, 0, null, null, null);
   }
 
-  static Reply ofStream(CharSequence contentType, BodyWriter writer) {
+  public static Reply ofStream(CharSequence contentType, BodyWriter writer) {
     return new Reply(200, contentType, -1, NO_BODY, 0, null, null, writer);
   }
 
@@ -99,6 +99,11 @@ public record Reply(
         base.problem,
         allowedMethods,
         null);
+  }
+
+  Reply withContent(CharSequence newContentType, byte[] newBody) {
+    return new Reply(
+        status, newContentType, newBody.length, newBody, version, problem, allowedMethods, null);
   }
 
   void addHeaders(BiConsumer<AsciiString, CharSequence> headers) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestHead {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString ID_CHECKSUM = AsciiString.cached(IdChecksum.HEADER_NAME);
+  private static final AsciiString END_USER = AsciiString.cached("vadelma-end-user");
 
   final String method;
   final String target;
@@ -26,6 +27,8 @@ final class RequestHead {
   @Nullable String idempotencyKey;
   @Nullable String contentType;
   @Nullable String idChecksum;
+  @Nullable String endUser;
+  String peerAddress = "";
   boolean expectsContinue;
   Map<CheckedHeader, String> checkedHeaders = Map.of();
 
@@ -56,6 +59,8 @@ final class RequestHead {
       contentType = joinValues(contentType, value);
     } else if (ID_CHECKSUM.contentEqualsIgnoreCase(name)) {
       idChecksum = joinValues(idChecksum, value);
+    } else if (END_USER.contentEqualsIgnoreCase(name)) {
+      endUser = joinValues(endUser, value);
     } else if (HttpHeaderNames.EXPECT.contentEqualsIgnoreCase(name)
         && HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value)) {
       expectsContinue = true;

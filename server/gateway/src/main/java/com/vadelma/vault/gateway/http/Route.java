@@ -5,6 +5,7 @@ import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_UNKN
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.audit.Actor;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import java.io.IOException;
 import java.util.Objects;
@@ -38,7 +39,7 @@ public record Route(
    *
    * @param argument the rest of the path behind a prefix, not decoded
    */
-  public record Request(@Nullable Caller caller, String argument, byte[] body) {
+  public record Request(@Nullable Caller caller, Actor actor, String argument, byte[] body) {
     public Caller requireCaller() {
       return Objects.requireNonNull(caller);
     }

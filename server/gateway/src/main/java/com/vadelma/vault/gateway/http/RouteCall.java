@@ -54,6 +54,12 @@ final class RouteCall extends ApiCall {
     return route != null && !route.needsToken();
   }
 
+  /** An export waits for the rate limit instead, so that its streams do not lock each other out. */
+  @Override
+  boolean isRateLimited() {
+    return route == null || route.action() != Action.EXPORT;
+  }
+
   private Route findRoute() {
     List<Route> candidates =
         context.getRoutes().stream().filter(candidate -> candidate.matchesPath(path)).toList();
@@ -75,7 +81,9 @@ final class RouteCall extends ApiCall {
   @Override
   void executeRequest(byte[] body, Exchange exchange) {
     Route admitted = Objects.requireNonNull(route);
-    var request = new Route.Request(admittedCaller, path.substring(admitted.path().length()), body);
+    var request =
+        new Route.Request(
+            admittedCaller, getActor(), path.substring(admitted.path().length()), body);
     if (isPublic()) {
       exchange.sendReply(runHandler(admitted, request));
       return;
@@ -128,9 +136,9 @@ final class RouteCall extends ApiCall {
   @Override
   void recordReply(Reply reply) {
     if (route != null && route.action() != null) {
-      appendAuditEvent(route.action(), null, reply);
+      appendAuditEvent(route.action(), NO_ID, reply);
     } else if (reply.status() == 401 || reply.status() == 403) {
-      appendAuditEvent(Action.INSPECT, null, reply);
+      appendAuditEvent(Action.INSPECT, NO_ID, reply);
     }
   }
 

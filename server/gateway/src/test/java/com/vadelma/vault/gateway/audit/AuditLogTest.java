@@ -1,14 +1,19 @@
 package com.vadelma.vault.gateway.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.vadelma.vault.crypto.KeyedHash;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.audit.AuditReader.Report;
+import com.vadelma.vault.shard.api.RecordLocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,11 +44,13 @@ class AuditLogTest {
 
   private void appendEvents(AuditLog log, int count) {
     for (int index = 0; index < count; index++) {
-      var tag = new RecordTag(random.nextLong(), random.nextInt());
-      String caller = "c".repeat(random.nextInt(64));
+      String id = "Patient/" + "ä".repeat(random.nextInt(125));
+      var actor =
+          new Actor(
+              "c".repeat(random.nextInt(64)), "0a1b2c3d", "::1", "u".repeat(random.nextInt(129)));
       written.add(
           new AuditEvent(
-              random.nextLong(1L << 41), Action.FETCH, caller, tag, random.nextLong(), 200));
+              random.nextLong(1L << 41), Action.FETCH, actor, id, null, random.nextLong(), 200));
       log.appendEvent(written.getLast());
     }
   }
@@ -71,6 +79,73 @@ class AuditLogTest {
     assertThat(readLog(firstHead)).isEqualTo(new Report(10, lastHead, List.of(), List.of()));
     assertThat(read).isEqualTo(written);
     assertThat(AuditFiles.listFiles(directory)).hasSizeGreaterThanOrEqualTo(4);
+  }
+
+  @Test
+  void filesHoldNoIdEvenWhenInflated() throws IOException {
+    writeSession(AuditLog.ROTATION_BYTES);
+    var otherChain = new AuditChain(Keyring.generate(new SecureRandom()), "g0");
+    Path file = AuditFiles.getPath(directory, 0);
+
+    assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+        .doesNotContain("Patient", "0a1b2c3d");
+    AuditFiles.Scan scan =
+        AuditFiles.readBlocks(
+            file,
+            new AuditChain(keyring, "g0"),
+            block ->
+                assertThatThrownBy(
+                    () ->
+                        AuditEvent.readFrom(
+                            otherChain.openEvents(block), block.getFormatVersion())));
+    assertThat(scan.blockCount()).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void searchFindsAnEventOfFormat1ByItsIdAndTheChainContinuesInFormat2() throws IOException {
+    RecordTag tag = new RecordLocator(keyring).computeTag("Patient/1".getBytes(UTF_8));
+    var content = ByteBuffer.allocate(AuditChain.HEADER_BYTES + 35);
+    content.putInt(1).putInt(35).position(AuditChain.HEADER_BYTES);
+    content.putLong(1000).put((byte) 3).putShort((short) 200).putLong(7);
+    content.putLong(tag.high()).putInt(tag.low()).put((byte) 3).put("lab".getBytes(UTF_8));
+    Path file = Files.write(AuditFiles.getPath(directory, 0), content.array());
+    ByteBuffer mac =
+        new KeyedHash(keyring, "audit-chain").computeHash("g0".getBytes(UTF_8), content.array());
+    Files.write(file, mac.array(), StandardOpenOption.APPEND);
+    var entries = new ArrayList<AuditEntry>();
+
+    try (AuditLog log = openLog(AuditLog.ROTATION_BYTES)) {
+      appendEvents(log, 3);
+      log.appendEvent(AuditEvent.createEvent(Action.DELETE, Actor.NONE, "Patient/1", 0, 204));
+      var query = new AuditQuery(Set.of("Patient/1"), null, null, null, null, null, null, false);
+      assertThat(log.searchEntries(query, entries::add, () -> {}).errors()).isEmpty();
+    }
+
+    assertThat(entries).extracting(AuditEntry::action).containsExactly("fetch", "delete");
+    assertThat(entries).extracting(AuditEntry::idHash).containsOnly(AuditEntry.formatIdHash(tag));
+  }
+
+  @Test
+  void searchReadsOnlyTheFilesOfItsTimeRange() throws IOException {
+    var writer = new AuditWriter(directory, new AuditChain(keyring, "g0"), 1);
+    for (int hour = 0; hour < 10; hour++) {
+      var events = ByteBuffer.allocate(2 * AuditEvent.MAX_BYTES);
+      for (int minute : new int[] {0, 40}) {
+        long timeMillis = Duration.ofHours(hour).plusMinutes(minute).toMillis();
+        new AuditEvent(timeMillis, Action.FETCH, Actor.NONE, hour + ":" + minute, null, 1, 200)
+            .writeTo(events);
+      }
+      writer.appendDurably(events.flip());
+    }
+    var query =
+        new AuditQuery(
+            null, null, null, null, null, "1970-01-01T03:40Z", "1970-01-01T06:40+02:00", false);
+    var entries = new ArrayList<AuditEntry>();
+
+    Report report = AuditReader.searchLog(directory, keyring, "g0", query, entries::add, () -> {});
+
+    assertThat(entries).extracting(AuditEntry::id).containsExactly("3:40", "4:0");
+    assertThat(report).isEqualTo(new Report(4, report.head(), List.of(), List.of()));
   }
 
   @Test
@@ -150,7 +225,7 @@ class AuditLogTest {
   void blocksAfterAnyDamageAreListedAndTheChainContinuesAfterThem() throws IOException {
     Path file = AuditFiles.getPath(directory, 0);
     var writer = new AuditWriter(directory, new AuditChain(keyring, "g0"), Long.MAX_VALUE);
-    var event = new AuditEvent(1, Action.FETCH, "lab", null, 1, 200);
+    var event = new AuditEvent(1, Action.FETCH, Actor.NONE, "a", null, 1, 200);
     var events = ByteBuffer.allocate(AuditEvent.MAX_BYTES);
     event.writeTo(events);
     writer.appendDurably(events.flip());

@@ -1,0 +1,146 @@
+package com.vadelma.vault.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.vadelma.vault.crypto.MediaType;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+
+/** A FHIR read, create, update or delete, which is a request for the record {@code Type/id}. */
+final class FhirResourceCall extends RecordCall {
+  private static final String WEAK_PREFIX = "W/";
+  private static final MediaType STORED_TYPE = MediaType.fromText(FhirResource.MEDIA_TYPE);
+  private static final Reply OLD_VERSION =
+      Reply.ofProblem(
+          Problem.RECORD_NOT_FOUND,
+          "Only the current version is kept. Read the resource without _history.");
+
+  private final FhirTarget target;
+  private final String resourceId;
+
+  FhirResourceCall(LoopContext context, RequestHead head, FhirTarget target) {
+    super(context, head, selectRecordMethod(head.method, target));
+    this.target = target;
+    resourceId = target.id() == null ? generateId() : target.id();
+    // FHIR writes versions as weak ETags, and still compares them in If-Match.
+    head.ifMatch = head.ifMatch == null ? null : head.ifMatch.replace(WEAK_PREFIX, "");
+  }
+
+  private static String selectRecordMethod(String method, FhirTarget target) {
+    return switch (method) {
+      // The length of a response depends on the resource, so HEAD reads it too.
+      case "GET", "HEAD" -> "GET";
+      case "POST" -> target.id() == null ? "PUT" : "";
+      default -> target.version() == null ? method : "";
+    };
+  }
+
+  /**
+   * Derives the id from the Idempotency-Key, if any, so that a repeated create makes one record.
+   */
+  private String generateId() {
+    if (head.idempotencyKey == null) {
+      return UUID.randomUUID().toString();
+    }
+    ByteBuffer hash =
+        context
+            .getIdempotencyHash()
+            .computeHash(getActor().caller().getBytes(UTF_8), head.idempotencyKey.getBytes(UTF_8));
+    return new UUID(hash.getLong(), hash.getLong()).toString();
+  }
+
+  @Override
+  void admitRequest() {
+    if (target.id() == null) {
+      // A key that is reused after it has expired must not replace the earlier resource.
+      head.ifNoneMatch = "*";
+    }
+    super.admitRequest();
+    FhirTarget.checkQuery(head);
+  }
+
+  private String formatRecordId() {
+    return target.idPrefix() + target.type() + "/" + resourceId;
+  }
+
+  @Override
+  byte[] decodeId() {
+    return formatRecordId().getBytes(UTF_8);
+  }
+
+  @Override
+  String getAllowedMethods() {
+    return target.version() == null ? super.getAllowedMethods() : "GET, HEAD";
+  }
+
+  @Override
+  void executeRequest(byte[] body, Exchange exchange) {
+    if (!head.allowsBody()) {
+      super.executeRequest(body, exchange);
+      return;
+    }
+    FhirResource resource = FhirResource.parseBody(body);
+    if (resource == null) {
+      exchange.sendReply(
+          Reply.ofProblem(
+              Problem.INVALID_ARGUMENT,
+              "The body is not a FHIR resource in JSON and UTF-8, without a byte order mark or"
+                  + " repeated keys. XML is not supported. Send application/fhir+json."));
+    } else if (!resource.getType().equals(target.type())
+        || (target.id() != null && !resourceId.equals(resource.getId()))) {
+      exchange.sendReply(
+          Reply.ofProblem(
+              Problem.INVALID_ARGUMENT,
+              "The resourceType or id of the body differs from the URL's. Make them equal."));
+    } else {
+      setMediaType(STORED_TYPE);
+      super.executeRequest(
+          target.id() == null ? resource.encodeWith(resourceId, 0) : body, exchange);
+    }
+  }
+
+  /** Leaves room for the id that a create adds. */
+  @Override
+  int getMaxBodyBytes() {
+    return super.getMaxBodyBytes() - (target.id() == null ? 64 : 0);
+  }
+
+  @Override
+  Reply convertReply(Reply reply) {
+    if (reply.status() != 200 || !head.isRead()) {
+      return FhirOutcomes.convertProblem(reply);
+    }
+    if (target.version() != null && !target.version().equals(formatVersion(reply))) {
+      return FhirOutcomes.convertProblem(OLD_VERSION);
+    }
+    FhirResource resource = FhirResource.parseBody(reply.body());
+    if (resource == null) {
+      return reply;
+    }
+    String storedType = String.valueOf(reply.contentType());
+    return reply.withContent(
+        storedType.contains("json") ? storedType : FhirResource.MEDIA_TYPE,
+        resource.encodeWith(resourceId, reply.version()));
+  }
+
+  private static String formatVersion(Reply reply) {
+    return HexFormat.of().toHexDigits(reply.version());
+  }
+
+  @Override
+  void addHeaders(Reply reply, BiConsumer<AsciiString, CharSequence> headers) {
+    super.addHeaders(
+        reply,
+        (name, value) ->
+            headers.accept(name, name.equals(HttpHeaderNames.ETAG) ? WEAK_PREFIX + value : value));
+    if (head.allowsBody() && reply.version() != 0) {
+      headers.accept(
+          HttpHeaderNames.LOCATION,
+          FhirTarget.BASE_PATH + "/" + formatRecordId() + "/_history/" + formatVersion(reply));
+    }
+  }
+}

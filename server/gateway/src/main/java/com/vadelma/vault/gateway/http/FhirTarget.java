@@ -1,0 +1,68 @@
+package com.vadelma.vault.gateway.http;
+
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of a path under {@code /fhir}.
+ *
+ * <pre>
+ * /fhir[/tenant][/metadata | /Type[/id[/_history/version]]]
+ * </pre>
+ *
+ * @param idPrefix the tenant and a slash, or empty; the record id is this and {@code Type/id}
+ */
+record FhirTarget(String idPrefix, String type, @Nullable String id, @Nullable String version) {
+  static final String BASE_PATH = "/fhir";
+  private static final String TYPE = "[A-Z][A-Za-z]{0,63}";
+  private static final String ID = "[A-Za-z0-9.-]{1,64}";
+  static final Pattern REFERENCE = Pattern.compile(TYPE + "/" + ID);
+  private static final Pattern PATH =
+      Pattern.compile(
+          BASE_PATH
+              + "(?:/(?!metadata/?$)(?<tenant>[a-z0-9][a-z0-9-]{0,62}))?"
+              + "(?:(?<metadata>/metadata)|/(?<type>%s)(?:/(?<id>%s)(?:/_history/(?<version>%s))?)?)?/?"
+                  .formatted(TYPE, ID, ID));
+  private static final Pattern IGNORED_PARAMETER =
+      Pattern.compile("|_pretty=\\w+|_format=[^&]*json[^&]*");
+
+  static boolean isFhirPath(String path) {
+    return path.equals(BASE_PATH) || path.startsWith(BASE_PATH + "/");
+  }
+
+  static ApiCall createCall(LoopContext context, RequestHead head) {
+    Matcher path = PATH.matcher(head.getPath());
+    if (!path.matches()) {
+      return new FhirMetadataCall(context, head, false);
+    }
+    String idPrefix = path.group("tenant") == null ? "" : path.group("tenant") + "/";
+    boolean isMetadata = path.group("metadata") != null;
+    boolean isPost = head.method.equals("POST");
+    String type = path.group("type");
+    if (type != null && (isPost || path.group("id") != null)) {
+      return new FhirResourceCall(
+          context, head, new FhirTarget(idPrefix, type, path.group("id"), path.group("version")));
+    }
+    return isPost && !isMetadata
+        ? new FhirBatchCall(context, head, idPrefix)
+        : new FhirMetadataCall(context, head, isMetadata);
+  }
+
+  /** Refuses every query parameter that would change the answer. */
+  static void checkQuery(RequestHead head) {
+    String query =
+        head.target.substring(Math.min(head.getPath().length() + 1, head.target.length()));
+    if (!Arrays.stream(query.split("&", -1)).allMatch(IGNORED_PARAMETER.asMatchPredicate())) {
+      throw new ProblemException(
+          Problem.INVALID_ARGUMENT,
+          "Only the parameters _format=json and _pretty are supported. Remove the others.");
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "FhirTarget[redacted]";
+  }
+}

@@ -1,0 +1,64 @@
+package com.vadelma.vault.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.vadelma.vault.common.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FhirResourceTest {
+  @Test
+  void idAndVersionAreSetInAnyLayoutAndOtherBytesStay() throws IOException {
+    var random = new Random(1);
+    String value =
+        "'value' : {'id':'nested', 'meta':{'versionId':'ä'}, 'dose':1.50e0}".replace('\'', '"');
+    List<String> metas =
+        List.of(
+            "'x':1", "'meta':{ }", "'meta':{'tag':[]}", "'meta' : {'a':1,'versionId' : '\\u0031'}");
+    for (int trial = 0; trial < 500; trial++) {
+      var fields =
+          new ArrayList<>(
+              List.of(
+                  "'resourceType':'Basic'",
+                  value,
+                  metas.get(random.nextInt(metas.size())),
+                  random.nextBoolean() ? "'id': 'old'" : "'y':'😀'"));
+      Collections.shuffle(fields, random);
+      String body =
+          (" {" + String.join(random.nextBoolean() ? "," : " ,\r\n", fields) + "}\n")
+              .replace('\'', '"');
+      var expected = (ObjectNode) Json.MAPPER.readTree(body);
+      expected.put("id", "new").withObject("/meta").put("versionId", "000000000000002a");
+
+      byte[] encoded = FhirResource.parseBody(body.getBytes(UTF_8)).encodeWith("new", 42);
+
+      assertThat(Json.MAPPER.readTree(encoded)).as(body).isEqualTo(expected);
+      assertThat(encoded).asString(UTF_8).contains(value);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "[]",
+        "{}",
+        "<Basic/>",
+        "{'resourceType':1}",
+        "{'resourceType':'A'},{}",
+        "{'resourceType':'A'",
+        "{'resourceType':'A','id':'1','id':'2'}",
+        "{'resourceType':'A','meta':[]}"
+      })
+  void otherBodiesAreNotResources(String body) {
+    assertThat(FhirResource.parseBody(body.replace('\'', '"').getBytes(UTF_8))).isNull();
+  }
+}
