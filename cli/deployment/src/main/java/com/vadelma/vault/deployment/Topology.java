@@ -1,5 +1,6 @@
 package com.vadelma.vault.deployment;
 
+import com.vadelma.vault.deployment.TableRanges.Member;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -106,11 +107,10 @@ public record Topology(
     }
   }
 
-  /** Reads and validates {@code file}; throws ConfigException on a mistake. */
+  /** Reads {@code file}, expands its ranges and validates it; throws ConfigException on a mistake. */
   public static Topology read(Path file) {
-    Topology topology = ConfigFiles.read(TOML.getFactory(), file, Topology.class);
-    new TopologyValidator(file, topology).validateTopology();
-    return topology;
+    Topology tables = ConfigFiles.read(TOML.getFactory(), file, Topology.class);
+    return new TopologyValidator(file, tables).validateTopology();
   }
 
   /** Returns this topology as TOML, with one table for each node. */

@@ -1,5 +1,6 @@
 package com.vadelma.vault.deployment;
 
+import com.vadelma.vault.deployment.TableRanges.Member;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeIdentity;
@@ -19,16 +20,22 @@ final class TopologyValidator {
       Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*");
 
   private final Path file;
+  private final List<Member<Topology.Gateway>> gateways;
+  private final List<Member<Topology.Node>> nodes;
   private final Topology topology;
   private final Map<String, String> keysByResource = new HashMap<>();
   private final Map<String, Integer> providersByOperator = new HashMap<>();
 
-  TopologyValidator(Path file, Topology topology) {
+  TopologyValidator(Path file, Topology tables) {
     this.file = file;
-    this.topology = topology;
+    var ranges = new TableRanges(file);
+    gateways = ranges.expandTables("gateways", tables.gateways(), Topology.Gateway.class);
+    nodes = ranges.expandTables("nodes", tables.nodes(), Topology.Node.class);
+    topology = tables.withMembers(gateways.stream().map(Member::value).toList(), nodes.stream().map(Member::value).toList());
   }
 
-  void validateTopology() {
+  /** Returns the topology with its ranges expanded; throws ConfigException on a mistake. */
+  Topology validateTopology() {
     int replicaCount = topology.resolveReplicaCount();
     checkCondition(replicaCount == 3 || replicaCount == 5, "replicas", "set it to 3 or 5");
     long gatewayCount =
@@ -42,15 +49,12 @@ final class TopologyValidator {
     checkRange("shards", topology.resolveShardCount(), 1, MAX_SHARD_COUNT);
     checkRange("cache_mib", Objects.requireNonNullElse(topology.cacheMib(), 0), 0, 1 << 20);
     checkRange("certificate_days", topology.resolveCertificateDays(), 1, 3650);
-    for (int index = 0; index < topology.gateways().size(); index++) {
-      checkGateway("gateways[" + index + "].", topology.gateways().get(index));
-    }
-    for (int index = 0; index < topology.nodes().size(); index++) {
-      checkNode("nodes[" + index + "].", topology.nodes().get(index));
-    }
+    gateways.forEach(gateway -> checkGateway(gateway.tableKey() + ".", gateway.value()));
+    nodes.forEach(node -> checkNode(node.tableKey() + ".", node.value()));
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       checkProvider(provider);
     }
+ return topology;
   }
 
   private void checkSettings() {
@@ -122,7 +126,7 @@ final class TopologyValidator {
     checkCondition(
         NodeIdentity.NAME_PATTERN.matcher(name).matches(),
         prefix + "name",
-        "use 1 to 63 lowercase letters, digits and hyphens, starting with a letter or digit");
+        "use 1 to 63 lowercase letters, digits and hyphens, starting with a letter or digit; a range such as {0..31} names several members");
     claimResource(prefix + "name", "the name " + name);
     checkHost(prefix + "host", host);
     if (directory != null) {
@@ -134,7 +138,7 @@ final class TopologyValidator {
     checkCondition(
         HOST_PATTERN.matcher(host).matches(),
         key,
-        "set it to a host name or an IP address, without a scheme or port");
+        "set it to a host name or an IP address, without a scheme or port" + (host.contains("{") ? "; a range needs one in name too" : ""));
   }
 
   private void checkPort(String key, String host, int port) {
