@@ -39,12 +39,21 @@ public record Redundancy(int width, int nodeCount) {
             .collect(Collectors.groupingBy(StorageMember::operator))
             .values()
             .stream()
-            .mapToLong(nodes -> nodes.stream().map(StorageMember::machine).distinct().count())
+            .mapToLong(Redundancy::countMachines)
             .min()
             .orElse(0);
     boolean isNative = activeNodes.stream().allMatch(node -> node.kind() == StorageKind.NATIVE);
     int width = isNative ? WIDTHS.floorEntry(machineCount).getValue() : 1;
     return new Redundancy(width, kind.getReplicaCount(width));
+  }
+
+  /** Returns whether an extent on {@code activeNodes} has several copies on one machine. */
+  public static boolean sharesMachines(List<StorageMember> activeNodes) {
+    return countMachines(activeNodes) < forStripes(activeNodes).nodeCount();
+  }
+
+  private static long countMachines(List<StorageMember> nodes) {
+    return nodes.stream().map(StorageMember::machine).distinct().count();
   }
 
   /** Returns how many nodes must sync a write, so that it survives the loss of any one. */

@@ -11,14 +11,16 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "safe-to-stop",
     description = {
-      "Check that one node can stop now without refused requests.",
+      "Check that one node or provider machine can stop now without refused requests.",
       "Exit code: 0 if it can, 7 if not."
     })
 final class SafeToStopCommand implements Callable<Integer> {
   @Mixin private ClusterOption cluster = new ClusterOption();
   @Mixin private WaitOption waitOption = new WaitOption();
 
-  @Parameters(paramLabel = "NAME", description = "A gateway or a storage node.")
+  @Parameters(
+      paramLabel = "NAME",
+      description = "A gateway, a storage node, or the machine of storage nodes.")
   private String name = "";
 
   @Override

@@ -1,6 +1,5 @@
 package com.vadelma.vault.deployment;
 
-import com.vadelma.vault.deployment.TableRanges.Member;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -107,7 +106,9 @@ public record Topology(
     }
   }
 
-  /** Reads {@code file}, expands its ranges and validates it; throws ConfigException on a mistake. */
+  /**
+   * Reads {@code file}, expands its ranges and validates it; throws ConfigException on a mistake.
+   */
   public static Topology read(Path file) {
     Topology tables = ConfigFiles.read(TOML.getFactory(), file, Topology.class);
     return new TopologyValidator(file, tables).validateTopology();

@@ -1,9 +1,9 @@
 package com.vadelma.vault.deployment;
 
-import com.vadelma.vault.deployment.TableRanges.Member;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.deployment.TableRanges.Member;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +31,10 @@ final class TopologyValidator {
     var ranges = new TableRanges(file);
     gateways = ranges.expandTables("gateways", tables.gateways(), Topology.Gateway.class);
     nodes = ranges.expandTables("nodes", tables.nodes(), Topology.Node.class);
-    topology = tables.withMembers(gateways.stream().map(Member::value).toList(), nodes.stream().map(Member::value).toList());
+    topology =
+        tables.withMembers(
+            gateways.stream().map(Member::value).toList(),
+            nodes.stream().map(Member::value).toList());
   }
 
   /** Returns the topology with its ranges expanded; throws ConfigException on a mistake. */
@@ -54,7 +57,7 @@ final class TopologyValidator {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       checkProvider(provider);
     }
- return topology;
+    return topology;
   }
 
   private void checkSettings() {
@@ -126,7 +129,8 @@ final class TopologyValidator {
     checkCondition(
         NodeIdentity.NAME_PATTERN.matcher(name).matches(),
         prefix + "name",
-        "use 1 to 63 lowercase letters, digits and hyphens, starting with a letter or digit; a range such as {0..31} names several members");
+        "use 1 to 63 lowercase letters, digits and hyphens, starting with a letter or digit; a"
+            + " range such as {0..31} names several members");
     claimResource(prefix + "name", "the name " + name);
     checkHost(prefix + "host", host);
     if (directory != null) {
@@ -138,7 +142,8 @@ final class TopologyValidator {
     checkCondition(
         HOST_PATTERN.matcher(host).matches(),
         key,
-        "set it to a host name or an IP address, without a scheme or port" + (host.contains("{") ? "; a range needs one in name too" : ""));
+        "set it to a host name or an IP address, without a scheme or port"
+            + (host.contains("{") ? "; a range needs one in name too" : ""));
   }
 
   private void checkPort(String key, String host, int port) {

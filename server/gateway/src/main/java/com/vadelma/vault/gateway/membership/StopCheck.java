@@ -1,13 +1,20 @@
 package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 
-/** Decides whether one more node can stop, and start again, without a refused request. */
+/**
+ * Decides whether a node or a provider's machine can stop, and start again, without a refused
+ * request.
+ */
 public final class StopCheck {
   private StopCheck() {}
 
@@ -19,10 +26,13 @@ public final class StopCheck {
         .findGateway(name)
         .map(gateway -> checkGateway(report, gateway))
         .or(() -> report.findNode(name).map(node -> checkNode(report, node)))
+        .or(() -> checkMachine(report, name))
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
-                    "the cluster has no member '" + name + "'; 'vadelma status' lists them"));
+                    "the cluster has no member or provider machine '"
+                        + name
+                        + "'; 'vadelma status' lists the members"));
   }
 
   /**
@@ -50,6 +60,41 @@ public final class StopCheck {
       }
     }
     return obstacles;
+  }
+
+  /** Returns the obstacles for all storage nodes of {@code machine}, or empty if it has none. */
+  private static Optional<List<String>> checkMachine(ClusterReport report, String machine) {
+    List<StorageMember> members =
+        report.membership().nodes().stream()
+            .filter(node -> node.machine().equals(machine))
+            .toList();
+    if (members.isEmpty()) {
+      return Optional.empty();
+    }
+    List<NodeReport> nodes =
+        members.stream()
+            .flatMap(member -> report.findNode(member.name()).stream())
+            .filter(node -> !node.drained())
+            .toList();
+    var obstacles = new LinkedHashSet<String>();
+    for (NodeReport node : nodes) {
+      obstacles.addAll(checkNode(report, node));
+      List<StorageMember> activeNodes = report.membership().listActiveNodes(node.provider());
+      if (Redundancy.sharesMachines(activeNodes)
+          && nodes.stream().filter(other -> other.provider() == node.provider()).count() > 1) {
+        obstacles.add("provider " + node.provider() + " has fewer machines than copies");
+      }
+    }
+    report.membership().gateways().stream()
+        .filter(
+            gateway -> members.stream().anyMatch(member -> member.host().equals(gateway.host())))
+        .forEach(
+            gateway ->
+                obstacles.add(
+                    "gateway "
+                        + gateway.name()
+                        + " has the same host; check each node by its name"));
+    return Optional.of(List.copyOf(obstacles));
   }
 
   private static List<String> checkNode(ClusterReport report, NodeReport node) {

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.Health;
 import java.time.Instant;
@@ -51,6 +52,30 @@ class ClusterReportTest {
         .containsExactly("shard 0 would keep 0 of 3 replicas up to date");
     assertThat(StopCheck.listObstacles(report, "p0-n0"))
         .containsExactly("shard 0 has 2 extents to copy");
+  }
+
+  @Test
+  void machineMayStopOnlyIfItHoldsOneCopyOfEachExtent() {
+    cluster.setMachine("p0-n0", "rack1");
+    cluster.setMachine("p0-n1", "rack1");
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "rack1"))
+        .containsExactly("provider 0 has fewer machines than copies");
+
+    cluster.nodes.add(TestCluster.createNode(0, 3, false));
+    cluster.repairBacklogExtents = 2;
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "rack1"))
+        .containsExactly("shard 0 has 2 extents to copy");
+
+    cluster.repairBacklogExtents = 0;
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "rack1")).isEmpty();
+  }
+
+  @Test
+  void machineWithAGatewayIsNotReportedAsSafe() {
+    cluster.setMachine("p0-n0", "host3");
+    cluster.gateways.add(new GatewayMember("g3", "host3", 1, 2, 3, false));
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "host3"))
+        .containsExactly("gateway g3 has the same host; check each node by its name");
   }
 
   @Test

@@ -56,6 +56,24 @@ final class TestCluster {
         id, name, provider, "operator" + provider, StorageKind.NATIVE, name, name, 1, draining);
   }
 
+  /** Moves the node {@code name} to {@code machine}. */
+  void setMachine(String name, String machine) {
+    nodes.replaceAll(
+        node ->
+            node.name().equals(name)
+                ? new StorageMember(
+                    node.id(),
+                    name,
+                    node.provider(),
+                    node.operator(),
+                    node.kind(),
+                    machine,
+                    machine,
+                    node.port(),
+                    node.draining())
+                : node);
+  }
+
   Membership getMembership() {
     return new Membership(1, List.copyOf(gateways), List.copyOf(nodes));
   }
