@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Directory {
   private static final byte FORMAT_VERSION = 2;
 
+  /** About the bytes of a record or an idempotency key in a snapshot. A slot takes fewer. */
+  private static final int SNAPSHOT_BYTES_PER_ROW = 32;
+
   private final int pageCapacity;
   private final PageTable pages;
   private final RecordTable records;
@@ -84,6 +87,12 @@ public final class Directory {
         table.writeTo(output);
       }
     };
+  }
+
+  /** Returns the approximate length of a snapshot. */
+  public long estimateSnapshotBytes() {
+    return SNAPSHOT_BYTES_PER_ROW
+        * (pages.getTotals().getWrittenSlotCount() + getRecordCount() + idempotentResults.size());
   }
 
   /** Returns whether a write with {@code key} would only repeat an earlier result. */

@@ -51,6 +51,10 @@ final class IdempotencyTable {
     generations.getLast().rows().put(row);
   }
 
+  long size() {
+    return generations.stream().mapToLong(generation -> generation.rows().size()).sum();
+  }
+
   void expireResults(long clockMillis) {
     while (!generations.isEmpty()
         && generations.getFirst().endMillis() + IdempotencyKey.RETENTION_MILLIS <= clockMillis) {

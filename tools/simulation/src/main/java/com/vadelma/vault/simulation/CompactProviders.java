@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ final class CompactProviders implements StorageTransport {
   private final ItemNames names;
   private final int keyGeneration;
   private final Contents contents;
+
+  /** Gives the nanoseconds by which a node answers a request later than usual. */
+  ToLongBiFunction<StorageMember, Request> extraDelay = (_, _) -> 0;
 
   /** All state of the providers. */
   static final class Contents implements Serializable {
@@ -113,7 +117,17 @@ final class CompactProviders implements StorageTransport {
           case Request.Repair _, Request.RepairStripes _ -> REPAIR_NANOS;
           default -> OTHER_REQUEST_NANOS;
         };
-    events.schedule(latencyNanos, () -> callback.accept(handleRequest(member, request)));
+    long totalNanos = latencyNanos + extraDelay.applyAsLong(member, request);
+    events.schedule(
+        latencyNanos,
+        () -> {
+          Response response = handleRequest(member, request);
+          events.schedule(
+              Math.min(totalNanos, timeoutNanos) - latencyNanos,
+              () ->
+                  callback.accept(
+                      totalNanos > timeoutNanos ? new Response.Unreachable("timeout") : response));
+        });
   }
 
   private Response handleRequest(StorageMember member, Request request) {

@@ -74,6 +74,10 @@ public final class LeaderContext {
     return directory.getClockMillis();
   }
 
+  public long estimateSnapshotBytes() {
+    return directory.estimateSnapshotBytes();
+  }
+
   /** Returns a lower bound on the pages that the records need. */
   public long estimateLivePages() {
     return directory.getRecords().estimateLivePages();

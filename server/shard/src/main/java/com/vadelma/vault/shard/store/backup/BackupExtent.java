@@ -243,8 +243,8 @@ final class BackupExtent {
   }
 
   private boolean isReplaceable(StorageNode node) {
-    long silentNanos = context.nanoTime() - node.getLastReplyNanos();
-    return silentNanos > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds())
+    return node.getUnavailableNanos(context.nanoTime())
+            > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds())
         && nodes.hasHealthierLayout(node.getProvider(), layouts.get(node.getProvider()));
   }
 }

@@ -112,7 +112,7 @@ final class BackupFallbackWriter {
                 && pads.unusedSlots.isEmpty()
                 && pads.lastCoveredPosition <= durablePosition);
     long pendingCount = padExtents.stream().filter(pads -> pads.isBeingWritten).count();
-    if (nodes.isWritable()
+    if (nodes.allowsWrites()
         && intactCount + pendingCount * BackupFormat.PAD_SLOT_IDS.size() < getTargetPadCount()) {
       writePads();
     }

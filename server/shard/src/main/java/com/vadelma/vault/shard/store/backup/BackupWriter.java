@@ -218,7 +218,7 @@ public final class BackupWriter implements DirectoryBackup {
     }
     fallbackWriter.renewPads(durablePosition);
     admitWaitingDeletes();
-    if (nodes.isWritable()) {
+    if (nodes.allowsWrites()) {
       closeBadlyPlacedSegment();
       writeLogBatch();
       if (pacer.canStartFullBackup(context.nanoTime()) && isFullBackupDue()) {

@@ -137,7 +137,7 @@ public final class ExtentAllocator {
    * @param onOpened called once the extent is committed
    */
   public boolean tryOpenExtent(int capacity, int logProvider, Consumer<OpenExtent> onOpened) {
-    if (!nodes.isWritable()) {
+    if (!nodes.allowsWrites()) {
       return false;
     }
     List<Layout> layouts =

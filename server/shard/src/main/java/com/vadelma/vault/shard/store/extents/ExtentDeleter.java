@@ -12,15 +12,21 @@ import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Deletes released extents at the providers, once the backup no longer refers to them. */
 public final class ExtentDeleter {
+  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
   private final DirectoryBackup backup;
   private final List<Extent> dueExtents = new ArrayList<>();
   private int pendingCount;
+
+  /** When the last deletion left, or the first of the pending extents was released. */
+  private long progressNanos;
 
   public ExtentDeleter(
       LeaderContext context, StorageNodes nodes, ShardKeys keys, DirectoryBackup backup) {
@@ -32,7 +38,9 @@ public final class ExtentDeleter {
 
   public void onExtentReleased(Extent extent) {
     context.addCount(ShardMetrics.Counter.EXTENTS_DELETED, 1);
-    pendingCount++;
+    if (pendingCount++ == 0) {
+      progressNanos = context.nanoTime();
+    }
     backup.awaitBackup(
         () -> {
           if (dueExtents.isEmpty()) {
@@ -43,11 +51,20 @@ public final class ExtentDeleter {
   }
 
   /**
-   * Returns whether rounds must wait for a deletion because space is low. If they used up the
-   * nodes' reserve, the backup could not be written, and no extent could be deleted again.
+   * Returns whether rounds must wait for a deletion, because it is overdue or space is low. If they
+   * used up the nodes' reserve, the backup could not be written, and no extent could be deleted
+   * again.
    */
   public boolean blocksWrites() {
-    return pendingCount > 0 && nodes.isSpaceLow();
+    return isOverdue() || (pendingCount > 0 && nodes.isSpaceLow());
+  }
+
+  /**
+   * Returns whether deletions have waited long for the backup. Writes must then wait too, or a
+   * provider that fails only the backup would fill the others' disks.
+   */
+  public boolean isOverdue() {
+    return pendingCount > 0 && context.nanoTime() - progressNanos > OVERDUE_NANOS;
   }
 
   /**
@@ -64,6 +81,7 @@ public final class ExtentDeleter {
       }
     }
     pendingCount -= dueExtents.size();
+    progressNanos = context.nanoTime();
     dueExtents.clear();
     labelsByNode.forEach(
         (node, labels) -> nodes.sendRequest(node, new Request.Delete(labels), _ -> {}));

@@ -8,8 +8,7 @@ import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -40,8 +39,8 @@ public class PadPool {
   private final Inventory inventory;
   private final List<PadQueue> pads = new ArrayList<>();
 
-  /** The extents whose fence is proposed and not yet applied. */
-  private final LongSet extentsBeingFenced = new LongOpenHashSet();
+  /** By extent number, the pads that flushes have taken and not yet proposed or given up. */
+  private final Long2IntOpenHashMap padCountsInFlight = new Long2IntOpenHashMap();
 
   private final ExtentScanner loader;
   private long slotCount;
@@ -190,17 +189,25 @@ public class PadPool {
   public long takePad(int provider, long pageSlot) {
     long padSlot = pads.get(provider).takePad(context.random);
     Invariants.checkAtMost("the slot of a pad", padSlot, "the slot before its page", pageSlot - 1);
+    padCountsInFlight.addTo(Slots.getExtentNumber(padSlot), 1);
     return padSlot;
   }
 
-  /** Drops the pads of {@code extent}, also from the flushes in flight. */
-  public void onFenceProposed(Extent extent) {
-    extentsBeingFenced.add(extent.getNumber());
-    pads.forEach(queue -> queue.removeExtent(extent));
+  /** Call once the page that took the pad of {@code slot} is proposed or has failed. */
+  public void onPadSpent(long slot) {
+    if (padCountsInFlight.addTo(Slots.getExtentNumber(slot), -1) == 1) {
+      padCountsInFlight.remove(Slots.getExtentNumber(slot));
+    }
   }
 
-  public void onFenceApplied(long extentNumber) {
-    extentsBeingFenced.remove(extentNumber);
+  /**
+   * Removes the pads of {@code extent} from the pool, and returns whether its fence may be
+   * proposed. That waits for the flushes that have one: their pages would fail, and the wasted
+   * slots would make the sweep fence more extents.
+   */
+  public boolean prepareFence(Extent extent) {
+    pads.forEach(queue -> queue.removeExtent(extent));
+    return !isLoading() && !padCountsInFlight.containsKey(extent.getNumber());
   }
 
   /** Returns whether a page with this pad may be proposed now. */
@@ -218,7 +225,6 @@ public class PadPool {
     long number = extent.getNumber();
     return extent.getUnusedPadCount(provider) == 0
         || Slots.of(context.pages.getNextExtentNumber() - number, 0) > MAX_PAD_DISTANCE
-        || extentsBeingFenced.contains(number)
         || inventory.isDegraded(number, provider);
   }
 }

@@ -88,7 +88,7 @@ final class RedundancyTracker {
 
   /** Returns whether {@code node} has been unavailable for {@code node_replacement_seconds}. */
   boolean hasFailed(StorageNode node) {
-    long outageNanos = node.isReachable() ? 0 : context.nanoTime() - node.getLastReplyNanos();
+    long outageNanos = node.getUnavailableNanos(context.nanoTime());
     return outageNanos > 0
         && outageNanos + inheritedOutageNanos.get(node.getId())
             > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds());

@@ -125,23 +125,6 @@ public final class StripeIndex {
     return pieceCount;
   }
 
-  /** Indexes the remaining batches of {@code extent}, and returns their number of slots. */
-  int indexExtent(Extent extent, int provider) {
-    if (isIndexed(extent, provider)) {
-      return 0;
-    }
-    ExtentIndex index = getIndex(extent);
-    ExtentLabeler labeler = keys.createLabeler(provider, extent);
-    int slotCount = 0;
-    for (AddBatch batch : extent.getBatches().listBatches()) {
-      if (index.findColumn(batch.firstSlot(), provider) < 0) {
-        index.addBatch(getLabels(labeler, extent, provider, batch).computeColumns(), provider);
-        slotCount += batch.slotCount();
-      }
-    }
-    return slotCount;
-  }
-
   /** Returns the digest of the committed labels of {@code column}, if the extent is indexed. */
   OptionalLong findLabelDigest(Extent extent, int provider, int column) {
     return isIndexed(extent, provider)

@@ -50,11 +50,17 @@ public final class QuorumWrite {
       Consumer<StorageNode> onNodeFailed) {
     List<StorageNode> replicas = nodes.findNodes(layout.nodeIds());
     int quorum = nodes.getRedundancy(layout).getWriteQuorum();
-    var write = new QuorumWrite(quorum, replicas, onComplete, onNodeFailed);
     if (replicas.size() < quorum) {
       onComplete.accept(false);
-      return write;
+      return new QuorumWrite(quorum, replicas, onComplete, onNodeFailed);
     }
+    long batchBytes = (long) layout.stripeWidth() * puts.apply(0).shares().length;
+    BooleanConsumer onFinished =
+        isDurable -> {
+          nodes.recordBatch(replicas.getFirst().getProvider(), batchBytes, isDurable);
+          onComplete.accept(isDurable);
+        };
+    var write = new QuorumWrite(quorum, replicas, onFinished, onNodeFailed);
     for (StorageNode node : replicas) {
       Request.Put put = puts.apply(layout.findColumn(node));
       Label extent = put.extent();
@@ -70,9 +76,14 @@ public final class QuorumWrite {
     return write;
   }
 
+  /** Returns whether the write is durable or has failed. */
+  public boolean isComplete() {
+    return acknowledgementCount >= quorum || toleratedFailures < 0;
+  }
+
   /** Unless the write, sent at {@code sentNanos}, is durable, marks the awaited nodes as slow. */
   public void markStalled(LeaderContext context, long sentNanos) {
-    if (acknowledgementCount < quorum && toleratedFailures >= 0 && onStalledNodeAnswered == null) {
+    if (!isComplete() && onStalledNodeAnswered == null) {
       unansweredNodes.forEach(node -> node.stalledPutCount++);
       onStalledNodeAnswered =
           node ->

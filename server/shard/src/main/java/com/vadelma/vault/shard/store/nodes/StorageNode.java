@@ -24,18 +24,13 @@ public final class StorageNode {
   long lastReplyNanos;
   long lastProbeNanos;
 
-  /** Whether the node rejected a recent write. It is tried again after a delay. */
-  boolean rejectingWrites;
-
   /** By stream, when the first of the puts was sent that have all failed without a reply. */
   final Map<Request.Put.Stream, Long> putsLostSinceNanos = new EnumMap<>(Request.Put.Stream.class);
 
-  /**
-   * Whether puts have been lost for seconds, and the node has not shown since that its write queue
-   * moves. It then takes no writes, because each round that fails at its provider leaves useless
-   * shares at the other three.
-   */
-  boolean hasHungWrites;
+  /** Whether {@link WriteMonitor} has suspended writes to the node, and since when. */
+  boolean areWritesSuspended;
+
+  long suspensionNanos;
 
   /** Whether the node returned a forged share or listing. Reads then prefer its peers. */
   boolean suspect;
@@ -150,7 +145,19 @@ public final class StorageNode {
   }
 
   public boolean acceptsWrites() {
-    return reachable && !rejectingWrites && !hasHungWrites;
+    return reachable && !areWritesSuspended;
+  }
+
+  /** Returns whether the node replies, but rejects or loses its puts. */
+  public boolean isUnwritable() {
+    return reachable && areWritesSuspended;
+  }
+
+  /** Returns for how long the node has been unreachable or unwritable; 0 if it takes writes. */
+  public long getUnavailableNanos(long nowNanos) {
+    return Math.max(
+        reachable ? 0 : nowNanos - lastReplyNanos,
+        areWritesSuspended ? nowNanos - suspensionNanos : 0);
   }
 
   boolean isSlow() {

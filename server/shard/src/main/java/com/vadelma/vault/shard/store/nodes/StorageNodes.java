@@ -6,7 +6,6 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.directory.ExtentFormat;
-import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.ShareCode;
@@ -24,6 +23,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a leader's requests to storage nodes, and derives their health from the answers. */
@@ -31,20 +31,19 @@ public final class StorageNodes implements ProviderHealth {
   public static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(1200);
   private static final long IDLE_PROBE_NANOS = MILLISECONDS.toNanos(1000);
   private static final long UNREACHABLE_PROBE_NANOS = MILLISECONDS.toNanos(100);
-  private static final long REJECTION_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
-  private static final long HUNG_WRITES_NANOS = MILLISECONDS.toNanos(3000);
+
   private static final int MAX_IDLE_PROBES_PER_TICK = 2;
   private static final int HEDGED_PROBE_NODES = 2;
   private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
-
-  /** Tests a node's write queue: unlike a probe, a listing is answered only after earlier puts. */
-  private static final Request WRITE_QUEUE_PROBE = new Request.ListLabels(new Label(0, 0));
 
   private final LeaderContext context;
   private final int shardCount;
   private final Supplier<Membership> membershipSource;
   private final StorageTransport transport;
   private final ShareCode firstFormatCode;
+  private final WriteMonitor writeMonitor;
+  private final List<FailedWriteBudget> failureBudgets;
+  private final IdleWriteBudget idleBudget;
 
   private final Int2ObjectMap<StorageNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
   private List<List<StorageNode>> nodesByProvider = List.of();
@@ -66,7 +65,7 @@ public final class StorageNodes implements ProviderHealth {
 
   // Summaries of the nodes' health, recomputed when it changes.
   private List<Integer> unreachableProviders = List.of();
-  private boolean writable;
+  private List<Integer> unwritableProviders = List.of();
   private boolean spaceLow;
 
   public StorageNodes(
@@ -80,6 +79,12 @@ public final class StorageNodes implements ProviderHealth {
     this.transport = transport;
     lastRepliedSentNanos = context.nanoTime();
     firstFormatCode = ShareCode.of(context.settings.dataPieces());
+    writeMonitor = new WriteMonitor(context, this);
+    failureBudgets =
+        Stream.generate(() -> new FailedWriteBudget(context, this::summarizeHealth))
+            .limit(Membership.PROVIDER_COUNT)
+            .toList();
+    idleBudget = new IdleWriteBudget(context);
     refreshMembership();
   }
 
@@ -184,25 +189,6 @@ public final class StorageNodes implements ProviderHealth {
         >= getRedundancy(layout).getWriteQuorum();
   }
 
-  /**
-   * Returns whether a node of {@code layout} drains and repair cannot replace it, because its
-   * operator has no other native node outside the layout.
-   */
-  public boolean hasIrreplaceableDrainingNode(Layout layout) {
-    return findNodes(layout.nodeIds()).stream()
-        .anyMatch(node -> node.member.draining() && !hasReplacement(node, layout));
-  }
-
-  private static boolean hasReplacement(StorageNode node, Layout layout) {
-    return node.member.kind() == Membership.StorageKind.NATIVE
-        && node.providerNodes.stream()
-            .anyMatch(
-                spare ->
-                    !spare.member.draining()
-                        && spare.member.operator().equals(node.member.operator())
-                        && layout.findColumn(spare) < 0);
-  }
-
   @Override
   public List<Integer> getUnreachableProviders() {
     return unreachableProviders;
@@ -210,7 +196,27 @@ public final class StorageNodes implements ProviderHealth {
 
   @Override
   public boolean isWritable() {
-    return writable;
+    return unwritableProviders.isEmpty();
+  }
+
+  /** Returns whether the providers are writable, and the {@link IdleWriteBudget} is not spent. */
+  public boolean allowsWrites() {
+    return isWritable() && !idleBudget.isSpent();
+  }
+
+  /** Returns the providers that lack a write quorum, or have failed too many batches. */
+  public List<Integer> getUnwritableProviders() {
+    return unwritableProviders;
+  }
+
+  public IdleWriteBudget getIdleBudget() {
+    return idleBudget;
+  }
+
+  /** Counts one provider's shares of a finished batch against the write budgets. */
+  void recordBatch(int provider, long batchBytes, boolean isDurable) {
+    idleBudget.recordBatch(batchBytes);
+    failureBudgets.get(provider).recordBatch(batchBytes, isDurable);
   }
 
   @Override
@@ -254,13 +260,15 @@ public final class StorageNodes implements ProviderHealth {
           if (response instanceof Response.Reply reply) {
             context.barrier.onProviderReplied(node.getProvider(), ticket);
             lastRepliedSentNanos += Math.max(0, sentNanos - lastRepliedSentNanos);
-            recordReply(node, request, reply);
-          } else if (node.reachable && node.lastReplyNanos - sentNanos <= 0) {
+            recordReply(node, reply);
+          } else if (node.reachable
+              && node.lastReplyNanos - sentNanos <= 0
+              && !(request instanceof Request.Put && node.areWritesSuspended)) {
             node.reachable = false;
             summarizeHealth();
           }
           if (request instanceof Request.Put put) {
-            recordPutOutcome(node, put.stream(), response instanceof Response.Reply, sentNanos);
+            writeMonitor.recordPutOutcome(node, put.stream(), response, sentNanos);
           }
           callback.accept(response);
         };
@@ -274,46 +282,17 @@ public final class StorageNodes implements ProviderHealth {
         });
   }
 
-  /** Each stream has its own queue at the node, so a reply says nothing about the others. */
-  private void recordPutOutcome(
-      StorageNode node, Request.Put.Stream stream, boolean hasReplied, long sentNanos) {
-    if (hasReplied) {
-      node.putsLostSinceNanos.remove(stream);
-      setHungWrites(node, node.hasHungWrites && !node.putsLostSinceNanos.isEmpty());
-    } else if (context.nanoTime() - node.putsLostSinceNanos.computeIfAbsent(stream, _ -> sentNanos)
-        > HUNG_WRITES_NANOS) {
-      setHungWrites(node, true);
-    }
-  }
-
-  private void setHungWrites(StorageNode node, boolean hasHungWrites) {
-    if (node.hasHungWrites != hasHungWrites) {
-      node.hasHungWrites = hasHungWrites;
-      summarizeHealth();
-    }
-  }
-
-  private void recordReply(StorageNode node, Request request, Response.Reply reply) {
+  private void recordReply(StorageNode node, Response.Reply reply) {
     node.lastReplyNanos = context.nanoTime();
     node.awaitedSinceNanos = node.lastReplyNanos;
     boolean hasSpaceChanged = node.isLowOnSpace() != reply.state().lowSpace();
     boolean isNewIncarnation =
         node.state == null || node.state.incarnation() != reply.state().incarnation();
     node.state = reply.state();
-    boolean rejected =
-        reply instanceof Response.Rejected
-            && request instanceof Request.Put
-            && !node.rejectingWrites;
-    if (rejected) {
-      node.rejectingWrites = true;
-      context.schedule(
-          REJECTION_BACKOFF_NANOS,
-          () -> {
-            node.rejectingWrites = false;
-            summarizeHealth();
-          });
+    if (isNewIncarnation || !node.reachable) {
+      idleBudget.onNodeReturned(node);
     }
-    if (rejected || !node.reachable || hasSpaceChanged) {
+    if (!node.reachable || hasSpaceChanged) {
       node.reachable = true;
       summarizeHealth();
     }
@@ -354,7 +333,7 @@ public final class StorageNodes implements ProviderHealth {
     long now = context.nanoTime();
     for (StorageNode node : nodes.values()) {
       boolean due =
-          (node.reachable && !node.hasHungWrites)
+          node.reachable
               ? !context.barrier.hasContacted(node.getProvider(), overdueTicket)
               : now - node.lastProbeNanos > UNREACHABLE_PROBE_NANOS;
       if (due && !node.probing) {
@@ -373,16 +352,7 @@ public final class StorageNodes implements ProviderHealth {
   private void probeNode(StorageNode node) {
     node.probing = true;
     node.lastProbeNanos = context.nanoTime();
-    boolean checksWriteQueue = node.hasHungWrites && node.reachable;
-    sendRequest(
-        node,
-        checksWriteQueue ? WRITE_QUEUE_PROBE : new Request.Probe(),
-        response -> {
-          node.probing = false;
-          if (checksWriteQueue && response instanceof Response.Reply) {
-            setHungWrites(node, false);
-          }
-        });
+    sendRequest(node, new Request.Probe(), _ -> node.probing = false);
   }
 
   public void refreshMembership() {
@@ -391,6 +361,7 @@ public final class StorageNodes implements ProviderHealth {
       return;
     }
     membership = current;
+    idleBudget.onTrustedEvent();
     for (StorageMember member : current.nodes()) {
       nodes.computeIfAbsent(member.id(), _ -> new StorageNode(member, context.nanoTime())).member =
           member;
@@ -410,24 +381,28 @@ public final class StorageNodes implements ProviderHealth {
     summarizeHealth();
   }
 
-  private void summarizeHealth() {
+  void summarizeHealth() {
     unreachableProviders =
-        IntStream.range(0, Membership.PROVIDER_COUNT)
-            .filter(provider -> getNodes(provider).stream().noneMatch(node -> node.reachable))
-            .boxed()
-            .toList();
-    writable = hasQuorumsOf(StorageNode::acceptsWrites);
-    spaceLow = !hasQuorumsOf(node -> !node.isLowOnSpace() && (node.reachable || !writable));
+        listProviders(provider -> getNodes(provider).stream().noneMatch(node -> node.reachable));
+    unwritableProviders =
+        listProviders(
+            provider ->
+                !hasQuorumOf(provider, StorageNode::acceptsWrites)
+                    || failureBudgets.get(provider).isSuspended());
+    Predicate<StorageNode> hasSpace =
+        node -> !node.isLowOnSpace() && (node.reachable || !unwritableProviders.isEmpty());
+    spaceLow = !listProviders(provider -> !hasQuorumOf(provider, hasSpace)).isEmpty();
   }
 
-  private boolean hasQuorumsOf(Predicate<StorageNode> condition) {
-    return IntStream.range(0, Membership.PROVIDER_COUNT)
-        .allMatch(
-            provider ->
-                getNodes(provider).stream()
-                        .filter(node -> !node.member.draining())
-                        .filter(condition)
-                        .count()
-                    >= redundancies.get(provider).getWriteQuorum());
+  private static List<Integer> listProviders(IntPredicate condition) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT).filter(condition).boxed().toList();
+  }
+
+  private boolean hasQuorumOf(int provider, Predicate<StorageNode> condition) {
+    return getNodes(provider).stream()
+            .filter(node -> !node.member.draining())
+            .filter(condition)
+            .count()
+        >= redundancies.get(provider).getWriteQuorum();
   }
 }

@@ -20,11 +20,12 @@ import com.vadelma.vault.shard.store.nodes.QuorumWrite;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import com.vadelma.vault.shard.store.pages.ShareSealer.PadSeed;
 import com.vadelma.vault.shard.store.pages.ShareSealer.PlacedPage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -49,7 +50,10 @@ final class BatchSender {
   private final ShareSealer localSealer;
   private final ShareSealer workerSealer;
   private final WriteWindow window;
-  private final LatencyThreshold bulkThreshold = new LatencyThreshold();
+
+  /** By provider, so that one that is merely further away does not count as stalled. */
+  private final List<LatencyThreshold> stallThresholds =
+      streamProviders().mapToObj(_ -> new LatencyThreshold()).toList();
 
   /** The extents whose pad seed a sealer may hold. */
   private final LongLinkedOpenHashSet extentsWithCachedSeed = new LongLinkedOpenHashSet();
@@ -81,9 +85,9 @@ final class BatchSender {
     return window;
   }
 
-  /** Returns whether the write window has room for a flush or for a log extent's pads. */
+  /** Returns whether a flush or a log extent's pads may be sent now. */
   boolean admitsBulkBatch() {
-    return window.admitsBatch(context.nanoTime());
+    return nodes.allowsWrites() && window.admitsBatch(context.nanoTime());
   }
 
   /** Puts {@code range} to every provider but the one at which a log extent closes. */
@@ -183,7 +187,7 @@ final class BatchSender {
     private final Extent extent;
     private final List<ShareBatch> batches;
     private final Consumer<SentBatch> onAnswered;
-    private final List<QuorumWrite> writes = new ArrayList<>();
+    private final Int2ObjectMap<QuorumWrite> writesByProvider = new Int2ObjectArrayMap<>();
     private final long sentNanos = context.nanoTime();
     private int durableCount;
     private boolean isAnswered;
@@ -201,7 +205,8 @@ final class BatchSender {
 
     private void sendPuts() {
       for (ShareBatch batch : batches) {
-        writes.add(
+        writesByProvider.put(
+            batch.getProvider(),
             batch.send(nodes, inventory, isDurable -> countAnswer(batch.getProvider(), isDurable)));
       }
     }
@@ -209,11 +214,19 @@ final class BatchSender {
     private void countAnswer(int provider, boolean isDurable) {
       context.metrics.recordProviderLatency(provider, true, context.nanoTime() - sentNanos);
       durableCount += isDurable ? 1 : 0;
+      if (isDurable && batches.size() > 1) {
+        // Caps the sample, so that the batches of one stall do not hide the next stall.
+        LatencyThreshold threshold = stallThresholds.get(provider);
+        threshold.recordLatency(Math.min(context.nanoTime() - sentNanos, threshold.getNanos()));
+      }
       if (!isDurable || durableCount == batches.size()) {
         deliverAnswer();
       } else if (durableCount == 1) {
-        bulkThreshold.recordLatency(context.nanoTime() - sentNanos);
-        context.schedule(bulkThreshold.getNanos(), this::bypassIfStalled);
+        // Times a stall from the first durable provider, since a congested link delays them all.
+        for (ShareBatch batch : batches) {
+          int other = batch.getProvider();
+          context.schedule(stallThresholds.get(other).getNanos(), () -> bypassIfStalled(other));
+        }
       }
     }
 
@@ -234,14 +247,13 @@ final class BatchSender {
      * Lets later bulk batches go to other nodes, if those would be faster. Log pads are given up,
      * because stores wait for an extent. A flush is not, because that would drop its extent's pads.
      */
-    private void bypassIfStalled() {
-      if (isAnswered) {
+    private void bypassIfStalled(int provider) {
+      QuorumWrite write = Objects.requireNonNull(writesByProvider.get(provider));
+      if (isAnswered || write.isComplete()) {
         return;
       }
-      markStalled();
-      if (batches.stream()
-          .map(ShareBatch::getProvider)
-          .anyMatch(provider -> nodes.hasFasterLayout(provider, Layout.of(extent, provider)))) {
+      write.markStalled(context, sentNanos);
+      if (nodes.hasFasterLayout(provider, Layout.of(extent, provider))) {
         context.addCount(ShardMetrics.Counter.STALLED_EXTENTS, 1);
         releaseWindowSlots();
         if (extent.getFormat().isLog()) {
@@ -258,7 +270,7 @@ final class BatchSender {
 
     /** Makes new extents avoid the nodes that hold this batch up. */
     void markStalled() {
-      writes.forEach(write -> write.markStalled(context, sentNanos));
+      writesByProvider.values().forEach(write -> write.markStalled(context, sentNanos));
     }
 
     /**

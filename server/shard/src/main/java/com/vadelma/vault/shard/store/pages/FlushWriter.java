@@ -155,6 +155,7 @@ public final class FlushWriter {
             slotsInFlight -= slotCount;
             placedPages.forEach(placed -> placed.page().onFailed());
           }
+          placedPages.forEach(this::reportSpentPads);
           target.endBatch();
         });
   }
@@ -165,6 +166,14 @@ public final class FlushWriter {
         shareSlots,
         provider -> provider == closingProvider ? slot : padPool.takePad(provider, slot));
     return new PlacedPage(page, closingProvider, shareSlots);
+  }
+
+  private void reportSpentPads(PlacedPage placed) {
+    for (long shareSlot : placed.shareSlots()) {
+      if (shareSlot != placed.shareSlots()[placed.closingProvider()]) {
+        padPool.onPadSpent(shareSlot);
+      }
+    }
   }
 
   /** Proposes each slot even if its page has a dropped pad, since its new pads are still valid. */

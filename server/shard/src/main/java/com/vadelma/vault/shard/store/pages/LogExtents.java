@@ -118,7 +118,7 @@ final class LogExtents {
 
   /** Writes the pads of the opened extents, as far as the write window allows. */
   void writeDuePads() {
-    while (!extentsWithoutPads.isEmpty() && sender.admitsBulkBatch()) {
+    while (!extentsWithoutPads.isEmpty() && !deleter.isOverdue() && sender.admitsBulkBatch()) {
       writePads(extentsWithoutPads.remove());
     }
   }

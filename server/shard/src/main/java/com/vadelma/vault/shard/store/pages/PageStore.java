@@ -125,7 +125,7 @@ public final class PageStore {
             unreadPages,
             deferredPages,
             deleter::onExtentReleased);
-    repairer = new Repairer(context, nodes, keys, inventory, proposer, sweeper::markForged);
+    repairer = new Repairer(context, nodes, keys, inventory, proposer, sweeper::markForRewrite);
     inventory.addListener(
         new OrphanCollector(context, nodes, keys, inventory, repairer, backup)::deleteOrphans);
     nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));

@@ -14,17 +14,16 @@ import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.extents.ExtentScanner;
 import com.vadelma.vault.shard.store.extents.PadPool;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
-import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The cursor enters an extent only after its fence has committed, so no page can appear behind
  * the cursor. It advances while stored slots exceed the {@link SpaceBudget}, and through every
  * <em>urgent</em> extent: one that is half the erasure deadline old, sealed under an old key,
- * forged, stored with an operator that is being replaced, or far behind the cursor.
+ * beyond repair, or far behind the cursor.
  *
  * <p>Without requests, the sweep may cause only a bounded number of writes to free space, so they
  * stop even if packing cannot reach the budget.
@@ -76,7 +75,10 @@ public final class Sweeper {
   private final UnreadPages unreadPages;
   private final Supplier<LongStream> deferredPages;
   private final Consumer<Extent> onReleased;
-  private final LongSet forgedExtents = new LongOpenHashSet();
+
+  /** An element disappears with its extent. Extents are compared by identity. */
+  private final Set<Extent> extentsToRewrite = Collections.newSetFromMap(new WeakHashMap<>());
+
   private final SpaceBudget budget;
   private final ExtentScanner scanner;
   private final long startNanos;
@@ -101,7 +103,7 @@ public final class Sweeper {
   private boolean hasShrunk;
 
   private boolean isIdle;
-  private boolean hasDrainingNode;
+
   private int uncommittedFences;
   private int uncommittedReleases;
 
@@ -149,6 +151,9 @@ public final class Sweeper {
     if (hasRecentRequest || idleSlotLimit == Long.MAX_VALUE) {
       idleSlotLimit = padPool.getCommittedSlotCount() + IDLE_WRITES_PER_STORED_SLOT * storedSlots;
     }
+    nodes
+        .getIdleBudget()
+        .checkTrustedEvents(hasRecentRequest, keys.getKeyring().getCurrentGeneration());
     isIdle = !hasRecentRequest;
     hasShrunk |= getBacklog() > context.settings.minPadPoolSize();
     long surplusPadCount = Math.max(0, padPool.size() - padPool.getTargetSize());
@@ -288,6 +293,7 @@ public final class Sweeper {
       unreadPages.retirePage(slot);
       slots.add(slot);
     }
+    nodes.getIdleBudget().onPagesSwept(slots.size());
     return slots;
   }
 
@@ -338,16 +344,10 @@ public final class Sweeper {
     }
     long remainingPages = getBacklog();
     Extent extent = first;
-    while (extent != null && extent.getState() == State.CLOSED) {
+    while (extent != null && extent.getState() == State.CLOSED && padPool.prepareFence(extent)) {
       uncommittedFences++;
-      long number = extent.getNumber();
-      padPool.onFenceProposed(extent);
       proposer.enqueueCommand(
-          new Command.AdvanceExtent(number, State.FENCED),
-          _ -> {
-            uncommittedFences--;
-            padPool.onFenceApplied(number);
-          });
+          new Command.AdvanceExtent(extent.getNumber(), State.FENCED), _ -> uncommittedFences--);
       remainingPages -= extent.getWrittenSlotCount();
       extent =
           remainingPages > 0 && uncommittedFences < MAX_FENCES_PER_LOG_ENTRY
@@ -398,28 +398,23 @@ public final class Sweeper {
     }
   }
 
-  /** Makes {@code extent} urgent, because repair found a forged share in it. */
-  void markForged(Extent extent) {
-    forgedExtents.removeIf(number -> context.pages.findExtent(number) == null);
-    forgedExtents.add(extent.getNumber());
+  /** Makes {@code extent} urgent, because repair cannot restore or move it. */
+  void markForRewrite(Extent extent) {
+    extentsToRewrite.add(extent);
   }
 
-  /**
-   * Returns whether {@code extent} is too old, has an old key or format, is forged or is with a
-   * leaving operator.
-   */
+  /** Returns whether {@code extent} is too old, has an old key or format, or is beyond repair. */
   boolean mustBeReplaced(Extent extent) {
     long ageMillis = context.getClockMillis() - extent.getOpenedAtMillis();
     return ageMillis > TimeUnit.SECONDS.toMillis(context.settings.erasureDeadlineSeconds()) / 2
         || extent.getKeyGeneration() < keys.getKeyring().getCurrentGeneration()
         || extent.getFormat().version() < ExtentFormat.CURRENT_VERSION
-        || forgedExtents.contains(extent.getNumber())
-        || (hasDrainingNode && hasIrreplaceableDrainingNode(extent));
+        || extentsToRewrite.contains(extent);
   }
 
   /** Finds how far the cursor must go before every urgent extent can be released. */
   void findUrgentExtents() {
-    hasDrainingNode = nodes.getNodes().stream().anyMatch(node -> node.getMember().draining());
+
     var scan = new UrgencyScan(hasWriteCredit() ? findLastExtentOnOldPads() : NO_EXTENT);
     scanner.startScan(scan::visitExtent, scan::publishResult);
   }
@@ -451,10 +446,5 @@ public final class Sweeper {
       lastUrgentExtent = lastExtent;
       urgentPageCount = pageCount;
     }
-  }
-
-  private boolean hasIrreplaceableDrainingNode(Extent extent) {
-    return IntStream.range(0, Membership.PROVIDER_COUNT)
-        .anyMatch(provider -> nodes.hasIrreplaceableDrainingNode(Layout.of(extent, provider)));
   }
 }

@@ -8,6 +8,7 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.ShardFixture;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class StorageNodesTest {
@@ -38,19 +39,25 @@ class StorageNodesTest {
   }
 
   @Test
-  void rejectedPutSuspendsWritesToTheNode() throws Exception {
+  void rejectedPutSuspendsWritesUntilTheNodeStoresAProbe() throws Exception {
     var fixture = new ShardFixture(1);
+    var state = new Response.NodeState(1, false);
+    var response = new AtomicReference<Response>(new Response.Rejected(state, "full"));
     var nodes =
         fixture.createNodes(
-            fixture.createContext(),
-            (_, _, _, callback) ->
-                callback.accept(new Response.Rejected(new Response.NodeState(1, false), "full")));
+            fixture.createContext(), (_, _, _, callback) -> callback.accept(response.get()));
     StorageNode node = nodes.getNodes(0).getFirst();
 
     nodes.sendRequest(node, new Request.Put(1, new Label(1, 1), List.of(), new byte[0]), _ -> {});
     fixture.runFor(Duration.ofMillis(100));
     assertThat(node.acceptsWrites()).isFalse();
 
+    fixture.runFor(Duration.ofSeconds(10));
+    assertThat(node.acceptsWrites()).isFalse();
+    assertThat(Duration.ofNanos(node.getUnavailableNanos(fixture.nanoTime())))
+        .isGreaterThan(Duration.ofSeconds(10));
+
+    response.set(new Response.Done(state));
     fixture.runFor(Duration.ofMillis(500));
     assertThat(node.acceptsWrites()).isTrue();
   }

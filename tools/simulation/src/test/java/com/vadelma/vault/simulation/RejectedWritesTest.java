@@ -1,0 +1,157 @@
+package com.vadelma.vault.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What the other providers receive while nodes of one provider fail writes or report losses. */
+class RejectedWritesTest {
+  private static final int FAULTY_PROVIDER = 3;
+
+  /** The backup may still spend its fallback pads. This is less than the pads of one log extent. */
+  private static final int MAX_FALLBACK_PIECES = 96;
+
+  private LoadedCluster load;
+  private SimulatedCluster cluster;
+  private BiPredicate<StorageMember, Request> isRejected = (_, _) -> false;
+
+  /** The pieces that provider 0 has been sent. */
+  private long healthyPieceCount;
+
+  @Test
+  void rejectingProviderStopsAllWritesUntilItRecovers() {
+    startCluster(3);
+    isRejected = (_, _) -> true;
+    load.runLoad(2000);
+    load.takeAnswers();
+    healthyPieceCount = 0;
+
+    load.runLoad(2000);
+    cluster.events.runFor(SECONDS.toNanos(30));
+
+    assertThat(healthyPieceCount).isLessThan(MAX_FALLBACK_PIECES);
+    assertThat(load.takeAnswers())
+        .filteredOn(answer -> answer.operation() instanceof Operation.Store)
+        .extracting(LoadedCluster.Answer::outcome)
+        .containsOnly(new Outcome.Refused(Outcome.RefusalCause.PROVIDER_UNAVAILABLE));
+    isRejected = (_, _) -> false;
+    assertServiceResumesWithin(2);
+  }
+
+  /**
+   * The budget is 8,192 shares in 3 copies. Later attempts, at doubling intervals, add less than as
+   * much again.
+   */
+  @Test
+  void providerThatStoresOnlyProbesExhaustsItsBudgetDespiteRequests() {
+    startCluster(3);
+    isRejected = (_, request) -> request instanceof Request.Put put && put.labels().size() > 1;
+    healthyPieceCount = 0;
+
+    for (int second = 0; second < 300; second++) {
+      load.submitOperation(load.createStore(second, 100));
+      cluster.events.runFor(SECONDS.toNanos(1));
+    }
+
+    assertThat(healthyPieceCount).isLessThan(2 * 3 * 8192);
+    load.takeAnswers();
+    isRejected = (_, _) -> false;
+    assertServiceResumesWithin(300);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FALSE_RESTARTS", "WRONG_REPLY_TYPES", "WRONG_CONTENTS"})
+  void idleShardStopsWritingForALyingProvider(ReplyForger.Lie lie) {
+    startCluster(3);
+    cluster.getProviderNodes(FAULTY_PROVIDER).forEach(node -> node.setLies(Set.of(lie)));
+    cluster.events.runFor(SECONDS.toNanos(300));
+    healthyPieceCount = 0;
+
+    cluster.events.runFor(SECONDS.toNanos(60));
+
+    assertThat(healthyPieceCount).isLessThan(MAX_FALLBACK_PIECES);
+  }
+
+  @Test
+  void spareTakesOverFromARejectingNode() {
+    startCluster(7);
+    int nodeId = cluster.getMembership().listActiveNodes(FAULTY_PROVIDER).getFirst().id();
+    isRejected = (node, _) -> node.id() == nodeId;
+    load.runLoad(500);
+
+    cluster.events.runFor(
+        SECONDS.toNanos(cluster.scenario.settings().nodeReplacementSeconds() + 20L));
+
+    assertThat(load.takeAnswers()).noneMatch(LoadedCluster.Answer::isFailure);
+    assertThat(cluster.getCommittedDirectory().getPages().getDataExtents())
+        .allSatisfy(
+            extent -> assertThat(extent.getReplicas(FAULTY_PROVIDER)).doesNotContain(nodeId));
+  }
+
+  @Test
+  void idleShardKeepsWritingDuringARollingRestart() {
+    startCluster(7);
+    for (SimulatedStorageNode node : cluster.storageNodes) {
+      healthyPieceCount = 0;
+      node.crash();
+      node.wipeDisk();
+      node.start();
+      cluster.events.runFor(SECONDS.toNanos(8));
+
+      assertThat(healthyPieceCount)
+          .as("the new log pads after %s restarts", node.getName())
+          .isPositive();
+    }
+  }
+
+  private void assertServiceResumesWithin(int seconds) {
+    cluster.events.runFor(SECONDS.toNanos(seconds));
+    load.runLoad(500);
+    assertThat(load.takeAnswers()).noneMatch(LoadedCluster.Answer::isFailure);
+  }
+
+  private void startCluster(int nodesPerProvider) {
+    load =
+        new LoadedCluster(
+            1, nodesPerProvider, created -> created.transportDecorator = this::decorateTransport);
+    cluster = load.cluster;
+  }
+
+  /** Sends a probe in place of each rejected write, so that the rejection has the node's state. */
+  private StorageTransport decorateTransport(StorageTransport transport) {
+    return (node, request, timeoutNanos, callback) -> {
+      if (request instanceof Request.Put put) {
+        healthyPieceCount += node.provider() == 0 ? put.labels().size() : 0;
+      }
+      boolean isWrite =
+          request instanceof Request.Put
+              || request instanceof Request.Repair
+              || request instanceof Request.RepairStripes;
+      if (isWrite && node.provider() == FAULTY_PROVIDER && isRejected.test(node, request)) {
+        cluster.traffic.onRequestSent(node, request);
+        transport.send(
+            node,
+            new Request.Probe(),
+            timeoutNanos,
+            response ->
+                callback.accept(
+                    response instanceof Response.Reply reply
+                        ? new Response.Rejected(reply.state(), "read-only disk")
+                        : response));
+        return;
+      }
+      transport.send(node, request, timeoutNanos, callback);
+    };
+  }
+}
