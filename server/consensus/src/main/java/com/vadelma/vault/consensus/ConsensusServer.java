@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -217,6 +218,11 @@ public final class ConsensusServer implements AutoCloseable {
         getGroup(request.shard()).sendCheckpoint(connection);
         yield new byte[0];
       }
+      case WARM_UPDATE -> {
+        SuccessorStream.awaitResult(
+            getGroup(request.shard()).getWarmState().receiveUpdate(payload));
+        yield new byte[0];
+      }
       case EXCHANGE_REVOCATIONS -> connection.answerRevocations(payload);
       case REPLY, ERROR -> throw new ProtocolException(request.type() + " is not a request");
     };
@@ -232,12 +238,21 @@ public final class ConsensusServer implements AutoCloseable {
 
   private PeerReport createReport() {
     Map<Integer, MemberState> states = new HashMap<>();
-    groups.forEach((shard, group) -> states.put(shard, group.getState()));
+    Set<Integer> warmShards = new HashSet<>();
+    groups.forEach(
+        (shard, group) -> {
+          states.put(shard, group.getState());
+          if (group.getWarmState().isWarm()) {
+            warmShards.add(shard);
+          }
+        });
     return new PeerReport(
         config.membership().get().version(),
         isDraining,
         host.getProviderAccess(),
         monitor.getStoppedPeers(),
-        states);
+        states,
+        warmShards,
+        host.isWarmingUp());
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,10 @@ import org.slf4j.LoggerFactory;
  * also starts the election after a leader has died or become silent, and hands the leadership over
  * when this gateway is cut off from a provider that another member reaches. Used by the member's
  * thread only.
+ *
+ * <p>A planned transfer waits until its target is {@linkplain WarmState warm}. The warm member wins
+ * an election among equal logs. If its log is shorter, the winner hands the leadership to it at
+ * once.
  *
  * <p>Ratis priorities are not used, because they make members refuse votes and so slow elections.
  */
@@ -36,24 +41,33 @@ final class GroupBalancer {
   private static final Duration HOLD_DOWN_TIME = Duration.ofSeconds(20);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
-  private static final int MAX_APPLY_LAG = 500;
+
+  /** How long a leader that is leaving the group waits for a member to become warm. */
+  private static final Duration MAX_WARMING_TIME = Duration.ofSeconds(60);
 
   private final ConsensusConfig config;
   private final String self;
   private final int shard;
   private final RatisMember member;
   private final ReplicaHost host;
+  private final SuccessorSelector successors;
   private final Map<String, Long> lastCutOffNanos = new HashMap<>();
   private final Map<String, Long> readySinceNanos = new HashMap<>();
   private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
   private long nextChangeNanos = System.nanoTime();
 
-  GroupBalancer(ConsensusConfig config, int shard, RatisMember member, ReplicaHost host) {
+  GroupBalancer(
+      ConsensusConfig config,
+      int shard,
+      RatisMember member,
+      ReplicaHost host,
+      SuccessorSelector successors) {
     this.config = config;
     this.self = config.gatewayName();
     this.shard = shard;
     this.member = member;
     this.host = host;
+    this.successors = successors;
   }
 
   /** Starts at most one change, without waiting for it. */
@@ -66,13 +80,16 @@ final class GroupBalancer {
     try {
       if (state.role() != Role.LEADER) {
         readySinceNanos.clear();
+        successors.prepareElection(state, reports);
         if (!isDraining) {
           replaceFailedLeader(state, reports, stoppedPeers);
         }
         return;
       }
       updateReadyPeers(state, reports);
+      successors.selectSuccessor(listSuccessorCandidates(reports));
       if (pendingChange.isDone()
+          && member.isLeaderReady()
           && state.isConfigurationStable()
           && System.nanoTime() - nextChangeNanos > 0) {
         member.removeFormerFollowers();
@@ -91,6 +108,7 @@ final class GroupBalancer {
         reports.values().stream().allMatch(report -> report.membershipVersion() <= version);
     Optional<String> successor =
         findEmergencySuccessor(state, desired, reports, isDraining)
+            .or(() -> successors.findWarmerMember(state, reports))
             .or(
                 () ->
                     !isDraining && isMembershipCurrent
@@ -99,7 +117,7 @@ final class GroupBalancer {
     if (successor.isPresent()) {
       LOG.info("shard {}: transferring the leadership to {}", shard, successor.get());
       readySinceNanos.remove(successor.get());
-      pendingChange = member.transferLeadership(successor.get());
+      pendingChange = member.transferLeadership(successor.get(), successors::flushUpdates);
     } else {
       List<String> members = planMembers(state.members(), desired, reports);
       // A leader that is leaving the group changes no members while one of the desired members can
@@ -129,8 +147,7 @@ final class GroupBalancer {
                   return report != null
                       && !report.isDraining()
                       && self.equals(report.getState(shard).leader())
-                      && report.getState(shard).appliedIndex()
-                          >= state.commitIndex() - MAX_APPLY_LAG;
+                      && report.getState(shard).hasAppliedNearly(state.commitIndex());
                 })
             .toList();
     readySinceNanos.keySet().retainAll(ready);
@@ -156,7 +173,11 @@ final class GroupBalancer {
     boolean isCutOff = host.getProviderAccess() == ProviderAccess.CUT_OFF;
     return Stream.concat(desired.stream(), state.members().stream())
         .filter(readySinceNanos::containsKey)
-        .sorted(Comparator.comparing(peer -> getAccess(reports, peer), Comparator.reverseOrder()))
+        .sorted(
+            Comparator.<String, ProviderAccess>comparing(peer -> getAccess(reports, peer))
+                .thenComparing(peer -> isWarm(reports, peer))
+                .thenComparing(successors::isCurrent)
+                .reversed())
         .findFirst()
         .filter(
             peer ->
@@ -165,10 +186,55 @@ final class GroupBalancer {
 
   private Optional<String> findPreferredSuccessor(
       List<String> desired, Map<String, PeerReport> reports) {
+    return findPreferredMember(desired, reports)
+        .filter(peer -> isReadyFor(peer, MIN_READY_TIME))
+        .filter(
+            peer ->
+                canServeAtOnce(reports, peer)
+                    || (!desired.contains(self) && isReadyFor(peer, MAX_WARMING_TIME)));
+  }
+
+  private boolean isReadyFor(String peer, Duration duration) {
     long now = System.nanoTime();
+    return now - readySinceNanos.getOrDefault(peer, now) > duration.toNanos();
+  }
+
+  private boolean canServeAtOnce(Map<String, PeerReport> reports, String peer) {
+    return successors.isCurrent(peer)
+        && hasReport(reports, peer, report -> report.isWarm(shard) && !report.isWarmingUp());
+  }
+
+  private boolean isWarm(Map<String, PeerReport> reports, String name) {
+    return name.equals(self)
+        ? successors.isSelfWarm()
+        : hasReport(reports, name, report -> report.isWarm(shard));
+  }
+
+  private static boolean hasReport(
+      Map<String, PeerReport> reports, String peer, Predicate<PeerReport> condition) {
+    PeerReport report = reports.get(peer);
+    return report != null && condition.test(report);
+  }
+
+  /** Returns the target of the next planned transfer, or else all members that could take over. */
+  private List<String> listSuccessorCandidates(Map<String, PeerReport> reports) {
+    List<String> candidates =
+        readySinceNanos.keySet().stream()
+            .filter(peer -> hasReport(reports, peer, PeerReport::acceptsWarmUpdates))
+            .filter(peer -> !lastCutOffNanos.containsKey(peer))
+            .sorted(compareMembers(reports))
+            .toList();
+    return findPreferredMember(config.getDesiredMembers(shard), reports)
+        .filter(candidates::contains)
+        .map(List::of)
+        .orElse(candidates);
+  }
+
+  private Optional<String> findPreferredMember(
+      List<String> desired, Map<String, PeerReport> reports) {
     return desired.stream()
         .takeWhile(peer -> !peer.equals(self))
-        .filter(peer -> now - readySinceNanos.getOrDefault(peer, now) > MIN_READY_TIME.toNanos())
+        .filter(readySinceNanos::containsKey)
         .filter(peer -> getAccess(reports, peer) == ProviderAccess.CONNECTED)
         .filter(peer -> !lastCutOffNanos.containsKey(peer))
         .filter(
@@ -234,7 +300,9 @@ final class GroupBalancer {
       if (peerState.isLeaderSilent() || report.stoppedPeers().contains(leader)) {
         int logOrder = peerState.getLastEntry().compareTo(state.getLastEntry());
         if (logOrder > 0
-            || (logOrder == 0 && !report.isDraining() && rankMember(peer) < rankMember(self))
+            || (logOrder == 0
+                && !report.isDraining()
+                && compareMembers(reports).compare(peer, self) < 0)
             || peerState.term() > state.term()) {
           return;
         }
@@ -244,6 +312,12 @@ final class GroupBalancer {
     if (confirmationCount > state.members().size() / 2) {
       member.replaceLeader(leader);
     }
+  }
+
+  /** Orders the members that could lead next, warm ones first. */
+  private Comparator<String> compareMembers(Map<String, PeerReport> reports) {
+    return Comparator.<String, Boolean>comparing(name -> !isWarm(reports, name))
+        .thenComparingLong(this::rankMember);
   }
 
   /**

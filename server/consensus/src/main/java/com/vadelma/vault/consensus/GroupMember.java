@@ -51,6 +51,7 @@ final class GroupMember {
   private final ReplicaHost host;
   private final VoteThreshold threshold;
   private final StateMachineDriver driver;
+  private final SuccessorSelector successors;
   private final AtomicBoolean isOverrideRequested = new AtomicBoolean();
   private final Thread thread;
   private volatile @Nullable RatisMember member;
@@ -78,6 +79,7 @@ final class GroupMember {
     storage = GroupStorage.locateGroup(config.directory(), shard);
     threshold = new VoteThreshold(storage.getVoteThresholdFile());
     driver = new StateMachineDriver(host.openReplica(shard), host::onFatalError);
+    successors = new SuccessorSelector(shard, driver, network);
     thread = Threads.startDaemon("raft-member-" + shard, this::runLoop);
   }
 
@@ -87,6 +89,10 @@ final class GroupMember {
       throw new IOException("shard " + shard + " is not running on " + config.gatewayName());
     }
     return current;
+  }
+
+  WarmState getWarmState() {
+    return driver.getWarmState();
   }
 
   MemberState getState() {
@@ -239,7 +245,10 @@ final class GroupMember {
     } else {
       if (isOverdue) {
         setDetail(
-            "waiting for gateways " + awaited + " to establish the vote threshold" + OVERRIDE_HINT);
+            "waiting for gateways "
+                + awaited
+                + " to establish the vote threshold"
+                + (newest.members().isEmpty() ? "; start them" : OVERRIDE_HINT));
       }
       return false;
     }
@@ -301,6 +310,7 @@ final class GroupMember {
         download = superviseMember(running);
       } finally {
         member = null;
+        successors.close();
       }
     }
     Throwable logFailure = running.getDiskFailure();
@@ -317,7 +327,7 @@ final class GroupMember {
   /** Returns when Ratis must close, with the header of a downloaded checkpoint if that is why. */
   private Optional<Header> superviseMember(RatisMember running)
       throws IOException, InterruptedException {
-    var balancer = new GroupBalancer(config, shard, running, host);
+    var balancer = new GroupBalancer(config, shard, running, host, successors);
     while (shouldContinue() && running.isHealthy()) {
       running.recordTick();
       MemberState state = running.getState();

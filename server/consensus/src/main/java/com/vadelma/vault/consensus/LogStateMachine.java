@@ -20,6 +20,11 @@ public interface LogStateMachine {
   /** This member no longer leads. May be called when it did not lead. */
   void stopLeading();
 
+  /** May be called from any thread. */
+  default WarmState getWarmState() {
+    return WarmState.NONE;
+  }
+
   /** Leadership is about to be handed over; the transfer starts when the result completes. */
   default CompletableFuture<?> prepareTransfer() {
     return CompletableFuture.completedFuture(null);

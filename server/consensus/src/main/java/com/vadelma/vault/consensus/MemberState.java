@@ -31,6 +31,8 @@ record MemberState(
     boolean isLeaderSilent,
     long thresholdTerm,
     long thresholdIndex) {
+  private static final int MAX_APPLY_LAG = 500;
+
   /** The last entry of an empty log. */
   static final TermIndex NO_ENTRY = TermIndex.valueOf(0, -1);
 
@@ -62,6 +64,10 @@ record MemberState(
         false,
         threshold.getTerm(),
         threshold.getIndex());
+  }
+
+  boolean hasAppliedNearly(long index) {
+    return appliedIndex >= index - MAX_APPLY_LAG;
   }
 
   TermIndex getLastEntry() {

@@ -49,7 +49,9 @@ final class PeerConnection implements AutoCloseable {
     OFFER_CHECKPOINT,
     FETCH_CHECKPOINT,
     /** Carries the sender's revocation list; the reply carries the receiver's. */
-    EXCHANGE_REVOCATIONS;
+    EXCHANGE_REVOCATIONS,
+    /** Sent only to a gateway whose {@link PeerReport} accepts it. */
+    WARM_UPDATE;
 
     private static final FrameType[] VALUES = values();
   }

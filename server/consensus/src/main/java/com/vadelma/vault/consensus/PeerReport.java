@@ -2,6 +2,7 @@ package com.vadelma.vault.consensus;
 
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's answer to a status poll.
@@ -9,13 +10,24 @@ import java.util.Set;
  * @param isDraining whether the gateway is about to stop and takes no leadership
  * @param stoppedPeers the gateways whose port refuses this gateway's connections
  * @param groups the hosted groups, by shard
+ * @param warmShards the shards whose {@link WarmState} is warm; null from release 0.2.0
+ * @param isWarmingUp see {@link ReplicaHost#isWarmingUp}
  */
 record PeerReport(
     long membershipVersion,
     boolean isDraining,
     ProviderAccess providerAccess,
     Set<String> stoppedPeers,
-    Map<Integer, MemberState> groups) {
+    Map<Integer, MemberState> groups,
+    @Nullable Set<Integer> warmShards,
+    boolean isWarmingUp) {
+  boolean acceptsWarmUpdates() {
+    return warmShards != null;
+  }
+
+  boolean isWarm(int shard) {
+    return warmShards != null && warmShards.contains(shard);
+  }
 
   MemberState getState(int shard) {
     return groups.getOrDefault(shard, MemberState.EMPTY);

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -305,7 +306,13 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
             .build());
   }
 
-  CompletableFuture<RaftClientReply> transferLeadership(String target) {
+  /** Returns whether this member leads and has committed in its term, as a transfer requires. */
+  boolean isLeaderReady() {
+    return division.getInfo().isLeaderReady();
+  }
+
+  CompletableFuture<RaftClientReply> transferLeadership(
+      String target, Supplier<CompletableFuture<Boolean>> flush) {
     var request =
         new TransferLeadershipRequest(
             clientId,
@@ -315,6 +322,7 @@ final class RatisMember implements ReplicatedLog, AutoCloseable {
             RaftPeerId.valueOf(target),
             TRANSFER_TIMEOUT_MILLIS);
     return driver.runTransfer(
+        flush,
         () -> {
           try {
             return server.transferLeadershipAsync(request);

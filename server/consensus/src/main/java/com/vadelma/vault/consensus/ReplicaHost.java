@@ -13,6 +13,11 @@ public interface ReplicaHost {
     return ProviderAccess.CONNECTED;
   }
 
+  /** Returns whether this process is still compiling a leader's code, and should not lead yet. */
+  default boolean isWarmingUp() {
+    return false;
+  }
+
   /** An fsync failed or an invariant broke. The host must stop the process. */
   void onFatalError(Throwable cause);
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -20,6 +21,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  */
 final class StateMachineDriver {
   private static final int MAX_QUEUED_ENTRY_COUNT = 256;
+  private static final long EXPECTED_TRANSFER_MILLIS = 1000;
 
   /** The applied state, and the entries that it covers. */
   record Capture(Header header, Checkpoint checkpoint) {}
@@ -29,6 +31,7 @@ final class StateMachineDriver {
   private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_ENTRY_COUNT);
   private volatile long submittedIndex = -1;
   private volatile boolean isClosed;
+  private volatile boolean expectsTransfer;
 
   // Written only on the executor.
   private volatile TermIndex appliedEntry = MemberState.NO_ENTRY;
@@ -37,6 +40,19 @@ final class StateMachineDriver {
   StateMachineDriver(LogStateMachine stateMachine, Consumer<Throwable> fatalErrorHandler) {
     this.stateMachine = stateMachine;
     this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  WarmState getWarmState() {
+    return stateMachine.getWarmState();
+  }
+
+  /**
+   * Sets whether an election would be followed by a transfer to a warm member. The state machine
+   * then starts to lead only if that transfer takes long, so that requests wait for the warm
+   * member.
+   */
+  void setExpectsTransfer(boolean isExpected) {
+    expectsTransfer = isExpected;
   }
 
   long getSubmittedIndex() {
@@ -100,7 +116,12 @@ final class StateMachineDriver {
    * may have been queued first.
    */
   void startLeading(ReplicatedLog log, long term, BooleanSupplier isStillLeading) {
-    submitTask(
+    Executor executor =
+        expectsTransfer
+            ? CompletableFuture.delayedExecutor(
+                EXPECTED_TRANSFER_MILLIS, TimeUnit.MILLISECONDS, this::submitTask)
+            : this::submitTask;
+    executor.execute(
         () -> {
           if (isStillLeading.getAsBoolean()) {
             stateMachine.startLeading(log, term);
@@ -108,10 +129,15 @@ final class StateMachineDriver {
         });
   }
 
-  /** Runs {@code transfer} on another thread, once the state machine has prepared for it. */
-  <T> CompletableFuture<T> runTransfer(Supplier<CompletableFuture<T>> transfer) {
+  /**
+   * Runs {@code transfer} on another thread, after the state machine's preparation and {@code
+   * flush}.
+   */
+  <T> CompletableFuture<T> runTransfer(
+      Supplier<CompletableFuture<Boolean>> flush, Supplier<CompletableFuture<T>> transfer) {
     return CompletableFuture.supplyAsync(stateMachine::prepareTransfer, this::submitTask)
         .thenCompose(prepared -> prepared)
+        .thenCompose(_ -> flush.get())
         .thenComposeAsync(_ -> transfer.get(), Thread::startVirtualThread)
         .whenComplete((_, _) -> submitTask(stateMachine::finishTransfer));
   }

@@ -18,12 +18,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /** A replicated list of the numbers that its entries start with. */
-final class ListStateMachine implements LogStateMachine {
+final class ListStateMachine implements LogStateMachine, WarmState {
   private record Leadership(ReplicatedLog log, long term) {}
 
   final AtomicInteger loadCount = new AtomicInteger();
+  final AtomicInteger leadershipCount = new AtomicInteger();
+  final AtomicInteger updateCount = new AtomicInteger();
+  volatile BooleanSupplier warmCondition = () -> true;
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
   private final Map<Long, CompletableFuture<Boolean>> proposals = new ConcurrentHashMap<>();
@@ -77,7 +81,23 @@ final class ListStateMachine implements LogStateMachine {
 
   @Override
   public void startLeading(ReplicatedLog log, long term) {
+    leadershipCount.incrementAndGet();
     leadership = new Leadership(log, term);
+  }
+
+  @Override
+  public WarmState getWarmState() {
+    return this;
+  }
+
+  @Override
+  public boolean isWarm() {
+    return warmCondition.getAsBoolean();
+  }
+
+  @Override
+  public CompletableFuture<?> receiveUpdate(byte[] bytes) {
+    return CompletableFuture.completedFuture(updateCount.incrementAndGet());
   }
 
   @Override

@@ -34,8 +34,15 @@ public final class RecordTable {
   private long liveBytes;
   private long liveEntryBytes;
   private long largeEntryCount;
+  private RemovalListener removalListener = (_, _, _, _) -> {};
 
   private record StagedStore(RecordTag tag, int indexLimit) {}
+
+  /** Is told of each entry that leaves its page, by a store, a delete, an abort or a relocation. */
+  public interface RemovalListener {
+    /** {@code newSlot} is {@link Slots#NONE} unless the entry was relocated. */
+    void onEntryRemoved(long slot, long version, int fragmentIndex, long newSlot);
+  }
 
   RecordTable(PageTable pages, int pageCapacity) {
     this(pages, pageCapacity, new CompactTable(), new CompactTable());
@@ -47,6 +54,15 @@ public final class RecordTable {
     this.pageCapacity = pageCapacity;
     this.records = records;
     this.fragments = fragments;
+  }
+
+  public void setRemovalListener(RemovalListener listener) {
+    removalListener = listener;
+  }
+
+  public int countLiveEntries(long slot) {
+    Extent extent = pages.findExtent(Slots.getExtentNumber(slot));
+    return extent == null ? 0 : extent.liveEntryCounts[Slots.getOffset(slot)];
   }
 
   public @Nullable RecordLocation findRecord(RecordTag tag) {
@@ -108,6 +124,7 @@ public final class RecordTable {
       table.put(new Row(row.keyHigh(), row.keyLow(), row.small(), row.first(), slot));
       pages.addLiveEntry(slot);
       pages.removeLiveEntry(row.second());
+      removalListener.onEntryRemoved(row.second(), version, fragmentIndex, slot);
     }
     return true;
   }
@@ -168,7 +185,7 @@ public final class RecordTable {
     if (location.isFragmented()) {
       removeFragments(tag, location.version(), location.getEntryCount());
     } else {
-      pages.removeLiveEntry(location.address());
+      removeLiveEntry(location.address(), location.version(), RecordLocation.WHOLE_RECORD);
     }
   }
 
@@ -176,9 +193,14 @@ public final class RecordTable {
     for (int index = 0; index < indexLimit; index++) {
       Row row = fragments.remove(tag.high() ^ version, tag.low() ^ index);
       if (row != null) {
-        pages.removeLiveEntry(row.second());
+        removeLiveEntry(row.second(), version, index);
       }
     }
+  }
+
+  private void removeLiveEntry(long slot, long version, int fragmentIndex) {
+    pages.removeLiveEntry(slot);
+    removalListener.onEntryRemoved(slot, version, fragmentIndex, Slots.NONE);
   }
 
   private void countRecord(RecordLocation location) {

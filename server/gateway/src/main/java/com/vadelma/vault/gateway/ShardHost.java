@@ -24,7 +24,9 @@ import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardStatus;
 import java.security.SecureRandom;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,6 +52,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   private final ShardMetrics metrics;
   private final Map<Integer, Resources> replicas = new ConcurrentHashMap<>();
   private final AtomicBoolean isWarm = new AtomicBoolean();
+  private volatile Future<?> warmUp = CompletableFuture.completedFuture(0);
 
   ShardHost(
       GatewayConfig config,
@@ -83,6 +86,11 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   @Override
   public ProviderAccess getProviderAccess() {
     return providerMonitor.getAccess();
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    return !warmUp.isDone();
   }
 
   @Override
@@ -131,10 +139,9 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     if (status == null || status.recordCount() < MIN_WARM_UP_RECORDS) {
       scheduler.schedule(WARM_UP_POLL_NANOS, () -> warmUpIfNeeded(hosted, scheduler));
     } else if (!isWarm.getAndSet(true) && !leadsAnyShard()) {
-      Thread.ofPlatform()
-          .daemon()
-          .name("warm-up")
-          .start(new FutureTask<>(LeaderWarmUp::warmUpLeader));
+      var task = new FutureTask<>(LeaderWarmUp::warmUpLeader);
+      warmUp = task;
+      Thread.ofPlatform().daemon().name("warm-up").start(task);
     }
   }
 

@@ -17,6 +17,7 @@ import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.core.ProviderHealth;
 import com.vadelma.vault.shard.records.OperationTracker;
 import com.vadelma.vault.shard.records.PendingOperation;
+import com.vadelma.vault.shard.records.PoolReplicator;
 import com.vadelma.vault.shard.records.RecordService;
 import com.vadelma.vault.shard.rounds.DeferredShares;
 import com.vadelma.vault.shard.rounds.RoundScheduler;
@@ -76,6 +77,7 @@ final class Leader {
       ShardEnvironment environment,
       Directory directory,
       BackupTail backupTail,
+      PoolReplicator poolReplicator,
       ReplicatedLog log,
       long term,
       Runnable onFailure) {
@@ -102,7 +104,12 @@ final class Leader {
             environment.cache(),
             new RecordLocator(environment.keyring().get()),
             proposer,
-            store.getBackup());
+            store.getBackup(),
+            poolReplicator.getCopy(),
+            () -> {
+              poolReplicator.dropCopy();
+              onFailure.run();
+            });
     tracker = records.getTracker();
     rounds =
         new RoundScheduler(context, mechanisms.createPlanner(), store, records, deferredShares);
@@ -141,7 +148,11 @@ final class Leader {
         enterPhase(Phase.CHECKING);
       }
       store.onLogEntryApplied(logEntry);
-      context.runEvent(() -> proposer.onLogEntryApplied(results));
+      context.runEvent(
+          () -> {
+            proposer.onLogEntryApplied(results);
+            records.getInheritance().onCommandsApplied(logEntry.commands(), results);
+          });
     } else if (isOwn || (results != null && phase != Phase.BEGINNING)) {
       onFailure.run();
     }
@@ -198,7 +209,7 @@ final class Leader {
     if (phase == Phase.SERVING && outage == null) {
       store.maintainSpace(tracker.hasRecentArrival());
       // A release would make the refill skip pages, and so show that they are dead.
-      if (!records.getRetiredPages().isRefilling()) {
+      if (!records.getInheritance().isRefilling()) {
         store.releaseExtents();
       }
       records.getRetiredPages().refuseBlockedFetches();

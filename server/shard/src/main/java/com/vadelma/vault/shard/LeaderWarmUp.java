@@ -40,6 +40,9 @@ public final class LeaderWarmUp {
   private static final int CACHE_BYTES = 1 << 20;
   private static final int ANSWER_TIMEOUT_SECONDS = 30;
 
+  /** Gives 4+2 stripes, and copies of the log and the backup, so the code of both layouts runs. */
+  private static final int NODES_PER_PROVIDER = 6;
+
   private record ExecutorScheduler(ScheduledExecutorService executor) implements Scheduler {
     @Override
     public long nanoTime() {
@@ -121,9 +124,7 @@ public final class LeaderWarmUp {
 
   private ShardReplica createReplica(Scheduler scheduler) {
     var nodes = new ArrayList<StorageMember>();
-    for (int id = 1;
-        id <= Membership.PROVIDER_COUNT * StorageKind.NATIVE.getReplicaCount(1);
-        id++) {
+    for (int id = 1; id <= Membership.PROVIDER_COUNT * NODES_PER_PROVIDER; id++) {
       String name = "warm-up-" + id;
       nodes.add(
           new StorageMember(

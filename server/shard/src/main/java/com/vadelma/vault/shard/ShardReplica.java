@@ -14,6 +14,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.records.PoolReplicator;
 import com.vadelma.vault.shard.store.backup.BackupTail;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -36,6 +37,7 @@ public final class ShardReplica implements Shard {
   private final ShardEnvironment environment;
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final PoolReplicator poolReplicator;
   private Directory directory;
   private BackupTail backupTail = new BackupTail(0);
   private @Nullable Leader leader;
@@ -48,6 +50,9 @@ public final class ShardReplica implements Shard {
   public ShardReplica(ShardEnvironment environment) {
     this.environment = environment;
     directory = new Directory(PageCodec.getCapacity(environment.settings().pageBytes()));
+    poolReplicator =
+        new PoolReplicator(
+            environment.scheduler(), directory, environment.mechanisms().getRefillChunkPages());
   }
 
   /** Returns the applied state, for checkers. Use it only on the shard thread. */
@@ -164,13 +169,33 @@ public final class ShardReplica implements Shard {
     if (leader != null) {
       leader.onLogEntryApplied(logEntry, results);
     }
+    if (results != null) {
+      poolReplicator.onLogEntryApplied(logEntry);
+    }
+  }
+
+  @Override
+  public PoolReplicator getWarmState() {
+    return poolReplicator;
   }
 
   @Override
   public void startLeading(ReplicatedLog log, long term) {
+    poolReplicator.startLeading();
+    startEpoch(log, term);
+  }
+
+  private void startEpoch(ReplicatedLog log, long term) {
     stopEpoch();
     leader =
-        new Leader(environment, directory, backupTail, log, term, () -> restartLeader(log, term));
+        new Leader(
+            environment,
+            directory,
+            backupTail,
+            poolReplicator,
+            log,
+            term,
+            () -> restartLeader(log, term));
     leader.start();
   }
 
@@ -186,7 +211,7 @@ public final class ShardReplica implements Shard {
             RESTART_DELAY_NANOS,
             () -> {
               if (leadershipChanges == expectedChanges) {
-                startLeading(log, term);
+                startEpoch(log, term);
               }
             });
   }
@@ -196,6 +221,7 @@ public final class ShardReplica implements Shard {
     stopEpoch();
     // Only a leader invalidates cached records, so a follower would retain deleted bodies.
     environment.cache().clear();
+    poolReplicator.stopLeading();
   }
 
   private void stopEpoch() {
@@ -219,6 +245,7 @@ public final class ShardReplica implements Shard {
     return () -> {
       stopLeading();
       directory = restored;
+      poolReplicator.replaceDirectory(restored);
       backupTail = restoredTail;
     };
   }

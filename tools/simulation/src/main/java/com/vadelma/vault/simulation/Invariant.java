@@ -37,8 +37,14 @@ enum Invariant {
   SHARES_ARE_DISTINCT,
   /** 9: a leader never reads a log page that it wrote. */
   LOG_IS_NOT_READ_ON_DEMAND,
-  /** 9: a new leader reads every log page of the window, live or dead. */
+  /**
+   * 9: a new leader reads every log page, live or dead, of the chunks that its copy does not cover.
+   */
   REFILL_READS_THE_WHOLE_WINDOW,
+  /** A copy of the shuffle pool has every live entry of the pages that it claims to cover. */
+  ADOPTED_COPY_IS_COMPLETE,
+  /** A gateway drops a body from its copy when it applies the delete, store or relocation. */
+  COPY_HOLDS_ONLY_LIVE_ENTRIES,
   /** No provider receives more than half of a leader's log pages, apart from one extent. */
   NO_PROVIDER_CLOSES_MOST_OF_THE_LOG,
   /** Without faults, the window and the log's slots are bounded by the shuffle pool's delay. */

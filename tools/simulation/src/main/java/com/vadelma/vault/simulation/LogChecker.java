@@ -18,10 +18,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 
 /** Checks who reads the write-ahead log and who closes it, and what precedes a client's write. */
@@ -35,6 +37,7 @@ final class LogChecker {
   private final TrafficChecker traffic;
   private final Map<Label, LogPage> pagesByLabel = new HashMap<>();
   private final Map<String, Long> epochsByGateway = new HashMap<>();
+  private final Map<Long, String> gatewaysByEpoch = new HashMap<>();
   private final Map<Long, int[]> closedPageCountsByEpoch = new HashMap<>();
   private final Set<Label> closingLabels = new HashSet<>();
 
@@ -48,6 +51,7 @@ final class LogChecker {
   private final Set<Integer> silentNodeIds = new HashSet<>();
 
   private long refillEpoch;
+  private ToIntBiFunction<String, long[]> refillLength = (_, window) -> window.length;
 
   private record LogPage(long slot, long epoch) {}
 
@@ -57,6 +61,11 @@ final class LogChecker {
     this.committed = committed;
     this.names = names;
     this.traffic = traffic;
+  }
+
+  /** Sets how many of the newest pages of a window a gateway must read when it takes over. */
+  void setRefillLength(ToIntBiFunction<String, long[]> pageCount) {
+    refillLength = pageCount;
   }
 
   void onWriteArrived(String gateway, RecordTag tag, long eventNumber) {
@@ -73,6 +82,7 @@ final class LogChecker {
 
   void onLogEntryProposed(String gateway, LogEntry logEntry) {
     epochsByGateway.put(gateway, logEntry.epoch());
+    gatewaysByEpoch.put(logEntry.epoch(), gateway);
     for (Command command : logEntry.commands()) {
       switch (command) {
         case Command.Store store -> checkContact(gateway, store.tag());
@@ -108,7 +118,11 @@ final class LogChecker {
     refillSlots.clear();
     silentNodeIds.clear();
     PageTable pages = committed.get().getPages();
-    for (long slot : pages.getRecentlyRetiredPages()) {
+    long[] window = pages.getRecentlyRetiredPages();
+    int pageCount =
+        refillLength.applyAsInt(Objects.requireNonNull(gatewaysByEpoch.get(epoch)), window);
+    for (long slot :
+        Arrays.copyOfRange(window, Math.max(0, window.length - pageCount), window.length)) {
       if (pages.isStoredPage(slot) && pages.getExtentOf(slot).getFormat().isLog()) {
         refillSlots.put(slot, pages.getExtentOf(slot));
       }

@@ -8,6 +8,7 @@ import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.store.backup.BackupRestorer;
 import java.io.ByteArrayInputStream;
@@ -41,6 +42,9 @@ final class SimulatedCluster {
 
   /** Given to each gateway that starts afterwards. */
   ShardObserver observer = ShardObserver.NONE;
+
+  /** Given to each gateway that starts afterwards. */
+  Mechanisms mechanisms = Mechanisms.DEFAULT;
 
   /** Wraps the transport of each gateway that starts afterwards. */
   UnaryOperator<StorageTransport> transportDecorator = UnaryOperator.identity();

@@ -81,19 +81,20 @@ final class SimulatedGateway implements SimulatedNode {
                 callback.accept(response);
               });
         };
+    var environment =
+        new ShardEnvironment(
+            SHARD,
+            cluster.scenario.settings(),
+            process,
+            cluster.secureRandom,
+            cluster::getKeyring,
+            cluster::getMembership,
+            cluster.transportDecorator.apply(transport),
+            new FifoCache(cluster.scenario.cacheRecordCount(), new LinkedHashMap<>()),
+            cluster.metrics,
+            cluster.observer);
     var replica =
-        new ShardReplica(
-            new ShardEnvironment(
-                SHARD,
-                cluster.scenario.settings(),
-                process,
-                cluster.secureRandom,
-                cluster::getKeyring,
-                cluster::getMembership,
-                cluster.transportDecorator.apply(transport),
-                new FifoCache(cluster.scenario.cacheRecordCount(), new LinkedHashMap<>()),
-                cluster.metrics,
-                cluster.observer));
+        new ShardReplica(environment.replaceMechanisms(cluster.mechanisms, environment.cache()));
     checkPeriodically(process, replica);
     return new Incarnation(process, replica, cluster.log.addMember(name, process, replica));
   }

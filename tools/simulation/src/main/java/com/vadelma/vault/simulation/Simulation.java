@@ -124,6 +124,7 @@ final class Simulation {
   }
 
   private void runEpisodes() throws IOException {
+    SimulatedSuccessors.enableSuccessors(cluster);
     cluster.startNodes();
     cluster.events.runFor(SECONDS.toNanos(1));
     checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "the first stores");

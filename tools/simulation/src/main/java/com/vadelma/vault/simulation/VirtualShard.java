@@ -6,6 +6,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.MemoryProviders;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardReplica;
@@ -24,6 +25,7 @@ import java.util.function.UnaryOperator;
 public final class VirtualShard {
   final EventQueue events = new EventQueue(500_000_000);
   long commitLatencyNanos = 2_000_000;
+  Mechanisms mechanisms = Mechanisms.DEFAULT;
 
   private final Membership membership;
   private Keyring keyring;
@@ -102,7 +104,9 @@ public final class VirtualShard {
             new SegmentedLruCache(cacheBytes),
             metrics,
             observer);
-    return new ShardReplica(ControlMechanisms.disableMechanisms(environment, disabledMechanisms));
+    return new ShardReplica(
+        ControlMechanisms.disableMechanisms(
+            environment.replaceMechanisms(mechanisms, environment.cache()), disabledMechanisms));
   }
 
   /** Gives {@code replica} a new leader, which replaces its current one. */

@@ -14,8 +14,9 @@ import com.vadelma.vault.shard.ShardReplica;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
-import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.records.PoolRefill;
+import com.vadelma.vault.shard.records.PoolReplicator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -41,6 +42,9 @@ final class FailoverFixture {
   private final PageCostCommand options;
   private final KeyChooser keys;
   private ShardReplica replica;
+  private ShardReplica successor;
+  private SimulatedSuccessorStream stream;
+  final CountingMetrics metrics = new CountingMetrics();
 
   /** The answers so far to a group of operations. */
   static final class Results {
@@ -57,16 +61,20 @@ final class FailoverFixture {
 
   /** Loads the records that {@code options} describe. */
   FailoverFixture(PageCostCommand options, int nodesPerProvider) {
+    this(options, nodesPerProvider, PoolRefill.CHUNK_PAGES);
+  }
+
+  FailoverFixture(PageCostCommand options, int nodesPerProvider, int refillChunkPages) {
     host = new VirtualShard(1, random.split(), nodesPerProvider);
+    host.mechanisms = new ScaledChunks(refillChunkPages);
     events = host.events;
     link = new LimitedLink(events);
     locator = host.createLocator();
     this.options = options;
     options.shardCount = 1;
-    host.commitLatencyNanos = COMMIT_LATENCY_NANOS;
+
     keys = new KeyChooser(options.recordCount, !options.uniform, 0, 1, random);
-    replica = createReplica(ShardObserver.NONE);
-    host.startLeading(replica);
+    startLeading(createReplica(ShardObserver.NONE));
     events.runFor(SECONDS.toNanos(1));
     for (int index = 0; index < options.recordCount; index++) {
       events.runFor(SECONDS.toNanos(1) / LOAD_RATE);
@@ -76,12 +84,89 @@ final class FailoverFixture {
 
   /** Replaces the leader by one with the same applied state and an empty cache. */
   void replaceLeader(ShardObserver observer) throws IOException {
+    successor = copyReplica(observer);
+    promoteSuccessor();
+  }
+
+  /** Adds a follower, to which the leader streams its shuffle pool from now on. */
+  PoolReplicator addSuccessor(ShardObserver observer) throws IOException {
+    closeStream();
+    successor = copyReplica(observer);
+    stream =
+        new SimulatedSuccessorStream(
+            new SimulatedProcess(events, 0),
+            replica.getWarmState(),
+            successor::getWarmState,
+            message -> events.schedule(link.oneWayNanos, message),
+            new SplittableRandom(1));
+    stream.start();
+    return successor.getWarmState();
+  }
+
+  /** Cuts the successor off from the log and the stream. */
+  void removeSuccessor() {
+    closeStream();
+    successor = null;
+  }
+
+  PoolReplicator getLeaderState() {
+    return replica.getWarmState();
+  }
+
+  RecordTag computeTag(int index) {
+    return locator.computeTag(formatId(index));
+  }
+
+  void sendDelete(int index) {
+    submitOperation(
+        new Operation.Delete(computeTag(index), Precondition.NONE, null), new Results());
+  }
+
+  /** Cuts the stream, while the successor goes on applying the log. */
+  void closeStream() {
+    if (stream != null) {
+      stream.close();
+    }
+  }
+
+  /** Ends the leader as a crash does, without a last update. */
+  void promoteSuccessor() {
     replica.stopLeading();
+    startLeading(successor);
+    removeSuccessor();
+  }
+
+  private ShardReplica copyReplica(ShardObserver observer) throws IOException {
     var checkpoint = new ByteArrayOutputStream();
     replica.captureCheckpoint().writeTo(checkpoint);
-    replica = createReplica(observer);
-    replica.readCheckpoint(new ByteArrayInputStream(checkpoint.toByteArray())).run();
-    host.startLeading(replica);
+    ShardReplica copy = createReplica(observer);
+    copy.readCheckpoint(new ByteArrayInputStream(checkpoint.toByteArray())).run();
+    return copy;
+  }
+
+  private void startLeading(ShardReplica leader) {
+    replica = leader;
+    leader.startLeading(
+        (term, logEntry, _) ->
+            events.schedule(
+                COMMIT_LATENCY_NANOS,
+                () -> {
+                  leader.applyLogEntry(term, logEntry);
+                  if (leader == replica && successor != null) {
+                    successor.applyLogEntry(term, logEntry);
+                  }
+                }),
+        1);
+  }
+
+  int getWindowPages() {
+    return replica.getDirectory().getPages().getRecentlyRetiredCount();
+  }
+
+  int computeMaxPoolDelay() {
+    return options
+        .createSettings()
+        .computeMaxPoolDelay(replica.getDirectory().getRecords().estimateLivePages());
   }
 
   long[] getRecentlyRetiredPages() {
@@ -91,7 +176,7 @@ final class FailoverFixture {
 
   boolean isInUnreadPage(int index) {
     Directory directory = replica.getDirectory();
-    RecordTag tag = locator.computeTag(formatId(index));
+    RecordTag tag = computeTag(index);
     return directory.getPages().isUnreadPage(directory.getRecords().findRecord(tag).address());
   }
 
@@ -137,17 +222,21 @@ final class FailoverFixture {
   }
 
   void sendFetch(int index, Results results) {
-    submitOperation(
-        new Operation.Fetch(locator.computeTag(formatId(index)), Precondition.NONE, false),
-        results);
+    submitOperation(new Operation.Fetch(computeTag(index), Precondition.NONE, false), results);
   }
 
   void sendStore(int index, int bodyBytes, Results results) {
     byte[] id = formatId(index);
     submitOperation(
         new Operation.Store(
-            locator.computeTag(id), Precondition.NONE, null, id, new byte[bodyBytes]),
+            locator.computeTag(id), Precondition.NONE, null, id, createBody(id, bodyBytes)),
         results);
+  }
+
+  private static byte[] createBody(byte[] id, int length) {
+    byte[] body = new byte[length];
+    new SplittableRandom(Arrays.hashCode(id) + (long) length).nextBytes(body);
+    return body;
   }
 
   private static byte[] formatId(int index) {
@@ -160,6 +249,10 @@ final class FailoverFixture {
         operation,
         outcome -> {
           results.latenciesNanos.add(events.getNowNanos() - startNanos);
+          if (outcome instanceof Outcome.Found found
+              && !Arrays.equals(found.body(), createBody(found.id(), found.body().length))) {
+            throw new AssertionError("a fetch returned a body that was never stored");
+          }
           if (outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown) {
             results.failureCount++;
           } else {
@@ -174,7 +267,7 @@ final class FailoverFixture {
         options.createSettings(),
         options.computeCacheBytes(),
         options.disabledMechanisms,
-        ShardMetrics.NONE,
+        metrics,
         observer,
         link);
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.api.ShardObserver.BackgroundRequest;
-import com.vadelma.vault.shard.records.OperationTracker;
 import com.vadelma.vault.simulation.FailoverFixture.Results;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -14,26 +13,50 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "pages of {0} bytes")
+@ValueSource(ints = {3072, 4608})
 class FailoverTest {
   private static final long MAX_WAIT_MILLIS = 3000;
 
-  private final FailoverFixture shard = loadShard(FailoverFixture.DEFAULT_NODE_COUNT);
+  private final int pageBytes;
+  private final FailoverFixture shard;
 
-  private static FailoverFixture loadShard(int nodeCount) {
+  FailoverTest(int pageBytes) {
+    this.pageBytes = pageBytes;
+    shard = loadShard(FailoverFixture.DEFAULT_NODE_COUNT);
+  }
+
+  private FailoverFixture loadShard(int nodeCount) {
     var options = new PageCostCommand();
     options.recordCount = 10_000;
     options.uniform = true;
     options.recordSizes.add(200);
     options.settingValues.put("page_bytes", BigDecimal.valueOf(512));
     var loaded = new FailoverFixture(options, nodeCount);
+    loaded.link.pageBytes = pageBytes;
     loaded.sendOperations(3000, 3);
     return loaded;
+  }
+
+  /** The requests are those of {@link #refillOverACongestedLinkFailsNoOperation}. */
+  @Test
+  void refillDoesNotDelayFetches() throws IOException {
+    shard.addSuccessor(ShardObserver.NONE);
+    shard.sendOperations(3000, 1);
+    shard.link.inbound.bytesPerSecond = 15e6;
+    shard.promoteSuccessor();
+    Results results = shard.sendOperations(30, 1);
+    shard.sendOperations(30, 2);
+
+    assertThat(results.successCount).isEqualTo(30);
+    assertThat(results.getLatencyMillis(1)).isLessThan(750);
   }
 
   /** The refill alone needs the link for over a second. */
@@ -79,8 +102,7 @@ class FailoverTest {
     shard.sendOperations(30, 4);
 
     assertThat(results.successCount).isEqualTo(100);
-    assertThat(results.getLatencyMillis(1))
-        .isBetween(TimeUnit.NANOSECONDS.toMillis(OperationTracker.TIMEOUT_NANOS), MAX_WAIT_MILLIS);
+    assertThat(results.getLatencyMillis(1)).isLessThanOrEqualTo(MAX_WAIT_MILLIS);
   }
 
   @Test

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.routing;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.consensus.WarmState;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
@@ -212,6 +213,11 @@ public final class HostedShard implements LogStateMachine {
   public void finishTransfer() {
     suspended = false;
     onClaimChanged.run();
+  }
+
+  @Override
+  public WarmState getWarmState() {
+    return shard.getWarmState();
   }
 
   @Override

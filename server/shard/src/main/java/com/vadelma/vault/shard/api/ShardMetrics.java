@@ -23,6 +23,8 @@ public interface ShardMetrics {
     PAGES_READ,
     COVER_READS,
     SWEEP_READS,
+    ADOPTED_PAGES,
+    INCOMPLETE_POOL_COPIES,
     ENTRY_BYTES_WRITTEN,
     HEDGES,
     EXTENTS_DELETED,

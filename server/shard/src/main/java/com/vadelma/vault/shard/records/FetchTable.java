@@ -38,6 +38,7 @@ public final class FetchTable {
   private final WriteCauses writeCauses;
   private final OperationTracker tracker;
   private final ShufflePool pool;
+  private final PoolCopy copy;
   private final Map<RecordTag, RecordRead> reads = new LinkedHashMap<>();
   private final ArrayDeque<RecordRead> queue = new ArrayDeque<>();
   private final LargeTransfers largeTransfers = new LargeTransfers();
@@ -57,13 +58,15 @@ public final class FetchTable {
       RecordCache cache,
       WriteCauses writeCauses,
       OperationTracker tracker,
-      ShufflePool pool) {
+      ShufflePool pool,
+      PoolCopy copy) {
     this.context = context;
     this.records = records;
     this.cache = cache;
     this.writeCauses = writeCauses;
     this.tracker = tracker;
     this.pool = pool;
+    this.copy = copy;
   }
 
   /** Sets the pages whose fetches are refused at once, because the refill reads them too late. */
@@ -186,10 +189,10 @@ public final class FetchTable {
   }
 
   /** Passes a live entry of a page that has just been read to the fetches that wait for it. */
-  void onEntryRead(RecordTag tag, PageEntry entry) {
+  void onEntryRead(RecordTag tag, PageEntry entry, boolean isRequested) {
     RecordRead read = reads.get(tag);
     writeCauses.ensureCapacity(records.getRecordCount());
-    writeCauses.setCause(tag, read == null ? Cause.UNRELATED_READ : Cause.REQUEST);
+    writeCauses.setCause(tag, isRequested ? Cause.REQUEST : Cause.UNRELATED_READ);
     if (read != null && read.location.version() == entry.version()) {
       read.addEntry(entry);
     }
@@ -311,13 +314,25 @@ public final class FetchTable {
     /** Advances to the next entry that needs a page, taking entries from the pool on the way. */
     void skipAvailableEntries() {
       for (; hasUnrequestedEntries(); nextIndex++) {
-        PageEntry pooled = pool.findEntry(tag, location.version(), toFragmentIndex(nextIndex));
+        PageEntry pooled = findPooledEntry(nextIndex);
         if (pooled != null) {
           addEntry(pooled);
         } else if (!assembler.hasEntry(nextIndex)) {
           return;
         }
       }
+    }
+
+    /** The copy has the inherited entries that have yet to enter the pool. */
+    private @Nullable PageEntry findPooledEntry(int index) {
+      PageEntry pooled = pool.findEntry(tag, location.version(), toFragmentIndex(index));
+      if (pooled != null) {
+        return pooled;
+      }
+      long slot = findSlot(index);
+      return context.pages.isUnreadPage(slot)
+          ? null
+          : copy.findEntry(slot, tag, location.version(), toFragmentIndex(index));
     }
 
     void addEntry(PageEntry entry) {

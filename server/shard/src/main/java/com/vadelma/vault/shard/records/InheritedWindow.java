@@ -1,7 +1,9 @@
 package com.vadelma.vault.shard.records;
 
+import com.vadelma.vault.directory.Slots;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.IntStream;
 
 /**
@@ -9,13 +11,31 @@ import java.util.stream.IntStream;
  * is the number of pages that were retired after it, and chunk 0 has the lowest ages.
  */
 final class InheritedWindow {
+  static final InheritedWindow EMPTY = new InheritedWindow(new long[0], 1, Slots.NONE);
+
   private final long[] slots;
   private final int chunkPages;
+  private final int refillPageCount;
 
-  /** {@code slots} is in the order of retirement. */
-  InheritedWindow(long[] slots, int chunkPages) {
+  /**
+   * {@code slots} is in the order of retirement. The leader has the entries of all pages up to
+   * {@code coveredSlot}, if that is one of them.
+   */
+  InheritedWindow(long[] slots, int chunkPages, long coveredSlot) {
     this.slots = slots;
     this.chunkPages = chunkPages;
+    int uncoveredCount = slots.length - 1 - LongArrayList.wrap(slots).lastIndexOf(coveredSlot);
+    refillPageCount = Math.min(slots.length, Math.ceilDiv(uncoveredCount, chunkPages) * chunkPages);
+  }
+
+  /** Returns the fraction of the longest delay that is left for an entry of {@code age}. */
+  static double computeRemainingDelay(int age, int maxDelayPages) {
+    return Math.max(0, 1 - (double) age / Math.max(1, maxDelayPages));
+  }
+
+  /** Returns how many of the newest pages must be read. They are whole chunks. */
+  int getRefillPageCount() {
+    return refillPageCount;
   }
 
   int size() {
@@ -26,8 +46,9 @@ final class InheritedWindow {
     return chunkPages;
   }
 
+  /** Returns {@link Slots#NONE} if no page has that {@code age}. */
   long getSlot(int age) {
-    return slots[slots.length - 1 - age];
+    return age < slots.length ? slots[slots.length - 1 - age] : Slots.NONE;
   }
 
   IntStream streamAges(int chunk) {
@@ -35,17 +56,19 @@ final class InheritedWindow {
   }
 
   /**
-   * Returns the chunks newest first, since popular records are in the newest pages. Those older
-   * than {@code maxDelayPages} take every second turn, oldest first. Otherwise leaders that change
-   * faster than a refill would never reach them, and the window would grow without bound.
+   * Returns the chunks to read, newest first, since popular records are in the newest pages. Those
+   * older than {@code maxDelayPages} take every second turn, oldest first, and every turn if they
+   * exceed it by a quarter. Otherwise leaders that change faster than a refill would never reach
+   * them, and the window would grow without bound.
    */
   IntList orderChunks(int maxDelayPages) {
-    int chunkCount = Math.ceilDiv(slots.length, chunkPages);
+    int chunkCount = Math.ceilDiv(refillPageCount, chunkPages);
     var order = new IntArrayList(chunkCount);
     int newest = 0;
     int oldest = chunkCount - 1;
     while (newest <= oldest) {
-      boolean takesOldest = order.size() % 2 == 0 && oldest * chunkPages >= maxDelayPages;
+      int excessPages = oldest * chunkPages - maxDelayPages;
+      boolean takesOldest = excessPages >= (order.size() % 2 == 0 ? 0 : maxDelayPages / 4);
       order.add(takesOldest ? oldest-- : newest++);
     }
     return order;

@@ -140,6 +140,11 @@ public final class PoolRefill {
     return !hasUnrequestedShares() && limit.getPagesInFlight() == 0;
   }
 
+  /** Returns whether the read of every page has ended, retries included. */
+  boolean isSettled() {
+    return isFinished() && ages.isEmpty();
+  }
+
   /** Returns whether the read of {@code slot} has not ended, and it has begun or is near. */
   boolean isPending(long slot) {
     return ages.containsKey(slot);
@@ -166,7 +171,8 @@ public final class PoolRefill {
     int chunkPages = window.getChunkPages();
     long chunkCount =
         isPending(slot) ? ranksByChunk[getAge(slot) / chunkPages] + 1 : chunkOrder.size();
-    long distancePages = Math.min(window.size(), chunkCount * chunkPages) - passedPageCount;
+    long distancePages =
+        Math.min(window.getRefillPageCount(), chunkCount * chunkPages) - passedPageCount;
     return distancePages > Math.max(chunkPages, passedPageCount * MAX_WAIT_NANOS / elapsedNanos);
   }
 

@@ -45,8 +45,10 @@ public final class RecordService {
   private final FetchTable fetches;
   private final StoreQueue stores;
   private final DeleteProposer deletes;
+  private final PoolInheritance inheritance;
   private final RetiredPages retiredPages;
 
+  /** {@code onIncompleteCopy} must drop {@code copy} and start another leader. */
   public RecordService(
       LeaderContext context,
       Factory factory,
@@ -54,20 +56,29 @@ public final class RecordService {
       RecordCache cache,
       RecordLocator locator,
       Proposer proposer,
-      DirectoryBackup backup) {
+      DirectoryBackup backup,
+      PoolCopy copy,
+      Runnable onIncompleteCopy) {
     RecordTable records = directory.getRecords();
     var writes = new WriteProposer(context, directory, proposer);
     tracker = factory.createTracker(context, records);
     pool = factory.createShufflePool(context, records, proposer, cache.createReservation());
-    fetches = new FetchTable(context, records, cache, writeCauses, tracker, pool);
+    fetches = new FetchTable(context, records, cache, writeCauses, tracker, pool, copy);
     stores =
         new StoreQueue(
             new PendingStore.Dependencies(
-                context, tracker, proposer, writes, fetches, pool, backup));
+                context, tracker, proposer, writes, fetches, pool, copy, backup));
 
     deletes = new DeleteProposer(context, tracker, writes, fetches, backup);
 
-    retiredPages = new RetiredPages(context, locator, proposer, pool, fetches, factory);
+    inheritance =
+        new PoolInheritance(
+            context,
+            factory,
+            fetches,
+            copy,
+            new PoolAdoption(context, records, pool, copy, onIncompleteCopy));
+    retiredPages = new RetiredPages(context, locator, proposer, pool, fetches, copy, inheritance);
   }
 
   public void dispatchOperation(PendingOperation pending) {
@@ -92,6 +103,10 @@ public final class RecordService {
 
   public ShufflePool getPool() {
     return pool;
+  }
+
+  public PoolInheritance getInheritance() {
+    return inheritance;
   }
 
   public RetiredPages getRetiredPages() {

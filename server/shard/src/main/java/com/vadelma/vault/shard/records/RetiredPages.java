@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +41,8 @@ public final class RetiredPages implements PageReader.Listener {
   private final ShufflePool pool;
   private final FetchTable fetches;
   private final RecordLocator locator;
+  private final PoolCopy copy;
+  private final PoolInheritance inheritance;
 
   private final LongLinkedOpenHashSet rereadQueue = new LongLinkedOpenHashSet();
   private final LongLinkedOpenHashSet unansweredPages = new LongLinkedOpenHashSet();
@@ -50,75 +51,40 @@ public final class RetiredPages implements PageReader.Listener {
   private final LongSet sweepReadsInProgress = new LongOpenHashSet();
   private final Long2IntOpenHashMap unansweredReadCounts = new Long2IntOpenHashMap();
 
-  /** The pages that this leader has retired, until they are opened or quarantined. */
-  private final LongSet unopenedPages = new LongOpenHashSet();
-
-  private final RecordService.Factory factory;
-  private PoolRefill refill;
-  private long refillProgressAtLastTick;
-
   RetiredPages(
       LeaderContext context,
       RecordLocator locator,
       Proposer proposer,
       ShufflePool pool,
       FetchTable fetches,
-      RecordService.Factory factory) {
+      PoolCopy copy,
+      PoolInheritance inheritance) {
     this.context = context;
 
     this.locator = locator;
     this.proposer = proposer;
     this.pool = pool;
     this.fetches = fetches;
-    this.factory = factory;
-    refill = createRefill(new long[0]);
-    fetches.setDistantPageTest(this::isDistant);
-  }
-
-  private PoolRefill createRefill(long[] retiredSlots) {
-    var window = new InheritedWindow(retiredSlots, factory.getRefillChunkPages());
-    return new PoolRefill(
-        window,
-        window.orderChunks(context.computeMaxPoolDelay()),
-        context.pages::isStoredPage,
-        slots -> factory.shuffleRefill(slots, context.random),
-        context.nanoTime());
+    this.copy = copy;
+    this.inheritance = inheritance;
   }
 
   /** Queues the pages whose entries the previous leader held in its pool. */
   public void beginRefill() {
-    refill = createRefill(context.pages.getRecentlyRetiredPages());
+    inheritance.beginInheritance();
     for (long slot : context.pages.getQuarantinedPages()) {
       quarantinedPages.add(slot);
     }
   }
 
-  public void onReadRoundSent(LongCollection slots) {
-    unopenedPages.addAll(slots);
-  }
-
   public void onSweepRequestSent(LongCollection slots) {
-    unopenedPages.addAll(slots);
+    inheritance.onReadsStarted(slots);
     sweepReadsInProgress.addAll(slots);
   }
 
   /** Returns the pages being read for the sweep or a retry. */
   public int countBackgroundReads() {
     return sweepReadsInProgress.size() + rereadsInProgress.size();
-  }
-
-  public boolean isRefilling() {
-    return !refill.isFinished();
-  }
-
-  /** Returns the refill's next batch if it is due. */
-  public PoolRefill.@Nullable Batch takeRefillBatch() {
-    PoolRefill.Batch batch = refill.takeDueBatch(context.nanoTime());
-    if (refill.isBatchDue()) {
-      // Leaves the next batch to another event, so that the queued requests of clients run first.
-      context.execute(() -> {});
-    }
-    return batch;
   }
 
   public boolean hasRereads() {
@@ -145,7 +111,7 @@ public final class RetiredPages implements PageReader.Listener {
       unansweredReadCounts.remove(slot);
       quarantinedPages.remove(slot);
       endRead(slot);
-      settlePage(slot);
+      inheritance.onPageSettled(slot);
     }
   }
 
@@ -170,46 +136,23 @@ public final class RetiredPages implements PageReader.Listener {
     }
   }
 
-  /**
-   * Refuses the fetches that wait for a quarantined page or a distant part of the refill. The
-   * others that wait for the refill do not time out while it advances.
-   */
+  /** Refuses the fetches that wait for a quarantined page or a distant part of the refill. */
   public void refuseBlockedFetches() {
     if (!quarantinedPages.isEmpty()) {
       fetches.refuseFetchesOf(this::isQuarantined, RefusalCause.PAGE_UNREADABLE);
     }
-    if (refill.getPassedPageCount() > refillProgressAtLastTick) {
-      refillProgressAtLastTick = refill.getPassedPageCount();
-      fetches.refuseFetchesOf(this::isDistant, RefusalCause.OVERLOADED);
-      fetches.recordProgressOf(this::awaitsRefill);
-    }
-  }
-
-  /** {@code slot} must have a live entry that is not in the pool. */
-  private boolean awaitsRefill(long slot) {
-    return isRefilling()
-        && !context.pages.isUnreadPage(slot)
-        && !unopenedPages.contains(slot)
-        && !isQuarantined(slot);
-  }
-
-  private boolean isDistant(long slot) {
-    return awaitsRefill(slot) && refill.isDistant(slot, context.nanoTime());
+    inheritance.checkWaitingFetches();
   }
 
   @Override
   public void onPageOpened(long slot, byte[] plaintext) {
-    boolean isInherited = refill.isPending(slot);
-    double maxDelay =
-        Math.max(
-            ShufflePool.UNREQUESTED_DELAY,
-            1 - (double) refill.getAge(slot) / Math.max(1, context.computeMaxPoolDelay()));
+    boolean isInherited = inheritance.isInherited(slot);
+    double maxDelay = inheritance.computeMaxDelay(slot);
     PoolCredit.Source source =
         isInherited || sweepReadsInProgress.contains(slot) || rereadsInProgress.contains(slot)
             ? PoolCredit.Source.SWEEP
             : PoolCredit.Source.MISS;
     endRead(slot);
-    settlePage(slot);
     unansweredReadCounts.remove(slot);
     unansweredPages.remove(slot);
     rereadQueue.remove(slot);
@@ -217,6 +160,8 @@ public final class RetiredPages implements PageReader.Listener {
       proposer.enqueueCommand(new Command.RetirePage(slot));
       // Each success starts another retry, so the quarantine drains at the speed of the link.
       queueQuarantinedPages(1);
+    } else {
+      inheritance.onPageSettled(slot);
     }
     if (!context.pages.hasLiveEntry(slot)) {
       return;
@@ -227,7 +172,8 @@ public final class RetiredPages implements PageReader.Listener {
       boolean isRequested = isInherited || fetches.isAwaited(tag);
       if (pool.addEntry(
           tag, entry, slot, source, isRequested ? maxDelay : ShufflePool.UNREQUESTED_DELAY)) {
-        fetches.onEntryRead(tag, entry);
+        copy.addEntry(new PoolCopy.Entry(tag, entry, slot));
+        fetches.onEntryRead(tag, entry, isRequested);
       }
     }
   }
@@ -265,20 +211,15 @@ public final class RetiredPages implements PageReader.Listener {
           quarantinedPages.size());
     }
     if (context.pages.hasLiveEntry(slot)) {
-      proposer.enqueueCommand(new Command.QuarantinePage(slot), _ -> settlePage(slot));
+      proposer.enqueueCommand(
+          new Command.QuarantinePage(slot), _ -> inheritance.onPageSettled(slot));
     } else {
-      settlePage(slot);
+      inheritance.onPageSettled(slot);
     }
   }
 
   private void endRead(long slot) {
     rereadsInProgress.remove(slot);
     sweepReadsInProgress.remove(slot);
-  }
-
-  /** Records that no entry of the page is missing from the pool, unless it is quarantined. */
-  private void settlePage(long slot) {
-    unopenedPages.remove(slot);
-    refill.onReadEnded(slot);
   }
 }

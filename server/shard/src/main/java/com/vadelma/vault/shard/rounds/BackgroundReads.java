@@ -7,6 +7,7 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Pacer;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.records.PoolCredit.Source;
+import com.vadelma.vault.shard.records.PoolInheritance;
 import com.vadelma.vault.shard.records.PoolRefill;
 import com.vadelma.vault.shard.records.RecordService;
 import com.vadelma.vault.shard.records.RetiredPages;
@@ -31,6 +32,7 @@ final class BackgroundReads {
   private final PageStore store;
   private final Sweeper sweeper;
   private final RetiredPages retiredPages;
+  private final PoolInheritance inheritance;
   private final ShufflePool pool;
   private final Pacer sweepPacer;
   private final int slackPages;
@@ -41,6 +43,7 @@ final class BackgroundReads {
     this.store = store;
     sweeper = store.getSweeper();
     retiredPages = records.getRetiredPages();
+    inheritance = records.getInheritance();
     pool = records.getPool();
     sweepPacer = new Pacer(context);
     slackPages = context.settings.minPadPoolSize() / SWEEP_SLACK_DIVISOR;
@@ -54,7 +57,7 @@ final class BackgroundReads {
    */
   void sendRereads() {
     boolean awaitsFlushes = countFreePages() < 0 && store.getProviders().isWritable();
-    PoolRefill.Batch batch = awaitsFlushes ? null : retiredPages.takeRefillBatch();
+    PoolRefill.Batch batch = awaitsFlushes ? null : inheritance.advanceInheritance();
     if (batch != null) {
       sendRefillBatch(batch);
     }
@@ -84,9 +87,14 @@ final class BackgroundReads {
 
   /**
    * Sweeps without delay while the backlog grows, or disk use would be unbounded. An older backlog
-   * and urgent extents are swept at a pace that leaves a busy shard's bandwidth to its clients.
+   * and urgent extents are swept at a pace that leaves a busy shard's bandwidth to its clients. A
+   * refill goes first unless space is low: fetches wait for it, and each swept page lengthens the
+   * window.
    */
   void sendSweepRequests(boolean isQuiet) {
+    if (inheritance.isRefilling() && !sweeper.isSpaceLow()) {
+      return;
+    }
     while (countFreePages() >= requestPages) {
       long minBacklog = computeToleratedBacklog();
       boolean isGrowing =
@@ -108,9 +116,7 @@ final class BackgroundReads {
 
   /** The limit on pages in flight keeps the pace within what the link carries. */
   private boolean isPacedRequestDue() {
-    return retiredPages.countBackgroundReads() < RoundSizes.MAX_ROUND_PAGES
-        && !retiredPages.isRefilling()
-        && sweepPacer.isDue();
+    return retiredPages.countBackgroundReads() < RoundSizes.MAX_ROUND_PAGES && sweepPacer.isDue();
   }
 
   /** It is 0 while stores are refused, or an idle shard would refuse them indefinitely. */

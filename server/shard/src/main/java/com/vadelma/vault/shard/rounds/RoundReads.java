@@ -68,7 +68,7 @@ final class RoundReads {
     selector.addPlannedPages(plan, fetches);
     selector.sendBatch(
         plan.defersShares(), deferredShares, store.getReader(), records.getRetiredPages());
-    records.getRetiredPages().onReadRoundSent(selector.getSlots());
+    records.getInheritance().onReadsStarted(selector.getSlots());
     records.getPool().onPagesRetired(selector.getSlots().size());
   }
 }

@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PoolRefillTest {
   private static final int CHUNK_PAGES = PoolRefill.CHUNK_PAGES;
@@ -19,7 +21,7 @@ class PoolRefillTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final InheritedWindow window =
-      new InheritedWindow(LongStream.range(0, PAGE_COUNT).toArray(), CHUNK_PAGES);
+      new InheritedWindow(LongStream.range(0, PAGE_COUNT).toArray(), CHUNK_PAGES, Slots.NONE);
   private int examinedPageCount;
   private final PoolRefill refill =
       new PoolRefill(
@@ -86,9 +88,23 @@ class PoolRefillTest {
   }
 
   @Test
+  void longOverdueChunksTakeEveryTurn() {
+    assertThat(new InheritedWindow(new long[75], 10, Slots.NONE).orderChunks(40).toIntArray())
+        .containsExactly(7, 6, 5, 0, 4, 1, 2, 3);
+  }
+
+  @Test
   void overdueChunksTakeEverySecondTurn() {
-    assertThat(new InheritedWindow(new long[65], 10).orderChunks(50).toIntArray())
+    assertThat(new InheritedWindow(new long[65], 10, Slots.NONE).orderChunks(50).toIntArray())
         .containsExactly(6, 0, 5, 1, 2, 3, 4);
+  }
+
+  @ParameterizedTest(name = "covered slot {0}")
+  @CsvSource({"64, 0", "63, 10", "54, 10", "53, 20", "3, 65", "99, 65"})
+  void refillReadsWholeChunksUpToTheCoveredPage(long coveredSlot, int expectedPageCount) {
+    var covered = new InheritedWindow(LongStream.range(0, 65).toArray(), 10, coveredSlot);
+
+    assertThat(covered.getRefillPageCount()).isEqualTo(expectedPageCount);
   }
 
   @Test
