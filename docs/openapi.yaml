@@ -425,6 +425,31 @@ paths:
         "200": {$ref: "#/components/responses/Keys"}
         4XX: {$ref: "#/components/responses/Rejected"}
         5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/keys/copy:
+    get:
+      operationId: copyKeyring
+      summary: Get the wrapped keyring for a recovery copy
+      responses:
+        "200":
+          description: The newest keyring, wrapped as on the gateway's disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/KeyringCopy"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/keys/check:
+    post:
+      operationId: checkKeyring
+      summary: Check that a saved keyring unwraps and holds every key
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/KeyringCopy"}
+      responses:
+        "204": {description: It does.}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
   /v1/admin/keys/rotate:
     post:
       operationId: rotateKeys
@@ -441,13 +466,7 @@ paths:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              required: [saved_keyring]
-              properties:
-                saved_keyring:
-                  type: string
-                  description: A copy of a gateway's keyring file, made after the rotation, in Base64.
+            schema: {$ref: "#/components/schemas/KeyringCopy"}
       responses:
         "200": {$ref: "#/components/responses/Keys"}
         4XX: {$ref: "#/components/responses/Rejected"}
@@ -643,6 +662,12 @@ components:
         rights: {type: array, items: {enum: [READ, WRITE, DELETE, ADMIN, MONITOR]}}
         id_prefixes: {type: [array, "null"], items: {type: string}}
         requests_per_second: {type: integer, minimum: 0, description: 0 means no limit.}
+    KeyringCopy:
+      type: object
+      required: [saved_keyring]
+      additionalProperties: true
+      properties:
+        saved_keyring: {type: string, description: "A gateway's keyring file, in Base64."}
     Problem:
       description: RFC 9457.
       type: object

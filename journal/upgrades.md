@@ -61,3 +61,16 @@ The sweep starts to convert old extents at once, so the second archive's gateway
   instead of two it fails, with 63 quarantined pages in the first shard.
 - `RepairTest` failed on a one-share extent with two copies and no backlog. It passes since it skips the backup's fallback
   batches, which are never repaired. With three nodes, any lost disk also forces a full backup, which deletes them.
+
+## Checks, recovery copies and the erasure time
+
+A new user needed about 60 commands and 27 conditional changelog rows for the upgrade from 0.1.0.
+
+- **`upgrade check` probes the storage nodes itself.** Asking the gateways was the first plan, but those of the old release report neither disk use nor whether the
+  new code would accept a PostgreSQL server. The cost is that the administration machine must reach the nodes.
+- **A recovery copy gets the keyring over the admin API, wrapped.** The gateways' internal port would have needed no new route, but hands out the
+  unwrapped keyring, so the command would have needed the passphrase.
+- **The passphrase changes per machine**, not through the API, where a stolen admin token could lock the operator out. The old one stays in a second file until all
+  keyrings are wrapped again, which makes every crash point safe.
+- **The erasure time comes from sampled extent numbers.** The age of the oldest extent looked sufficient, but it is on the directory's clock, which stops without a
+  leader: after an outage of a day, it would claim a day too much.

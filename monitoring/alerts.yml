@@ -138,3 +138,27 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
           description: "Renew the cluster's certificates."
+      - alert: VadelmaNodeCertificateExpiring
+        expr: min by (node) (vadelma_node_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "The certificate of storage node {{ $labels.node }} expires within 30 days."
+          description: "Renew the cluster's certificates, and send the node's operator its node.pem."
+      - alert: VadelmaNodeFillingUp
+        expr: max by (node) (vadelma_node_used_bytes / (vadelma_node_used_bytes + vadelma_node_spare_bytes)) > 0.88
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "Storage node {{ $labels.node }} is over 88% full."
+          description: "Add space or nodes before the sweep has to write more."
+      - alert: VadelmaMixedReleases
+        expr: count(count by (version) (vadelma_member_release)) > 1
+        for: 24h
+        labels:
+          severity: warning
+        annotations:
+          summary: "The members have run different releases for a day."
+          description: "Run vadelma upgrade check, and finish the upgrade."

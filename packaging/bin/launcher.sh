@@ -31,6 +31,7 @@ run_vadelma() {
       if [[ $# == 2 && $2 != -* || $# == 3 && $2 == -- ]]; then
         program=$command main_class=$command.${command^}Main
         set -- "${@: -1}"
+        echo "vadelma: starting the $command; it first touches its whole heap, which can take a minute" >&2
       else
         # The command line prints the help text or the usage error.
         command=help
@@ -63,7 +64,7 @@ run_vadelma() {
       options=(-XX:+UseZGC -XX:-ZUncommit -Xms2g -XX:SoftMaxHeapSize=2g -XX:+AlwaysPreTouch)
       read -ra extra_options <<<"${VADELMA_OPTS:-}"
       ;;
-    import | export | verify | recover | audit)
+    import | export | verify | recover | keys | audit)
       # A small young generation is reused, so it causes neither long pauses nor page faults.
       options=(-XX:+UseG1GC -XX:MaxGCPauseMillis=5 -XX:+UseTransparentHugePages)
       read -ra extra_options <<<"${VADELMA_OPTS:-}"

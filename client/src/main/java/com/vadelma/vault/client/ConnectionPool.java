@@ -11,6 +11,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.security.cert.CertificateExpiredException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -253,9 +254,19 @@ final class ConnectionPool {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      removeChannel(
-          context.channel(), "TLS handshake failed (check the CA file): " + cause.getMessage());
+      removeChannel(context.channel(), describeHandshakeFailure(cause));
       context.close();
     }
+  }
+
+  private static String describeHandshakeFailure(Throwable failure) {
+    if (failure.getCause() != null) {
+      return describeHandshakeFailure(failure.getCause());
+    }
+    return failure instanceof CertificateExpiredException
+        ? "TLS handshake failed: the gateway's certificate has expired ("
+            + failure.getMessage()
+            + "); run 'vadelma certificates renew'"
+        : "TLS handshake failed (check the CA file): " + failure.getMessage();
   }
 }

@@ -13,7 +13,7 @@ import java.util.Objects;
 
 /** File operations whose result survives a power loss once they return. */
 public final class DurableFiles {
-  static final String TEMPORARY_SUFFIX = ".tmp";
+  public static final String TEMPORARY_SUFFIX = ".tmp";
 
   private DurableFiles() {}
 

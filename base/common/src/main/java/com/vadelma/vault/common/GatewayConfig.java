@@ -51,6 +51,12 @@ public record GatewayConfig(
     }
   }
 
+  /** Follows the name of a replicated file, for the file with its Paxos state. */
+  public static final String BALLOT_SUFFIX = ".ballot";
+
+  /** The name of the generated passphrase file, which release 0.1.0 put into each bundle. */
+  public static final String PASSPHRASE_FILE_NAME = "keyring.passphrase";
+
   /** Reads the configuration of a bundle. All paths in the result are absolute. */
   public static GatewayConfig load(Path bundleDirectory) {
     Path file = bundleDirectory.resolve(FILE_NAME);

@@ -1,11 +1,16 @@
 package com.vadelma.vault.common;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +23,8 @@ public record KeyWrapping(
     @Nullable Path passphraseFile,
     @Nullable List<String> wrapCommand,
     @Nullable List<String> unwrapCommand) {
+  public static final String LOCK_SUFFIX = ".lock";
+
   private static final int COMMAND_TIMEOUT_SECONDS = 60;
   private static final int MAX_OUTPUT_BYTES = 1 << 20;
 
@@ -44,17 +51,51 @@ public record KeyWrapping(
     }
   }
 
-  /** Wraps {@code secret}, checks that it unwraps, and replaces {@code file} atomically. */
+  /** Wraps {@code secret} and replaces {@code file} atomically. */
   public void writeSecretDurably(Path file, byte[] secret) throws IOException {
+    try (var _ = lockFile(file)) {
+      DurableFiles.writeAtomically(file, wrapSecret(secret));
+    }
+  }
+
+  /** Wraps the secret in {@code file} again, without losing another process's concurrent write. */
+  public void rewrapSecretDurably(Path file) throws IOException {
+    try (var _ = lockFile(file)) {
+      DurableFiles.writeAtomically(file, wrapSecret(readSecret(file)));
+    }
+  }
+
+  /** Returns the file that holds the old passphrase during a change. Both then open a secret. */
+  public static Path getPreviousFile(Path passphraseFile) {
+    return passphraseFile.resolveSibling(passphraseFile.getFileName() + ".previous");
+  }
+
+  private static FileChannel lockFile(Path file) throws IOException {
+    var channel =
+        FileChannel.open(
+            file.resolveSibling(file.getFileName() + LOCK_SUFFIX),
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      channel.lock();
+      return channel;
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** Wraps {@code secret}, and checks that it unwraps. */
+  public byte[] wrapSecret(byte[] secret) throws IOException {
     byte[] wrapped =
         passphraseFile != null
             ? PassphraseCipher.encrypt(readPassphrase(passphraseFile), secret)
             : runCommand(Objects.requireNonNull(wrapCommand), secret);
     if (passphraseFile == null
-        && !MessageDigest.isEqual(secret, unwrapSecret(wrapped, file.toString()))) {
+        && !MessageDigest.isEqual(secret, unwrapSecret(wrapped, "the wrapped secret"))) {
       throw new ConfigException("unwrap_command does not reverse wrap_command; fix the commands");
     }
-    DurableFiles.writeAtomically(file, wrapped);
+    return wrapped;
   }
 
   /** Like {@link #readSecret}, for bytes that error messages call {@code sourceName}. */
@@ -62,7 +103,13 @@ public record KeyWrapping(
     if (passphraseFile == null) {
       return runCommand(Objects.requireNonNull(unwrapCommand), wrapped);
     }
+    Path previousFile = getPreviousFile(passphraseFile);
     return PassphraseCipher.decrypt(readPassphrase(passphraseFile), wrapped)
+        .or(
+            () ->
+                Files.exists(previousFile)
+                    ? PassphraseCipher.decrypt(readPassphrase(previousFile), wrapped)
+                    : Optional.empty())
         .orElseThrow(
             () ->
                 new ConfigException(
@@ -70,7 +117,8 @@ public record KeyWrapping(
                         .formatted(passphraseFile, sourceName)));
   }
 
-  private static char[] readPassphrase(Path file) {
+  /** Throws ConfigException if {@code file} is missing or empty. */
+  public static char[] readPassphrase(Path file) {
     if (Files.notExists(file)) {
       throw new ConfigException(
           file + " does not exist; install the keyring's passphrase there (see docs/keys.md)");

@@ -22,6 +22,7 @@ import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's TLS material. Thread-safe. Every context and key manager presents a renewed certificate
@@ -73,7 +74,15 @@ public final class NodeTls {
 
   /** Reads {@code tlsDirectory}, and keeps the newest revocation list in {@code dataDirectory}. */
   public static NodeTls load(Path tlsDirectory, Path dataDirectory) {
-    return new NodeTls(tlsDirectory, dataDirectory.resolve(RevocationList.FILE_NAME));
+    var tls = new NodeTls(tlsDirectory, dataDirectory.resolve(RevocationList.FILE_NAME));
+    try {
+      tls.checkOwnCertificate();
+    } catch (CertificateException e) {
+      // The node keeps running, because it loads a renewed certificate by itself.
+      LoggerFactory.getLogger(NodeTls.class)
+          .error("No peer will accept this node: {}", e.getMessage());
+    }
+    return tls;
   }
 
   public RevocationStore getRevocations() {
@@ -135,6 +144,12 @@ public final class NodeTls {
   /** Returns a trust manager that admits the peers that pass {@code isAllowed}. */
   public X509ExtendedTrustManager createTrustManager(Predicate<NodeIdentity> isAllowed) {
     return new RoleTrustManager(gatewayAuthority, providerAuthority, revocations, isAllowed);
+  }
+
+  /** Throws if a peer with the same revocation list would refuse this node's certificate. */
+  public void checkOwnCertificate() throws CertificateException {
+    createTrustManager(_ -> true)
+        .checkClientTrusted(new X509Certificate[] {getCertificate()}, "EC");
   }
 
   /** Returns the certificate in use. */

@@ -31,6 +31,7 @@ public record ProviderConfig(
     @Nullable Long repairBytesPerSecond) {
   public static final int FORMAT_VERSION = 1;
   public static final String FILE_NAME = "provider.json";
+  private static final long MAX_ERASURE_TIMEOUT_SECONDS = 600;
 
   public ProviderConfig {
     if (capacityBytes < 0 || reserveBytes < 0 || erasureTimeoutSeconds < 1) {
@@ -50,5 +51,12 @@ public record ProviderConfig(
     ProviderConfig config = Json.readFile(file, ProviderConfig.class);
     ConfigFiles.checkFormatVersion(file, config.formatVersion(), FORMAT_VERSION);
     return config;
+  }
+
+  /**
+   * A node gets at most a quarter of the erasure deadline, since the sweep starts at half of it.
+   */
+  public static long computeErasureTimeoutSeconds(long erasureDeadlineSeconds) {
+    return Math.clamp(erasureDeadlineSeconds / 4, 1, MAX_ERASURE_TIMEOUT_SECONDS);
   }
 }

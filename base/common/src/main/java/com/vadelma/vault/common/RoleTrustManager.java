@@ -3,6 +3,7 @@ package com.vadelma.vault.common;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -32,6 +33,11 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   private void checkPeer(X509Certificate[] chain) throws CertificateException {
     NodeCertificate certificate = NodeCertificate.fromCertificate(chain[0]);
     NodeIdentity peer = certificate.identity();
+    Instant expiry = chain[0].getNotAfter().toInstant();
+    if (expiry.isBefore(Instant.now())) {
+      throw new CertificateException(
+          "the certificate expired at " + expiry + "; run 'vadelma certificates renew'");
+    }
     (peer.isGateway() ? gatewayAuthority : providerAuthority).checkClientTrusted(chain, "EC");
     revocations.checkNotRevoked(certificate);
     if (!isAllowed.test(peer)) {

@@ -25,7 +25,7 @@ final class ClusterCommand {
       @Parameters(paramLabel = "NAME", description = "A node, such as g0 or p2-n1.") String name)
       throws IOException {
     LocalCluster cluster = directory.attachCluster();
-    cluster.checkNoOutdatedNodes();
+    cluster.checkNoIncompatibleNodes();
     cluster.startNode(name);
     cluster.waitUntilListening(name);
     System.out.println("Node " + name + " is running. Its log is " + cluster.getLogFile(name));

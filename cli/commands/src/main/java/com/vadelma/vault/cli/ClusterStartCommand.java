@@ -3,12 +3,15 @@ package com.vadelma.vault.cli;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.Release;
+import com.vadelma.vault.deployment.ClusterFile;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.SettingsOverrides;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -90,7 +93,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   private Map<Integer, Path> postgresqlFiles = new TreeMap<>();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (spaceFactor != null) {
       settings.put("space_factor", spaceFactor);
     }
@@ -111,7 +114,20 @@ final class ClusterStartCommand implements Callable<Integer> {
             options.setPostgresqlProvider(
                 provider, Json.readFile(file, PostgresqlConnection.class)));
     LocalCluster cluster = LocalCluster.open(directory.directory, options);
-    if (!cluster.listOutdatedNodes().isEmpty()) {
+    List<ClusterFile.Node> outdatedNodes =
+        cluster.listOutdatedNodes().stream().map(cluster::getNode).toList();
+    if (!outdatedNodes.isEmpty()
+        && cluster.listIncompatibleNodes().isEmpty()
+        && cluster.getNodes().stream().allMatch(node -> cluster.isRunning(node.name()))) {
+      System.err.printf(
+          "Upgrading %d nodes to release %s, one at a time; 'vadelma cluster stop' first is"
+              + " faster...%n",
+          outdatedNodes.size(), Release.VERSION);
+      if (!RollingRestart.restartNodes(
+          cluster, outdatedNodes, Duration.ofSeconds(RollingRestart.DEFAULT_TIMEOUT_SECONDS))) {
+        return ExitCode.DEGRADED;
+      }
+    } else if (!outdatedNodes.isEmpty()) {
       System.err.println(
           "Stopping all nodes to upgrade them to release " + Release.VERSION + "...");
       cluster.stopAll();

@@ -4,17 +4,22 @@ import com.vadelma.vault.client.OutcomeUnknownException;
 import com.vadelma.vault.client.PreconditionFailedException;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.ControlCharacters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 
 /** Turns an expected failure into one message and its exit code. Only a bug prints a trace. */
 final class FailureHandler implements CommandLine.IExecutionExceptionHandler {
+  private static final String CONTINUATION = "\n  ";
+
   @Override
   public int handleExecutionException(
       Exception exception, CommandLine command, CommandLine.ParseResult parseResult) {
@@ -22,7 +27,7 @@ final class FailureHandler implements CommandLine.IExecutionExceptionHandler {
     while (isWrapper(failure) && failure.getCause() != null) {
       failure = failure.getCause();
     }
-    command.getErr().println("vadelma: " + describeFailure(failure));
+    command.getErr().println("vadelma: " + escapeMessage(describeFailure(failure)));
     return switch (failure) {
       case PreconditionFailedException _ -> ExitCode.PRECONDITION_FAILED;
       case OutcomeUnknownException _ -> ExitCode.OUTCOME_UNKNOWN;
@@ -34,6 +39,13 @@ final class FailureHandler implements CommandLine.IExecutionExceptionHandler {
         yield ExitCode.FAILURE;
       }
     };
+  }
+
+  /** Keeps a line break only before an indented line, which cannot pass for another message. */
+  private static String escapeMessage(String message) {
+    return Arrays.stream(message.split(CONTINUATION, -1))
+        .map(ControlCharacters::escapeText)
+        .collect(Collectors.joining(CONTINUATION));
   }
 
   private static boolean isWrapper(Throwable failure) {

@@ -4,8 +4,9 @@ import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.gateway.endpoints.KeyRoutes.Activation;
+import com.vadelma.vault.deployment.PassphraseChange;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes.KeyStatus;
+import com.vadelma.vault.gateway.endpoints.KeyRoutes.KeyringCopy;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "keys", description = "Rotate and retire the keys of a running cluster.")
 final class KeysCommand {
-  private static final String PATH = "/v1/admin/keys";
+  static final String PATH = "/v1/admin/keys";
   private static final String RETIRE_PATH = PATH + "/retire";
   private static final int MAX_KEYRING_BYTES = 1 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -35,8 +36,8 @@ final class KeysCommand {
   void rotateKeys(@Mixin ClusterOption cluster) throws IOException {
     printStatus(requestStatus(cluster, "POST", PATH + "/rotate"));
     System.out.println(
-        "The new generation is not in use yet. Copy the file 'keyring' from a running gateway's"
-            + " bundle to your backup, then run 'vadelma keys activate COPY'.");
+        "The new generation is not in use yet. Run 'vadelma recovery-copy save COPY --dir DIR',"
+            + " then 'vadelma keys activate COPY/authority/keyring'.");
   }
 
   @Command(
@@ -49,13 +50,43 @@ final class KeysCommand {
           Path savedKeyring,
       @Mixin ClusterOption cluster)
       throws IOException {
+    byte[] body = encodeKeyringFile(savedKeyring);
+    printStatus(requestStatus(cluster, ApiRequest.of("POST", PATH + "/activate").withBody(body)));
+  }
+
+  /** Returns the request body with the wrapped keyring in {@code savedKeyring}. */
+  static byte[] encodeKeyringFile(Path savedKeyring) throws IOException {
     if (Files.size(savedKeyring) > MAX_KEYRING_BYTES || !Files.isRegularFile(savedKeyring)) {
       throw new ConfigException(
           savedKeyring
               + " is not a keyring; give a copy of the file 'keyring' of a gateway's bundle");
     }
-    byte[] body = Json.toBytes(new Activation(Files.readAllBytes(savedKeyring)));
-    printStatus(requestStatus(cluster, ApiRequest.of("POST", PATH + "/activate").withBody(body)));
+    return Json.toBytes(new KeyringCopy(Files.readAllBytes(savedKeyring)));
+  }
+
+  @Command(
+      name = "change-passphrase",
+      description = {
+        "Wrap the keyrings on this machine under a new passphrase, and install it.",
+        "Run it on each gateway's machine and for DIR. The gateways keep running."
+      })
+  void changePassphrase(
+      @Parameters(
+              paramLabel = "DIRECTORY",
+              description = "A gateway's bundle, or the directory of 'init' or 'cluster start'.")
+          Path directory,
+      @Option(
+              names = "--new-passphrase-file",
+              paramLabel = "FILE",
+              required = true,
+              description = "Holds the new passphrase.")
+          Path newPassphraseFile)
+      throws IOException {
+    PassphraseChange.changePassphrase(directory, newPassphraseFile)
+        .forEach(file -> System.out.println("Wrapped " + file + " under the new passphrase."));
+    System.out.println(
+        "Once every machine has it, back it up and run 'vadelma recovery-copy save'. Older copies"
+            + " need the old passphrase.");
   }
 
   @Command(name = "retire", description = "Destroy the old key generations that nothing needs.")
@@ -112,7 +143,7 @@ final class KeysCommand {
     return Json.fromBytes(cluster.callApi(request).getBody(), KeyStatus.class);
   }
 
-  private static boolean hasPendingGeneration(KeyStatus status) {
+  static boolean hasPendingGeneration(KeyStatus status) {
     return status.currentGeneration() < status.generations().getLast();
   }
 

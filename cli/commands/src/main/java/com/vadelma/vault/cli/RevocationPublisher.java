@@ -47,8 +47,13 @@ final class RevocationPublisher implements AutoCloseable {
 
   /** Adds the revocations of the cluster's list to the directory's. */
   void mergeClusterList() throws IOException {
-    byte[] body = client.call(ApiRequest.of("GET", PATH)).getBody();
-    deployment.getRevocations().mergeList(Json.fromBytes(body, EncodedList.class).crl());
+    deployment.getRevocations().mergeList(fetchList(client));
+  }
+
+  /** Returns the cluster's list in DER. */
+  static byte[] fetchList(VaultClient client) {
+    return Json.fromBytes(client.call(ApiRequest.of("GET", PATH)).getBody(), EncodedList.class)
+        .crl();
   }
 
   /** Sends the list to the bundles and the cluster, and returns the members that may lack it. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Renders a {@link ClusterReport} as tables, with the verdict last. */
 final class StatusFormat {
@@ -34,9 +35,21 @@ final class StatusFormat {
             provider -> listProviderCells(provider, report.nodes())));
     lines.add(
         formatTable(
-            List.of("NODE", "STATE", "PROVIDER", "EXTENTS", "CERTIFICATE EXPIRES", "VERSION"),
+            List.of(
+                "NODE",
+                "STATE",
+                "PROVIDER",
+                "EXTENTS",
+                "CERTIFICATE EXPIRES",
+                "VERSION",
+                "USED MIB",
+                "SPARE MIB"),
             report.nodes(),
             StatusFormat::listNodeCells));
+    lines.add(
+        report.erasedBefore() == null
+            ? "The time up to which deleted records are erased is not known yet."
+            : "Records deleted before " + report.erasedBefore() + " have left all providers.");
     report.warnings().forEach(warning -> lines.add("Warning: " + warning));
     report.problems().forEach(problem -> lines.add("Problem: " + problem));
     lines.add(
@@ -88,7 +101,13 @@ final class StatusFormat {
         node.provider(),
         node.extentCount(),
         Objects.toString(node.certificateExpiry(), "-"),
-        Objects.toString(node.version(), "-"));
+        Objects.toString(node.version(), "-"),
+        formatMib(node.usedBytes()),
+        formatMib(node.spareBytes()));
+  }
+
+  private static String formatMib(@Nullable Long bytes) {
+    return bytes == null ? "-" : Long.toString(bytes >> 20);
   }
 
   private static String formatDrain(boolean draining, boolean drained) {

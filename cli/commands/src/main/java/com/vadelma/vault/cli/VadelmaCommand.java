@@ -1,6 +1,7 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.cli.transfer.StandardStreams;
+import com.vadelma.vault.common.ControlCharacters;
 import com.vadelma.vault.common.Release;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,6 +45,8 @@ public final class VadelmaCommand {
           MembershipCommand.class,
           SafeToStopCommand.class,
           CertificatesCommand.class,
+          UpgradeCommand.class,
+          RecoveryCopyCommand.class,
           RecoverCommand.class,
           OverrideVoteThresholdCommand.class);
 
@@ -85,8 +88,19 @@ public final class VadelmaCommand {
             .toList();
     var commandLine = new CommandLine(new VadelmaCommand());
     (named.isEmpty() ? subcommands : named).forEach(commandLine::addSubcommand);
+    var usageHandler = commandLine.getParameterExceptionHandler();
     return commandLine
         .setExpandAtFiles(false)
+        .setParameterExceptionHandler(
+            (mistake, given) -> {
+              String message = String.valueOf(mistake.getMessage());
+              String escaped = ControlCharacters.escapeText(message);
+              return usageHandler.handleParseException(
+                  escaped.equals(message)
+                      ? mistake
+                      : new CommandLine.ParameterException(mistake.getCommandLine(), escaped),
+                  given);
+            })
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler(new FailureHandler());
   }

@@ -37,7 +37,7 @@ final class BundleWriter {
   private static final Path POSTGRESQL_DIRECTORY = Path.of("postgresql");
   private static final String STATE_DIRECTORY = "/var/lib/vadelma/";
   private static final long DEFAULT_RESERVE_MIB = 256;
-  private static final long MAX_ERASURE_TIMEOUT_SECONDS = 600;
+
   private static final int MIB_SHIFT = 20;
 
   private final Deployment deployment;
@@ -135,9 +135,7 @@ final class BundleWriter {
   private ClusterFile.Node writeProviderBundle(Topology.Node node) throws IOException {
     Path bundle = deployment.getBundleDirectory(node.name());
     long capacityMib = requireNonNullElse(node.capacityMib(), 0L);
-    // The node gets at most a quarter of the erasure deadline, since the sweep starts at half of
-    // it.
-    long erasureDeadlineSeconds = settings.erasureDeadlineSeconds();
+
     long defaultReserveMib =
         capacityMib == 0 ? DEFAULT_RESERVE_MIB : Math.min(DEFAULT_RESERVE_MIB, capacityMib / 32);
     Json.writeFileDurably(
@@ -154,7 +152,7 @@ final class BundleWriter {
             node.requestLog() == null ? null : Path.of(node.requestLog()),
             capacityMib << MIB_SHIFT,
             requireNonNullElse(node.reserveMib(), defaultReserveMib) << MIB_SHIFT,
-            Math.clamp(erasureDeadlineSeconds / 4, 1, MAX_ERASURE_TIMEOUT_SECONDS),
+            ProviderConfig.computeErasureTimeoutSeconds(settings.erasureDeadlineSeconds()),
             node.repairMibPerSecond() == null ? null : node.repairMibPerSecond() << MIB_SHIFT));
     ProviderConfig config = ProviderConfig.load(bundle);
     return new ClusterFile.Node(

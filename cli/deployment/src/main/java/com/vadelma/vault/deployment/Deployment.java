@@ -4,6 +4,7 @@ import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.ConfigFiles;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.KeyWrapping;
 import com.vadelma.vault.common.Membership;
@@ -17,12 +18,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * The directory that {@code init} writes. It holds every secret of a cluster.
@@ -38,7 +41,7 @@ import java.util.UUID;
  */
 public final class Deployment {
   static final String KEYRING_FILE = "keyring";
-  static final String PASSPHRASE_FILE = "keyring.passphrase";
+  static final String PASSPHRASE_FILE = GatewayConfig.PASSPHRASE_FILE_NAME;
   private static final String PASSPHRASE_DIRECTORY = "vadelma-secrets";
   static final String CREDENTIALS_FILE = "credentials.json";
 
@@ -106,6 +109,22 @@ public final class Deployment {
     return directory.resolve(PASSPHRASE_DIRECTORY).resolve(PASSPHRASE_FILE);
   }
 
+  /** Returns the copies of the passphrase that release 0.1.0 put beside the keyrings. */
+  public List<Path> listMisplacedPassphrases() {
+    return Stream.concat(
+            Stream.of(getAuthorityFile("")),
+            ClusterFile.read(getClusterFile()).nodes().stream()
+                .map(node -> getBundleDirectory(node.name())))
+        .map(parent -> parent.resolve(PASSPHRASE_FILE))
+        .filter(Files::exists)
+        .toList();
+  }
+
+  public KeyWrapping readKeyWrapping() {
+    return Objects.requireNonNullElse(
+        readTopology().keyring(), KeyWrapping.withPassphraseFile(getPassphraseFile()));
+  }
+
   public Topology readTopology() {
     return Topology.read(getTopologyFile());
   }
@@ -158,6 +177,28 @@ public final class Deployment {
     }
   }
 
+  /** Returns how {@link #writeBundles} would change the settings in a gateway's bundle. */
+  public List<String> listSettingChanges(String gatewayName) {
+    GatewayConfig config = GatewayConfig.load(getBundleDirectory(gatewayName));
+    Map<String, BigDecimal> actual = SettingsOverrides.of(config.shardSettings()).values();
+    Topology topology = readTopology();
+    ShardSettings expected =
+        readState().getFixedSettings().merge(topology.resolveSettings()).toSettings();
+    var changes = new ArrayList<String>();
+    SettingsOverrides.of(expected)
+        .values()
+        .forEach(
+            (key, value) -> {
+              if (value.compareTo(actual.getOrDefault(key, value)) != 0) {
+                changes.add("%s from %s to %s".formatted(key, actual.get(key), value));
+              }
+            });
+    if (topology.cacheMib() == null && config.cacheMib() != null) {
+      changes.add("cache_mib from " + config.cacheMib() + " to its default");
+    }
+    return changes;
+  }
+
   /** Issues every node a new certificate for its existing key, and returns the files written. */
   public List<Path> renewCertificates() throws IOException {
     return new BundleWriter(this, readTopology(), readState()).renewCertificates();
@@ -198,7 +239,7 @@ public final class Deployment {
     return getAuthorityFile("deployment.json");
   }
 
-  private DeploymentState readState() {
+  DeploymentState readState() {
     DeploymentState state = Json.readFile(getStateFile(), DeploymentState.class);
     ConfigFiles.checkFormatVersion(
         getStateFile(), state.formatVersion(), DeploymentState.FORMAT_VERSION);

@@ -151,13 +151,20 @@ public final class LocalCluster implements AutoCloseable {
         .toList();
   }
 
+  /** Returns the names of the running nodes beside which no node of this release can run. */
+  public List<String> listIncompatibleNodes() {
+    return listNodeNames().stream()
+        .filter(name -> getProcess(name).isRunningFirstRelease())
+        .toList();
+  }
+
   /** Throws ConfigException unless single nodes can start beside those that run. */
-  public void checkNoOutdatedNodes() {
-    List<String> names = listOutdatedNodes();
+  public void checkNoIncompatibleNodes() {
+    List<String> names = listIncompatibleNodes();
     if (!names.isEmpty()) {
       throw new ConfigException(
-          "nodes %s run a release before %s; upgrade all of them with 'vadelma cluster start --dir %s'"
-              .formatted(names, Release.VERSION, deployment.getDirectory()));
+          "nodes %s run release %s; upgrade all of them with 'vadelma cluster start --dir %s'"
+              .formatted(names, Release.FIRST_VERSION, deployment.getDirectory()));
     }
   }
 
@@ -300,7 +307,10 @@ public final class LocalCluster implements AutoCloseable {
     if (!isRunning(name)) {
       throw new IOException(
           "node %s has exited; the end of %s:%n%s"
-              .formatted(name, getLogFile(name), getProcess(name).readLogTail()));
+              .formatted(
+                  name,
+                  getLogFile(name),
+                  getProcess(name).readLogTail().indent(2).replace('\t', ' ').stripTrailing()));
     }
   }
 

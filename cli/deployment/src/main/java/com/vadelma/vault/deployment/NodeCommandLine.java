@@ -40,7 +40,8 @@ final class NodeCommandLine {
     command.add("-Xmx" + heapMib + "m");
     if (options.detached && node.hasGatewayRole()) {
       // Page faults of a growing heap stall requests. Short-lived clusters prefer a quick start.
-      command.addAll(List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"));
+      // Unlike -Xms, the percentage yields to a smaller -Xmx of the user.
+      command.addAll(List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
     }
     if (!node.hasGatewayRole()) {
       // G1 may otherwise take hundreds of MiB per node from the page cache, which serves reads.

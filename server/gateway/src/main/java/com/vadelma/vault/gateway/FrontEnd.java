@@ -107,10 +107,12 @@ final class FrontEnd {
         resources.addStorageTransport(config, new StorageEventLoops(eventLoops, eventLoops), tls);
     httpServer =
         resources.add(
-            new HttpServer(tls, routers, environment, createRoutes(environment, probeTransport)));
+            new HttpServer(
+                tls, routers, environment, createRoutes(environment, probeTransport, resources)));
   }
 
-  private List<Route> createRoutes(ApiEnvironment environment, StorageTransport probeTransport) {
+  private List<Route> createRoutes(
+      ApiEnvironment environment, StorageTransport probeTransport, Resources resources) {
     List<Router> routerList = List.copyOf(routers.values());
     var readiness =
         new Readiness(
@@ -147,10 +149,11 @@ final class FrontEnd {
     routes.addAll(new ExportRoutes(shards, routerList, callHandlers, environment).getRoutes());
     routes.addAll(new CredentialRoutes(documents.getCredentials()).getRoutes());
     routes.addAll(new KeyRoutes(documents, routerList.getFirst(), config.shardCount()).getRoutes());
-    routes.addAll(
+    var membershipRoutes =
         new MembershipRoutes(
-                config, documents.getMembership(), routerList.getFirst(), tls, probeTransport)
-            .getRoutes());
+            config, documents.getMembership(), routerList.getFirst(), tls, probeTransport);
+    resources.add(membershipRoutes.startMonitor(metrics));
+    routes.addAll(membershipRoutes.getRoutes());
     routes.addAll(
         new RevocationRoutes(tls, documents.getMembership(), routerList.getFirst(), callHandlers)
             .getRoutes());

@@ -6,6 +6,7 @@ import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.consensus.ConsensusConfig;
@@ -15,6 +16,7 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentType;
 import com.vadelma.vault.gateway.membership.MembershipChange;
+import com.vadelma.vault.gateway.membership.NodeProbe;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.store.backup.BackupRestorer;
 import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
@@ -74,7 +76,12 @@ public final class GatewayRecovery {
         checkGatewaysAreStopped(MembershipFile.read(config.membershipFile()));
         resources.add(
             DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
-        seeds.addAll(readSeeds(config, options, listener));
+        try {
+          seeds.addAll(readSeeds(config, options, listener));
+        } catch (IOException e) {
+          checkCertificateIsAccepted(config);
+          throw e;
+        }
       }
       for (MemberSeed seed : seeds) {
         GroupSeeder.seedMember(
@@ -138,6 +145,15 @@ public final class GatewayRecovery {
         }
       }
       return seeds;
+    }
+  }
+
+  private static void checkCertificateIsAccepted(GatewayConfig config) {
+    List<StorageMember> nodes = MembershipFile.read(config.membershipFile()).nodes();
+    if (NodeProbe.isCertificateRefused(StorageSurvey.probeNodes(config, nodes).values())) {
+      throw new ConfigException(
+          "the storage nodes refuse the certificate in %s, so it is revoked or expired; copy the current tls directory of %s from DIR/bundles"
+              .formatted(config.tlsDirectory(), config.name()));
     }
   }
 

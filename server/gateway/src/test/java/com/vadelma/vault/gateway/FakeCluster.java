@@ -75,7 +75,7 @@ final class FakeCluster implements AutoCloseable {
   }
 
   HttpResponse<byte[]> activateKeys(int gateway, byte[] savedKeyring) throws IOException {
-    byte[] body = Json.toBytes(new KeyRoutes.Activation(savedKeyring));
+    byte[] body = Json.toBytes(new KeyRoutes.KeyringCopy(savedKeyring));
     return send(
         createRequest(gateway, "/v1/admin/keys/activate")
             .POST(HttpRequest.BodyPublishers.ofByteArray(body)));

@@ -37,7 +37,7 @@ final class ServerClient {
   private static final int CAPACITY_BYTES_PER_SHARE_BYTE = 3;
 
   /** Covers the handshakes of a new session, and a reply without rows. */
-  private static final int MAX_OVERHEAD_BYTES = 256 << 10;
+  static final int MAX_OVERHEAD_BYTES = 256 << 10;
 
   /** Holds over 130,000 extents or labels. */
   private static final int MAX_LISTING_BYTES = 8 << 20;

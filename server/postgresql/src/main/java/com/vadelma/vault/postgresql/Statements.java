@@ -175,8 +175,8 @@ final class Statements {
           lagging := (%s);
           EXIT WHEN lagging IS NULL;
           IF clock_timestamp() > statement_timestamp() + interval '2 s' THEN
-            RAISE 'standby %% lags by over 2 s; repair it, or remove it from %%',
-              lagging, 'synchronous_standby_names';
+            RAISE 'the commit is not durable, because standby %% lags by over 2 s; %%',
+              lagging, 'repair it, or remove it from synchronous_standby_names';
           END IF;
           PERFORM pg_sleep(0.001);
         END LOOP;

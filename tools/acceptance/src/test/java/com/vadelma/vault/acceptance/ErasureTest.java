@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.acceptance.ObservedGatewayMain.Page;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.gateway.membership.ClusterReport;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +55,8 @@ class ErasureTest {
       kept.put("erased/1", new byte[] {1});
       cluster.client.put("erased/1", kept.get("erased/1"));
       cluster.client.delete("erased/0");
+      Instant deleteTime = Instant.now();
+      assertThat(isReportedAsErased(cluster, deleteTime)).isFalse();
       Thread.sleep(DEADLINE);
       assertThat(countFoundPatterns(GatewayDisks.listFiles(cluster.nodes), seeds))
           .as("pad seeds left on the gateways, of %d", seeds.size())
@@ -73,7 +79,20 @@ class ErasureTest {
       }
       cluster.restoreNodes();
       cluster.assertRecords(kept);
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofMinutes(2), () -> isReportedAsErased(cluster, deleteTime)))
+          .isTrue();
+      assertThat(cluster.sumMetric("vadelma_erased_before_timestamp_seconds")).isPositive();
     }
+  }
+
+  private static boolean isReportedAsErased(TestCluster cluster, Instant deleteTime)
+      throws IOException {
+    String time =
+        Json.fromBytes(cluster.runCli("status", "--json").output(), ClusterReport.class)
+            .erasedBefore();
+    return time != null && Instant.parse(time).isAfter(deleteTime);
   }
 
   /** Searches every byte of every file, recycled ones included. */

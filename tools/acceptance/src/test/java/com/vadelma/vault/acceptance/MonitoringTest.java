@@ -37,6 +37,8 @@ class MonitoringTest {
   }
 
   private List<String> scrapeLines() {
+    // Refreshes the report from which the gauges of the members come.
+    cluster.client.call(ApiRequest.of("GET", "/v1/cluster"));
     return IntStream.range(0, 3)
         .mapToObj(gateway -> cluster.client.send(gateway, ApiRequest.of("GET", "/metrics")))
         .flatMap(response -> response.getText().lines())

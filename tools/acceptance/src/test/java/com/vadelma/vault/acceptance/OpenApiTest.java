@@ -78,6 +78,8 @@ class OpenApiTest {
             .get("token")
             .asText();
     assertResponse(200, ApiRequest.of("GET", "/v1/admin/credentials"));
+    byte[] keyring = assertResponse(200, ApiRequest.of("GET", "/v1/admin/keys/copy")).getBody();
+    assertResponse(204, ApiRequest.of("POST", "/v1/admin/keys/check").withBody(keyring));
     // A rotation would rewrite the whole shared cluster, and answers with the schema of GET keys.
     for (String path :
         List.of("/v1/admin/keys/rotate", "/v1/admin/keys/activate", "/v1/admin/keys/retire")) {

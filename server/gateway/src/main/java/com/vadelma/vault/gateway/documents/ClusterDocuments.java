@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.documents;
 
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
@@ -8,12 +9,17 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.http.Problem;
+import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.routing.CallHandlers;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import com.vadelma.vault.network.PeriodicTasks;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +50,7 @@ public final class ClusterDocuments implements AutoCloseable {
 
   private final String gatewayName;
   private final KeyWrapping keyWrapping;
+  private final Path keyringFile;
   private final ReplicatedDocument<Membership> membership;
   private final ReplicatedDocument<Credentials> credentials;
   private final ReplicatedDocument<Keyring> keyring;
@@ -60,6 +67,7 @@ public final class ClusterDocuments implements AutoCloseable {
   public ClusterDocuments(GatewayConfig config, CallHandlers handlers) throws IOException {
     gatewayName = config.name();
     keyWrapping = config.keyWrapping();
+    keyringFile = config.keyringFile();
     var membershipFormat =
         new JsonFormat<>(
             "membership",
@@ -127,6 +135,51 @@ public final class ClusterDocuments implements AutoCloseable {
   /** Opens a copy of a gateway's keyring file; see {@link KeyWrapping#unwrapSecret}. */
   public Keyring unwrapKeyring(byte[] wrapped) throws IOException {
     return Keyring.fromBytes(keyWrapping.unwrapSecret(wrapped, "the saved keyring"));
+  }
+
+  /** Wraps {@code value} as this gateway's keyring file is wrapped. */
+  public byte[] wrapKeyring(Keyring value) throws IOException {
+    checkKeyWrapping();
+    return keyWrapping.wrapSecret(value.toBytes());
+  }
+
+  /** Throws {@link ProblemException} if the keyring file no longer opens. */
+  public void checkKeyWrapping() throws IOException {
+    try {
+      keyWrapping.readSecret(keyringFile);
+    } catch (ConfigException e) {
+      throw new ProblemException(
+          Problem.CONFLICT,
+          "Gateway %s cannot open its keyring: %s.".formatted(gatewayName, e.getMessage()));
+    }
+  }
+
+  /** Returns what the operator should do about this gateway's keys and passphrase. */
+  public List<String> listKeyWarnings() {
+    var warnings = new ArrayList<String>();
+    Path bundledPassphrase = keyringFile.resolveSibling(GatewayConfig.PASSPHRASE_FILE_NAME);
+    if (Files.exists(bundledPassphrase)) {
+      warnings.add(
+          "its bundle holds the keyring's passphrase; install vadelma-secrets and the new"
+              + " gateway.json, restart it, and delete "
+              + bundledPassphrase);
+    }
+    Path passphraseFile = keyWrapping.passphraseFile();
+    if (passphraseFile != null && !Files.isReadable(passphraseFile)) {
+      warnings.add(
+          "it cannot read its passphrase file %s; restore the file, or restart it with a gateway.json that names the new path"
+              .formatted(passphraseFile));
+    } else if (passphraseFile != null
+        && Files.exists(KeyWrapping.getPreviousFile(passphraseFile))) {
+      warnings.add(
+          "a change of its passphrase is unfinished; repeat 'vadelma keys change-passphrase'");
+    }
+    if (keyring.get().hasPendingGeneration()) {
+      warnings.add(
+          "key generation %d is pending; run 'vadelma keys activate'"
+              .formatted(keyring.get().getNewestGeneration()));
+    }
+    return warnings;
   }
 
   /** Returns whether this gateway holds every change that was acknowledged over 5 s ago. */

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.documents;
 
 import com.vadelma.vault.common.ConfigFiles;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +44,10 @@ final class DocumentReplica<T> {
     this.format = format;
     file = new DocumentFile<>(format);
     committed = file.readValue();
-    stateFile = format.getFile().resolveSibling(format.getFile().getFileName() + ".ballot");
+    stateFile =
+        format
+            .getFile()
+            .resolveSibling(format.getFile().getFileName() + GatewayConfig.BALLOT_SUFFIX);
     if (Files.exists(stateFile)) {
       state = Json.fromBytes(format.readProtectedFile(stateFile), AcceptorState.class);
       ConfigFiles.checkFormatVersion(stateFile, state.formatVersion(), FORMAT_VERSION);

@@ -4,6 +4,7 @@ import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import com.vadelma.vault.shard.api.ShardStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code GET /v1/status}: one gateway's view.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param version the release that the gateway runs
  * @param problems what {@code /readyz} reports as missing; empty when every shard is served
  * @param networkFaults the broken links that clients do not notice
+ * @param keyWarnings what its keys or passphrase need; null from release 0.2.0
  * @param certificateExpiry in ISO 8601
  * @param keyGenerations the generations in this gateway's keyring, oldest first
  * @param auditHead the number of audit blocks on disk and the last one's MAC
@@ -20,6 +22,7 @@ public record GatewayStatus(
     String version,
     List<String> problems,
     List<String> networkFaults,
+    @Nullable List<String> keyWarnings,
     String certificateExpiry,
     int shardCount,
     long membershipVersion,

@@ -36,15 +36,17 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
       List<String> obstacles) {}
 
   /**
-   * The request that activates the pending generation.
+   * A copy of the keyring, in a request or a response.
    *
    * @param savedKeyring the operator's copy of a gateway's keyring file, still wrapped
    */
-  public record Activation(byte[] savedKeyring) {}
+  public record KeyringCopy(byte[] savedKeyring) {}
 
   public List<Route> getRoutes() {
     return List.of(
         Route.ofAdmin("GET", "keys", Action.INSPECT, _ -> describeKeys()),
+        Route.ofAdmin("GET", "keys/copy", Action.INSPECT, _ -> copyKeyring()),
+        Route.ofAdmin("POST", "keys/check", Action.INSPECT, this::checkCopy),
         Route.ofAdmin("POST", "keys/rotate", Action.ROTATE_KEYS, _ -> rotateKeys()),
         Route.ofAdmin("POST", "keys/activate", Action.ROTATE_KEYS, this::activateKeys),
         Route.ofAdmin("POST", "keys/retire", Action.RETIRE_KEYS, _ -> retireKeys()));
@@ -54,7 +56,28 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
     return Reply.ofJson(200, collectKeyStatus());
   }
 
-  private Reply rotateKeys() throws InterruptedException {
+  private Reply copyKeyring() throws IOException {
+    Keyring newest = documents.getKeyring().readCommittedValues().getLast();
+    return Reply.ofJson(200, new KeyringCopy(documents.wrapKeyring(newest)));
+  }
+
+  private Reply checkCopy(Route.Request request) throws IOException {
+    checkSavedKeys(
+        openSavedKeyring(request), documents.getKeyring().readCommittedValues().getLast());
+    return Reply.NO_CONTENT;
+  }
+
+  private static void checkSavedKeys(Keyring saved, Keyring current) {
+    if (!saved.containsSecretsOf(current)) {
+      throw new ProblemException(
+          Problem.CONFLICT,
+          "The saved keyring lacks a key of the generations %s. Save the keyring file of a running gateway again."
+              .formatted(new TreeSet<>(current.getGenerations())));
+    }
+  }
+
+  private Reply rotateKeys() throws IOException, InterruptedException {
+    documents.checkKeyWrapping();
     documents.getKeyring().updateValue(keyring -> keyring.addPendingGeneration(new SecureRandom()));
     return describeKeys();
   }
@@ -64,26 +87,23 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
    * new key exists outside the gateways.
    */
   private Reply activateKeys(Route.Request request) throws IOException, InterruptedException {
-    Keyring saved = openSavedKeyring(request.parseBody(Activation.class).savedKeyring());
+    Keyring saved = openSavedKeyring(request);
     documents
         .getKeyring()
         .updateValue(
             keyring -> {
-              if (!saved.containsSecretsOf(keyring)) {
-                throw new ProblemException(
-                    Problem.CONFLICT,
-                    "The saved keyring lacks a key of the generations %s. Save the keyring file of a running gateway again."
-                        .formatted(new TreeSet<>(keyring.getGenerations())));
-              }
+              checkSavedKeys(saved, keyring);
               return keyring.activateNewestGeneration();
             });
     return describeKeys();
   }
 
-  private Keyring openSavedKeyring(byte[] wrapped) throws IOException {
+  private Keyring openSavedKeyring(Route.Request request) throws IOException {
+    byte[] wrapped = request.parseBody(KeyringCopy.class).savedKeyring();
     try {
       return documents.unwrapKeyring(wrapped);
     } catch (ConfigException | IllegalArgumentException e) {
+      documents.checkKeyWrapping();
       throw new ProblemException(
           Problem.INVALID_ARGUMENT,
           "The gateway cannot unwrap saved_keyring. Give an unchanged copy of a gateway's keyring"
@@ -91,10 +111,11 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
     }
   }
 
-  private Reply retireKeys() throws InterruptedException {
+  private Reply retireKeys() throws IOException, InterruptedException {
     KeyStatus status = collectKeyStatus();
     int oldestNeeded = status.oldestNeededGeneration();
     if (oldestNeeded > status.generations().getFirst()) {
+      documents.checkKeyWrapping();
       documents.getKeyring().updateValue(keyring -> keyring.retireGenerationsBefore(oldestNeeded));
     } else if (status.generations().size() > 1) {
       throw new ProblemException(

@@ -69,6 +69,7 @@ public record StatusRoutes(
         Release.VERSION,
         readiness.listProblems(),
         readiness.listNetworkFaults(),
+        documents.listKeyWarnings(),
         tls.getCertificateExpiry().toString(),
         shards.getShardCount(),
         documents.getMembership().get().version(),

@@ -2,6 +2,8 @@ package com.vadelma.vault.gateway.http;
 
 import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES;
 
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.vadelma.vault.common.ControlCharacters;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.access.Caller;
@@ -51,8 +53,12 @@ public record Route(
         Json.MAPPER.readerFor(type).with(FAIL_ON_UNKNOWN_PROPERTIES).readValue(body);
         return value;
       } catch (IOException e) {
+        String key =
+            e instanceof UnrecognizedPropertyException unknown ? unknown.getPropertyName() : "";
         throw new ProblemException(
-            Problem.INVALID_ARGUMENT, "The body has an unknown key. Check its spelling.");
+            Problem.INVALID_ARGUMENT,
+            "The body has the unknown key '%.100s'. Check its spelling."
+                .formatted(ControlCharacters.escapeText(key)));
       } catch (IllegalArgumentException e) {
         throw new ProblemException(
             Problem.INVALID_ARGUMENT, "The body is invalid: " + e.getMessage() + ". Correct it.");

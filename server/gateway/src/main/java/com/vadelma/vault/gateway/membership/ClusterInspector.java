@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * share the next one, so a report is never older than its request. Thread-safe.
  */
 final class ClusterInspector {
-  private static final int TIMEOUT_SECONDS = 3;
 
   private final GatewayConfig config;
   private final Supplier<Membership> membershipSource;
   private final PeerCaller caller;
   private final NodeProbe probe;
-  private @Nullable ClusterReport lastReport;
+  private final ErasureTracker erasureTracker;
+  private volatile @Nullable ClusterReport lastReport;
   private long lastStartNanos;
 
   ClusterInspector(
@@ -33,6 +33,14 @@ final class ClusterInspector {
     this.membershipSource = membership;
     this.caller = caller;
     this.probe = probe;
+    erasureTracker =
+        new ErasureTracker(
+            config.dataDirectory().resolve("erasure.json"),
+            config.shardSettings().erasureDeadlineSeconds());
+  }
+
+  Optional<ClusterReport> getLastReport() {
+    return Optional.ofNullable(lastReport);
   }
 
   ClusterReport inspectCluster() {
@@ -48,29 +56,41 @@ final class ClusterInspector {
   }
 
   private ClusterReport collectReport() {
+    Instant start = Instant.now();
     Membership membership = membershipSource.get();
     var statusCalls = new HashMap<String, CompletableFuture<Optional<GatewayStatus>>>();
+    var gatewayProbes = new HashMap<String, CompletableFuture<Optional<NodeProbe.Result>>>();
     for (Membership.GatewayMember gateway : membership.gateways()) {
       var call = caller.callGateway(gateway.name(), GatewayStatus.FETCH, true);
       statusCalls.put(gateway.name(), limitCall(call.thenApply(Optional::of)));
+      // The certificate of a gateway that does not answer may give the cause.
+      gatewayProbes.put(
+          gateway.name(),
+          limitCall(
+              call.thenApply(_ -> NodeProbe.Result.SILENT)
+                  .exceptionallyCompose(
+                      _ -> NodeProbe.startProbe(() -> probe.probeGateway(gateway)))
+                  .thenApply(Optional::of)));
     }
-    var probeCalls = new HashMap<String, CompletableFuture<Optional<NodeProbe.Result>>>();
-    for (Membership.StorageMember node : membership.nodes()) {
-      var call =
-          CompletableFuture.supplyAsync(() -> probe.probeNode(node), Thread::startVirtualThread);
-      probeCalls.put(node.name(), limitCall(call.thenApply(Optional::of)));
-    }
-    return new ClusterSnapshot(
+    var probes = new HashMap<>(probe.probeNodes(membership.nodes()));
+    probes.putAll(awaitAnswers(gatewayProbes));
+    var snapshot =
+        new ClusterSnapshot(
             membership,
             config.shardCount(),
             config.replicaCount(),
             awaitAnswers(statusCalls),
-            awaitAnswers(probeCalls))
-        .createReport(Instant.now());
+            probes);
+    Instant end = Instant.now();
+    snapshot
+        .createObservation(start, end)
+        .ifPresentOrElse(erasureTracker::addObservation, erasureTracker::onOutage);
+    return snapshot.createReport(end, erasureTracker.getErasedBefore());
   }
 
   private static <T> CompletableFuture<Optional<T>> limitCall(CompletableFuture<Optional<T>> call) {
-    return call.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(_ -> Optional.empty());
+    return call.orTimeout(NodeProbe.TOTAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(_ -> Optional.empty());
   }
 
   private static <T> Map<String, T> awaitAnswers(

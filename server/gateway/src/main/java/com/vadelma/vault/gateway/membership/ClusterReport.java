@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problems why the health is not HEALTHY
  * @param warnings what needs attention soon, such as a certificate that expires
+ * @param erasedBefore every record that was deleted or replaced before this time has left all
+ *     providers; null until the gateway knows such a time
  */
 public record ClusterReport(
     Health health,
     boolean redundancyComplete,
     List<String> problems,
     List<String> warnings,
+    @Nullable String erasedBefore,
     List<GatewayReport> gateways,
     List<ShardReport> shards,
     List<ProviderReport> providers,
@@ -87,6 +90,8 @@ public record ClusterReport(
    * @param reachable whether it accepted a connection from the reporting gateway
    * @param inService whether each shard leader reaches it and has checked its extents
    * @param drained whether it is draining and every shard has moved its extents to other nodes
+   * @param usedBytes the space of its shares, as it claims; null as for {@code version}
+   * @param spareBytes how much more they may take before it is low on space
    */
   public record NodeReport(
       String name,
@@ -98,7 +103,9 @@ public record ClusterReport(
       boolean drained,
       boolean lowSpace,
       int extentCount,
-      @Nullable String certificateExpiry) {}
+      @Nullable String certificateExpiry,
+      @Nullable Long usedBytes,
+      @Nullable Long spareBytes) {}
 
   /** Returns whether the cluster is unavailable in a way that a leadership transfer explains. */
   public boolean mayBeChangingLeader() {

@@ -12,17 +12,20 @@ import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ProviderReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
+import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
 import com.vadelma.vault.shard.api.ShardStatus.NodeStatus;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Merges the gateways' own views into one {@link ClusterReport}. */
 final class ClusterSnapshot {
@@ -55,7 +58,7 @@ final class ClusterSnapshot {
     leadersByShard = IntStream.range(0, shardCount).mapToObj(this::findLeader).toList();
   }
 
-  ClusterReport createReport(Instant now) {
+  ClusterReport createReport(Instant now, @Nullable Instant erasedBefore) {
     List<ShardReport> shards =
         IntStream.range(0, leadersByShard.size()).mapToObj(this::describeShard).toList();
     var gateways =
@@ -64,7 +67,11 @@ final class ClusterSnapshot {
         IntStream.range(0, Membership.PROVIDER_COUNT).mapToObj(this::describeProvider).toList();
     var nodes = membership.nodes().stream().map(this::describeNode).toList();
     var diagnosis = new Diagnosis(now, replicaCount);
-    gateways.forEach(gateway -> diagnosis.checkGateway(gateway, statuses.get(gateway.name())));
+    gateways.forEach(
+        gateway ->
+            diagnosis.checkGateway(
+                gateway, statuses.get(gateway.name()), getProbe(gateway.name())));
+    diagnosis.checkOwnCertificate(nodes.stream().map(node -> getProbe(node.name())).toList());
     providers.forEach(diagnosis::checkProvider);
     boolean hasLeader = streamLeaders().findAny().isPresent();
     nodes.forEach(node -> diagnosis.checkNode(node, getProbe(node.name()), hasLeader));
@@ -74,11 +81,39 @@ final class ClusterSnapshot {
         diagnosis.isRedundancyComplete(),
         diagnosis.getProblems(),
         diagnosis.getWarnings(),
+        erasedBefore == null ? null : erasedBefore.toString(),
         gateways,
         shards,
         providers,
         nodes,
         membership);
+  }
+
+  /** Returns empty unless every shard serves and every node that is not drained is in service. */
+  Optional<ErasureTracker.Observation> createObservation(Instant start, Instant end) {
+    var ranges =
+        streamLeaders()
+            .filter(leader -> leader.status().servesFetches())
+            .flatMap(leader -> Stream.ofNullable(leader.shard().extentRange()))
+            .toList();
+    var incarnations = new HashMap<String, Long>();
+    for (StorageMember member : membership.nodes()) {
+      NodeReport node = describeNode(member);
+      NodeState state = getProbe(member.name()).state();
+      if (node.inService() && state != null) {
+        incarnations.put(member.name(), state.incarnation());
+      } else if (!node.drained()) {
+        return Optional.empty();
+      }
+    }
+    boolean hasPostgresql =
+        membership.nodes().stream()
+            .anyMatch(node -> node.kind() == Membership.StorageKind.POSTGRESQL);
+    return ranges.size() < leadersByShard.size()
+        ? Optional.empty()
+        : Optional.of(
+            new ErasureTracker.Observation(
+                start.toEpochMilli(), end.toEpochMilli(), ranges, incarnations, hasPostgresql));
   }
 
   private Optional<Leader> findLeader(int shard) {
@@ -101,8 +136,8 @@ final class ClusterSnapshot {
     return gateway.raft().stream().filter(group -> group.shard() == shard).findFirst();
   }
 
-  private NodeProbe.Result getProbe(String nodeName) {
-    return probes.getOrDefault(nodeName, NodeProbe.Result.SILENT);
+  private NodeProbe.Result getProbe(String name) {
+    return probes.getOrDefault(name, NodeProbe.Result.SILENT);
   }
 
   private Stream<Leader> streamLeaders() {
@@ -194,6 +229,7 @@ final class ClusterSnapshot {
             .toList();
     int extentCount = views.stream().mapToInt(NodeStatus::extentCount).sum();
     NodeProbe.Result probe = getProbe(member.name());
+    NodeState state = member.kind() == Membership.StorageKind.NATIVE ? probe.state() : null;
     return new NodeReport(
         member.name(),
         probe.getVersion(),
@@ -209,6 +245,8 @@ final class ClusterSnapshot {
             && areAllLeadersCurrent(),
         views.stream().anyMatch(NodeStatus::lowSpace),
         extentCount,
-        probe.certificateExpiry());
+        probe.certificateExpiry(),
+        state != null ? state.usedBytes() : null,
+        state != null ? state.spareBytes() : null);
   }
 }

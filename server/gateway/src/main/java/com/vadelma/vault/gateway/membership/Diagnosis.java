@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Collects what is wrong with a cluster, as sentences for its operator. */
@@ -32,17 +33,19 @@ final class Diagnosis {
     this.replicaCount = replicaCount;
   }
 
-  void checkGateway(GatewayReport gateway, @Nullable GatewayStatus status) {
+  void checkGateway(GatewayReport gateway, @Nullable GatewayStatus status, NodeProbe.Result probe) {
     String subject = "gateway " + gateway.name();
     if (gateway.drained()) {
       warnDrained(subject);
     } else if (status == null) {
-      addRedundancyProblem(subject + " is unreachable");
+      addRedundancyProblem(subject + " is unreachable" + probe.formatFailure());
     } else {
       if (!status.problems().isEmpty()) {
         problems.add(subject + " reports: " + String.join("; ", status.problems()));
       }
       status.networkFaults().forEach(fault -> warnings.add(subject + ": " + fault));
+      Objects.requireNonNullElse(status.keyWarnings(), List.<String>of())
+          .forEach(warning -> warnings.add(subject + ": " + warning));
       status.raft().stream()
           .map(GroupStatus::detail)
           .filter(detail -> !detail.isEmpty())
@@ -50,6 +53,14 @@ final class Diagnosis {
           .forEach(detail -> warnings.add(subject + ": " + detail));
       checkVersion(subject, gateway.version());
       checkCertificate(subject, gateway.certificateExpiry());
+    }
+  }
+
+  void checkOwnCertificate(List<NodeProbe.Result> nodeProbes) {
+    if (NodeProbe.isCertificateRefused(nodeProbes)) {
+      problems.add(
+          "the storage nodes answer no request of the reporting gateway; if its certificate is"
+              + " revoked or expired, copy its tls directory from DIR/bundles again");
     }
   }
 

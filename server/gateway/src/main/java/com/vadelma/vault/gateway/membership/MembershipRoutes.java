@@ -9,6 +9,7 @@ import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.http.Reply;
 import com.vadelma.vault.gateway.http.Route;
+import com.vadelma.vault.gateway.monitoring.GatewayMetrics;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.List;
 public final class MembershipRoutes {
   private final ReplicatedDocument<Membership> membership;
   private final int replicaCount;
+  private final long erasureDeadlineSeconds;
   private final NodeProbe probe;
   private final ClusterInspector inspector;
 
@@ -29,8 +31,14 @@ public final class MembershipRoutes {
       StorageTransport transport) {
     this.membership = membership;
     replicaCount = config.replicaCount();
+    erasureDeadlineSeconds = config.shardSettings().erasureDeadlineSeconds();
     probe = new NodeProbe(tls, transport);
     inspector = new ClusterInspector(config, membership, caller, probe);
+  }
+
+  /** Starts periodic inspections, whose results appear in {@code metrics}. */
+  public ClusterMonitor startMonitor(GatewayMetrics metrics) {
+    return new ClusterMonitor(inspector, metrics, erasureDeadlineSeconds);
   }
 
   public List<Route> getRoutes() {
@@ -71,7 +79,7 @@ public final class MembershipRoutes {
     var obstacles = new ArrayList<>(change.listObstacles(report, replicaCount));
     if (obstacles.isEmpty()) {
       change.listAddedGateways().stream()
-          .filter(gateway -> probe.probeGateway(gateway).isEmpty())
+          .filter(gateway -> !probe.probeGateway(gateway).reachable())
           .findFirst()
           .ifPresent(
               gateway ->

@@ -127,7 +127,8 @@ public final class GatewayMetrics {
     }
   }
 
-  private void registerGauge(
+  /** Adds the gauge {@code vadelma_NAME}, whose samples {@code reporter} supplies. */
+  public void registerGauge(
       String name, String help, Consumer<GaugeWithCallback.Callback> reporter, String... labels) {
     GaugeWithCallback.builder()
         .name("vadelma_" + name)

@@ -94,7 +94,7 @@ final class TestCluster {
                     null)));
     statuses.keySet().removeAll(stoppedNames);
     probes.keySet().removeAll(stoppedNames);
-    return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes).createReport(now);
+    return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes).createReport(now, null);
   }
 
   private GatewayStatus createStatus(String name) {
@@ -118,6 +118,7 @@ final class TestCluster {
     return new GatewayStatus(
         name,
         Release.VERSION,
+        List.of(),
         List.of(),
         List.of(),
         EXPIRY,

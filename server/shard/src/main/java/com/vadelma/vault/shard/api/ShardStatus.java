@@ -1,5 +1,7 @@
 package com.vadelma.vault.shard.api;
 
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.PageTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A snapshot of one shard replica.
  *
  * @param oldestKeyGeneration the oldest key generation that stored pages need
+ * @param extentRange null from a gateway of release 0.2.0
  * @param leader null on a follower
  */
 public record ShardStatus(
@@ -17,7 +20,30 @@ public record ShardStatus(
     int quarantinedPages,
     int oldestKeyGeneration,
     ExtentCounts extents,
+    @Nullable ExtentRange extentRange,
     @Nullable LeaderStatus leader) {
+
+  /** Creates a status without an extent range. */
+  public ShardStatus(
+      int shard,
+      long recordCount,
+      long liveBytes,
+      long storedSlots,
+      int quarantinedPages,
+      int oldestKeyGeneration,
+      ExtentCounts extents,
+      @Nullable LeaderStatus leader) {
+    this(
+        shard,
+        recordCount,
+        liveBytes,
+        storedSlots,
+        quarantinedPages,
+        oldestKeyGeneration,
+        extents,
+        null,
+        leader);
+  }
 
   /**
    * Counts of the shard's extents by format.
@@ -27,6 +53,19 @@ public record ShardStatus(
    */
   public record ExtentCounts(long old, long striped) {
     public static final ExtentCounts NONE = new ExtentCounts(0, 0);
+  }
+
+  /**
+   * The numbers of the shard's extents.
+   *
+   * @param oldestNumber every extent with a lower number is released
+   */
+  public record ExtentRange(long oldestNumber, long nextNumber) {
+    public static ExtentRange of(PageTable pages) {
+      Extent oldest = pages.findExtentFrom(0);
+      long nextNumber = pages.getNextExtentNumber();
+      return new ExtentRange(oldest == null ? nextNumber : oldest.getNumber(), nextNumber);
+    }
   }
 
   /**

@@ -1,0 +1,166 @@
+package com.vadelma.vault.deployment;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Credentials;
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.KeyWrapping;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.MembershipFile;
+import com.vadelma.vault.common.NodeTls;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A copy of a {@link Deployment} with the running cluster's keyring and membership in every
+ * gateway's bundle. It has neither the passphrase nor the admin token.
+ */
+public final class RecoveryCopy {
+  private final Deployment copy;
+
+  private RecoveryCopy(Deployment copy) {
+    this.copy = copy;
+  }
+
+  public static RecoveryCopy open(Path directory) {
+    if (!Deployment.exists(directory)) {
+      throw new ConfigException(
+          directory
+              + " is not a complete recovery copy; create one with 'vadelma recovery-copy save'");
+    }
+    return new RecoveryCopy(Deployment.open(directory));
+  }
+
+  /** Writes a copy of {@code source} into the new directory {@code target}, which appears whole. */
+  public static RecoveryCopy createDurably(
+      Deployment source,
+      Path target,
+      Membership membership,
+      byte[] wrappedKeyring,
+      byte[] revocationList)
+      throws IOException {
+    if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+      throw new FileAlreadyExistsException(target.toString());
+    }
+    List<Path> files = listFiles(source);
+    Path parent = target.toAbsolutePath().normalize().resolveSibling("");
+    DurableFiles.createDirectories(parent);
+    Path staging = Files.createTempDirectory(parent, ".recovery-copy");
+    try {
+      for (Path file : files) {
+        Path staged = staging.resolve(source.getDirectory().relativize(file));
+        DurableFiles.createDirectories(staged.resolveSibling(""));
+        DurableFiles.writeAtomically(
+            staged,
+            file.endsWith(Deployment.KEYRING_FILE) ? wrappedKeyring : Files.readAllBytes(file));
+      }
+      Deployment staged = Deployment.open(staging);
+      staged.getRevocations().mergeList(revocationList);
+      staged.recordMembership(membership);
+      Files.move(staging, target, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncDirectory(parent);
+    } finally {
+      DurableFiles.deleteRecursively(staging);
+    }
+    return open(target);
+  }
+
+  private static List<Path> listFiles(Deployment source) throws IOException {
+    var files =
+        new ArrayList<>(
+            List.of(source.getTopologyFile(), source.getClusterFile(), source.getCaFile()));
+    for (Path root : List.of(source.getAuthorityFile(""), source.getBundleDirectory(""))) {
+      try (var paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
+        paths.filter(Files::isRegularFile).forEach(files::add);
+      }
+    }
+    Path passphraseFile = source.readKeyWrapping().passphraseFile();
+    if (passphraseFile != null) {
+      files.removeAll(List.of(passphraseFile, KeyWrapping.getPreviousFile(passphraseFile)));
+    }
+    files.removeIf(
+        file ->
+            Stream.of(
+                    Deployment.PASSPHRASE_FILE,
+                    GatewayConfig.BALLOT_SUFFIX,
+                    KeyWrapping.LOCK_SUFFIX,
+                    DurableFiles.TEMPORARY_SUFFIX)
+                .anyMatch(file.toString()::endsWith));
+    return files;
+  }
+
+  /**
+   * Returns one file for each distinct keyring in the bundles of the gateways of {@code current}.
+   */
+  public Collection<Path> listKeyringFiles(Membership current) throws IOException {
+    var filesByContent = new LinkedHashMap<ByteBuffer, Path>();
+    for (String name : current.listGatewayNames()) {
+      Path file = copy.getBundleDirectory(name).resolve(Deployment.KEYRING_FILE);
+      if (Files.isRegularFile(file)) {
+        filesByContent.putIfAbsent(ByteBuffer.wrap(Files.readAllBytes(file)), file);
+      }
+    }
+    return filesByContent.values();
+  }
+
+  /** Returns why the copy does not fit the running cluster, apart from the keyrings' contents. */
+  public List<String> listProblems(Membership current, byte[] revocationList) {
+    var problems = new ArrayList<String>();
+    try {
+      copy.readTopology();
+      copy.readState();
+      for (String name : List.of(NodeTls.GATEWAY_AUTHORITY_FILE, NodeTls.PROVIDER_AUTHORITY_FILE)) {
+        var _ = new CertificateAuthority(copy.getAuthorityFile(name));
+      }
+    } catch (ConfigException e) {
+      problems.add(String.valueOf(e.getMessage()));
+    }
+    for (String name : current.listGatewayNames()) {
+      try {
+        checkBundle(copy.getBundleDirectory(name), current, revocationList);
+      } catch (ConfigException | GeneralSecurityException e) {
+        problems.add("gateway " + name + ": " + e.getMessage());
+      }
+    }
+    Stream.concat(
+            Stream.of(copy.getPassphraseFile()).filter(Files::exists),
+            copy.listMisplacedPassphrases().stream())
+        .forEach(file -> problems.add(file + " opens the keyring beside it; keep it elsewhere"));
+    return problems;
+  }
+
+  private static void checkBundle(Path bundle, Membership current, byte[] revocationList)
+      throws GeneralSecurityException {
+    GatewayConfig config = GatewayConfig.load(bundle);
+    Credentials.read(config.credentialsFile());
+    if (!Files.isRegularFile(config.keyringFile())) {
+      throw new ConfigException(config.keyringFile() + " does not exist");
+    }
+    Membership saved = MembershipFile.read(config.membershipFile());
+    if (!saved.equals(current)) {
+      throw new ConfigException(
+          "its membership (version %d) differs from the cluster's (version %d)"
+              .formatted(saved.version(), current.version()));
+    }
+    for (Membership.StorageMember node : current.nodes()) {
+      if (node.kind() == Membership.StorageKind.POSTGRESQL) {
+        config.readPostgresqlConnection(node.name());
+      }
+    }
+    NodeTls tls = NodeTls.load(config.tlsDirectory());
+    tls.getRevocations().offerList(revocationList);
+    tls.checkOwnCertificate();
+  }
+}
