@@ -1,24 +1,52 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.cli.transfer.BulkClient;
+import com.vadelma.vault.cli.transfer.ListDeleter;
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.WriteOptions;
+import com.vadelma.vault.common.ConfigException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "delete", description = "Delete one record.")
+@Command(name = "delete", description = "Delete one record, or a list of records.")
 final class DeleteCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "ID", description = "Deleting an absent record succeeds.")
-  private String id = "";
+  @Parameters(
+      paramLabel = "ID",
+      arity = "0..1",
+      description = "Deleting an absent record succeeds.")
+  private @Nullable String id;
+
+  @Option(
+      names = "--ids-file",
+      paramLabel = "FILE",
+      description =
+          "Instead of ID, delete the ids in FILE, one on each line. '-' is standard input.")
+  private @Nullable Path idsFile;
 
   @Mixin private ConditionOptions condition = new ConditionOptions();
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Override
   public Integer call() throws IOException {
-    try (VaultClient client = cluster.openClient()) {
-      client.delete(id, condition.toWriteOptions(false));
+    WriteOptions options = condition.toWriteOptions(false);
+    if (id != null && idsFile == null) {
+      try (VaultClient client = cluster.openClient()) {
+        client.delete(id, options);
+      }
+    } else if (id == null && idsFile != null && options.equals(WriteOptions.UNCONDITIONAL)) {
+      var deleter = new ListDeleter(idsFile);
+      try (var client = new BulkClient(cluster.readClientConfig())) {
+        deleter.deleteRecords(client, System.err);
+      }
+    } else {
+      throw new ConfigException(
+          "give either ID or --ids-file; --if-match and --idempotency-key apply only to ID");
     }
     return ExitCode.OK;
   }

@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.cli.transfer.BackupEncryption;
 import com.vadelma.vault.cli.transfer.Exporter;
 import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.ApiRequest;
@@ -18,6 +19,8 @@ import picocli.CommandLine.Option;
     name = "export",
     description = "Write all records as NDJSON that 'import' reads back, in no particular order.")
 final class ExportCommand implements Callable<Integer> {
+  static final int DEFAULT_CONCURRENCY = 24;
+
   @Option(
       names = "--output-directory",
       paramLabel = "DIR",
@@ -27,7 +30,7 @@ final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--resume",
       description =
-          "Keep the partitions that an earlier export with the same token and --gzip setting"
+          "Keep the partitions that an earlier export with the same token and options"
               + " completed in --output-directory.")
   private boolean resume;
 
@@ -36,46 +39,65 @@ final class ExportCommand implements Callable<Integer> {
 
   @Option(
       names = "--envelopes",
-      description =
-          "Write FHIR resources as envelopes too, so that they keep their exact media types.")
+      description = "Write FHIR resources as envelopes too, with the ETags that 'restore' needs.")
   private boolean envelopesOnly;
+
+  @Option(
+      names = "--encrypt-to",
+      paramLabel = "FILE",
+      description = "Encrypt the files to this PEM RSA public key. Implies --envelopes.")
+  private @Nullable Path publicKeyFile;
 
   @Option(
       names = "--concurrency",
       paramLabel = "N",
       description = "Partitions read at once (default: ${DEFAULT-VALUE}).")
-  private int concurrency = 24;
+  private int concurrency = DEFAULT_CONCURRENCY;
 
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (resume && outputDirectory == null) {
-      throw new ConfigException("--resume needs --output-directory");
+    if ((resume || publicKeyFile != null) && outputDirectory == null) {
+      throw new ConfigException(
+          (resume ? "--resume" : "--encrypt-to") + " needs --output-directory");
     }
     ClientConfig config = cluster.readClientConfig();
     try (var client = new VaultClient(config)) {
-      int partitionCount =
-          client
-              .call(ApiRequest.of("GET", "/v1/export"))
-              .parseJson()
-              .required("partition_count")
-              .asInt();
-      var exporter =
-          new Exporter(
-              partition -> client.openStream("/v1/export/" + partition),
-              partitionCount,
-              concurrency,
-              gzip,
-              System.err);
-      exporter.setEnvelopesOnly(envelopesOnly);
+      Exporter exporter = createExporter(client, concurrency, gzip);
+      exporter.setEnvelopesOnly(envelopesOnly || publicKeyFile != null);
+      if (publicKeyFile != null) {
+        exporter.setPublicKey(BackupEncryption.readPublicKey(publicKeyFile));
+      }
       if (outputDirectory == null) {
         exporter.exportToStream(StandardStreams.openStandardOutput());
         StandardStreams.syncStandardOutput();
       } else {
         exporter.exportToDirectory(outputDirectory, resume, config.getToken());
       }
+      int unreadableCount = exporter.getUnreadableIdHashes().size();
+      if (unreadableCount > 0) {
+        throw new IOException(
+            unreadableCount
+                + " records are unreadable, and all others are exported; run 'vadelma unreadable'"
+                + " for their ids");
+      }
     }
     return ExitCode.OK;
+  }
+
+  static Exporter createExporter(VaultClient client, int concurrency, boolean gzip) {
+    int partitionCount =
+        client
+            .call(ApiRequest.of("GET", "/v1/export"))
+            .parseJson()
+            .required("partition_count")
+            .asInt();
+    return new Exporter(
+        partition -> client.openStream("/v1/export/" + partition),
+        partitionCount,
+        concurrency,
+        gzip,
+        System.err);
   }
 }

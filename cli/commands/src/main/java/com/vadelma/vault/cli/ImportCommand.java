@@ -1,8 +1,8 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.cli.transfer.BulkClient;
 import com.vadelma.vault.cli.transfer.Importer;
 import com.vadelma.vault.client.ClientConfig;
-import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,13 +17,16 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description = {
-      "Store the records of FHIR NDJSON files, plain or gzip, as application/fhir+json.",
-      "The id is resourceType/id, and of lines with the same id the last one wins. A bad line is"
-          + " reported and skipped, and makes the exit code 1. So is a whole gzip file that fails"
-          + " its checksum."
+      "Store FHIR resources from NDJSON, Bundles or JSON, or the records of an export.",
+      "The id is resourceType/id, and of resources with the same id the last one wins. A Bundle's"
+          + " DELETE entries are applied. A bad resource is reported and skipped, and makes the"
+          + " exit code 1. So is a whole file that fails its checksum."
     })
 final class ImportCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", arity = "1..*", description = "'-' is standard input.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "A plain or gzip file, a directory or a zip archive. '-' is standard input.")
   private List<Path> files = List.of();
 
   @Option(
@@ -39,22 +42,34 @@ final class ImportCommand implements Callable<Integer> {
           "Stores in flight; lower it to spare other clients (default: ${DEFAULT-VALUE}).")
   private int concurrency = 2048;
 
+  @Option(
+      names = "--id-prefix",
+      paramLabel = "PREFIX",
+      description = "Prepend PREFIX, such as north/, to every id.")
+  private String idPrefix = "";
+
+  @Option(
+      names = "--max-messages",
+      paramLabel = "N",
+      description = "Print at most N rejections (default: ${DEFAULT-VALUE}).")
+  private int maxMessageCount = Importer.DEFAULT_MAX_MESSAGE_COUNT;
+
+  @Mixin private PrivateKeyOption privateKey = new PrivateKeyOption();
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Override
   public Integer call() throws IOException {
-    ClientConfig config = cluster.readClientConfig().setHttp2(true).setRouteCacheSize(0);
-    try (var client = new VaultClient(config)) {
+    ClientConfig config = cluster.readClientConfig();
+    try (var client = new BulkClient(config)) {
       var importer =
           new Importer(
-              record ->
-                  client.putAsync(
-                      record.id(),
-                      record.body(),
-                      WriteOptions.UNCONDITIONAL.withMediaType(record.mediaType())),
+              record -> client.writeRecord(record, WriteOptions.UNCONDITIONAL),
               config.getToken(),
               concurrency,
               System.err);
+      importer.setIdPrefix(idPrefix);
+      importer.setMaxMessageCount(maxMessageCount);
+      importer.setPrivateKey(privateKey.readKey());
       return importer.importFiles(files, resumeFile) == 0 ? ExitCode.OK : ExitCode.FAILURE;
     }
   }

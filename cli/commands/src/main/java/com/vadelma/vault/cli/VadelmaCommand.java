@@ -33,6 +33,8 @@ public final class VadelmaCommand {
           DeleteCommand.class,
           ImportCommand.class,
           ExportCommand.class,
+          RestoreCommand.class,
+          UnreadableCommand.class,
           CredentialsCommand.class,
           KeysCommand.class,
           AuditCommand.class,

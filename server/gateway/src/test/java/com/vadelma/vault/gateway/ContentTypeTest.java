@@ -3,7 +3,9 @@ package com.vadelma.vault.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.crypto.KeyedHash;
+import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import java.io.IOException;
 import java.net.http.HttpClient.Version;
@@ -12,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -135,5 +138,21 @@ class ContentTypeTest extends FakeClusterTestBase {
   private HttpHeaders fetchHeaders(String method, String id, Version version) throws IOException {
     HttpRequest.Builder request = cluster.createRequest(2, "/v1/records/" + id).version(version);
     return cluster.send(request.method(method, BodyPublishers.noBody())).headers();
+  }
+
+  @Test
+  void envelopeStoresItsDecodedBytesAndItsOwnMediaType() throws IOException {
+    byte[] body = createBody(Operation.MAX_BODY_BYTES);
+    byte[] envelope = Json.toBytes(Map.of("body_base64", body, "media_type", "image/png"));
+
+    cluster.send(
+        cluster
+            .createRequest(1, "/v1/envelopes/scan")
+            .header("Content-Type", "application/json")
+            .PUT(HttpRequest.BodyPublishers.ofByteArray(envelope)));
+
+    HttpResponse<byte[]> response = cluster.send(cluster.createRequest(0, "/v1/records/scan"));
+    assertThat(response.headers().firstValue("content-type")).hasValue("image/png");
+    assertThat(response.body()).isEqualTo(body);
   }
 }

@@ -5,7 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.gateway.audit.AuditEntry;
 import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.Shard;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -15,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -254,5 +259,26 @@ class HttpApiTest extends FakeClusterTestBase {
     assertThat(exported).containsAllEntriesOf(expected);
     assertProblem(
         cluster.send(cluster.createRequest(1, "/v1/export/256")), 400, "invalid_argument");
+  }
+
+  @Test
+  void exportContinuesPastAnUnreadableRecordAndReportsIt() throws IOException {
+    byte[] damagedBody = createBody(77);
+    cluster.send(cluster.createPut(0, "unreadable", damagedBody));
+    RecordTag tag =
+        new RecordLocator(cluster.readKeyring(0)).computeTag("unreadable".getBytes(UTF_8));
+    int partition = Math.floorMod(tag.high(), Shard.PARTITION_COUNT);
+    cluster.store.outcomeEditor =
+        outcome ->
+            outcome instanceof Outcome.Found found && Arrays.equals(found.body(), damagedBody)
+                ? new Outcome.Refused(Outcome.RefusalCause.PAGE_UNREADABLE)
+                : outcome;
+
+    byte[] stream = cluster.send(cluster.createRequest(1, "/v1/export/" + partition)).body();
+
+    assertThat(new String(stream, UTF_8).lines().toList().getLast())
+        .isEqualTo(
+            "{\"end\":false,\"readable_count\":%d,\"unreadable_id_hashes\":[\"%s\"]}",
+            cluster.store.listTags(partition).size() - 1, AuditEntry.formatIdHash(tag));
   }
 }

@@ -5,4 +5,8 @@ final class BadLineException extends Exception {
   BadLineException(String message) {
     super(message);
   }
+
+  static BadLineException ofWholeInput(Exception cause) {
+    return new BadLineException("nothing from it is stored: " + cause.getMessage());
+  }
 }

@@ -1,132 +1,73 @@
 package com.vadelma.vault.cli.transfer;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.ConfigFiles;
-import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The file {@code vadelma-export.json} in an export's directory. It is written before the first
- * partition, and again after the last.
+ * The file {@code vadelma-export.json} in an export's directory. The nullable components are absent
+ * in format 1.
  *
- * @param fileBytes the size of each partition's file; empty until the export is complete
+ * @param complete whether the export has finished and had no unreadable record
+ * @param publicKeySha256 names the key to which the files are encrypted; null if they are not
+ * @param startTime precedes the reading of every record
+ * @param fileBytes the size of each partition's file; empty until the export has finished
+ * @param parts the files written so far, by name
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 record ExportManifest(
     int formatVersion,
     boolean complete,
     String tokenFingerprint,
     boolean gzip,
+    @Nullable Boolean envelopes,
+    @Nullable String publicKeySha256,
+    @Nullable String startTime,
     int partitionCount,
-    List<Long> fileBytes) {
+    List<Long> fileBytes,
+    @Nullable Map<String, Part> parts) {
   static final String FILE_NAME = "vadelma-export.json";
+  static final int FORMAT_VERSION = 2;
+  private static final Pattern PART_NAME =
+      Pattern.compile("part-[0-9]{5,}\\.ndjson(\\.gz)?(\\.cms)?");
 
-  private static final int FORMAT_VERSION = 1;
-  private static final Pattern PARTITION_FILE_PATTERN =
-      Pattern.compile("part-[0-9]{5,}\\.ndjson(\\.gz)?");
+  /** One partition's file, and the records that it lacks. */
+  record Part(String sha256, List<String> unreadableIdHashes) {}
 
-  static ExportManifest createIncomplete(String token, boolean gzip, int partitionCount) {
-    return new ExportManifest(
-        FORMAT_VERSION,
-        false,
-        TokenFingerprint.computeFingerprint(token),
-        gzip,
-        partitionCount,
-        List.of());
+  static boolean isPartName(Path file) {
+    return PART_NAME.matcher(String.valueOf(file.getFileName())).matches();
   }
 
-  /**
-   * Returns {@code inputFiles} without manifests.
-   *
-   * @throws ConfigException if one of them belongs to an incomplete export
-   */
-  static List<Path> selectDataFiles(List<Path> inputFiles) throws IOException {
-    List<Path> directories =
-        inputFiles.stream()
-            .filter(
-                file ->
-                    file.endsWith(FILE_NAME)
-                        || PARTITION_FILE_PATTERN.matcher(file.getFileName().toString()).matches())
-            .map(file -> file.toAbsolutePath().resolveSibling(""))
-            .distinct()
-            .filter(directory -> Files.exists(directory.resolve(FILE_NAME)))
-            .toList();
-    for (Path directory : directories) {
-      read(directory).checkComplete(directory);
-    }
-    List<Path> dataFiles = inputFiles.stream().filter(file -> !file.endsWith(FILE_NAME)).toList();
-    if (dataFiles.isEmpty()) {
-      throw new ConfigException(FILE_NAME + " holds no records; name the part-* files beside it");
-    }
-    return dataFiles;
-  }
-
-  /** Starts this export in an empty {@code directory}, or returns the manifest to resume. */
-  ExportManifest openDirectory(Path directory, boolean resume) throws IOException {
-    DurableFiles.createDirectories(directory);
-    try (var children = Files.list(directory)) {
-      if (children.findAny().isEmpty()) {
-        Json.writeFileDurably(directory.resolve(FILE_NAME), this);
-        return this;
-      }
-    }
-    if (!resume) {
-      throw new ConfigException(directory + " is not empty; give a new directory, or add --resume");
-    }
-    if (!Files.exists(directory.resolve(FILE_NAME))) {
+  static ExportManifest read(Path directory) {
+    Path file = directory.resolve(FILE_NAME);
+    ExportManifest manifest = Json.readFile(file, ExportManifest.class);
+    ConfigFiles.checkFormatVersion(file, manifest.formatVersion, FORMAT_VERSION);
+    if (manifest.isFinished() && manifest.fileBytes.size() != manifest.partitionCount) {
       throw new ConfigException(
-          "%s has no %s, so its export cannot be resumed; give a new directory"
-              .formatted(directory, FILE_NAME));
+          file, "file_bytes", "must hold partition_count sizes; restore the file from a copy");
     }
-    ExportManifest saved = read(directory);
-    if (!saved.tokenFingerprint.equals(tokenFingerprint)
-        || saved.partitionCount != partitionCount) {
-      throw new ConfigException(
-          "%s was exported with another token or from another cluster; use the same ones, or give a new directory"
-              .formatted(directory));
-    }
-    if (saved.gzip != gzip) {
-      throw new ConfigException(
-          "%s was exported %s --gzip; resume it the same way, or give a new directory"
-              .formatted(directory, saved.gzip ? "with" : "without"));
-    }
-    return saved;
+    return manifest;
   }
 
-  Path getFile(Path directory, int partition) {
-    return directory.resolve(
-        String.format(Locale.ROOT, "part-%05d.ndjson%s", partition, gzip ? ".gz" : ""));
-  }
-
-  /** Returns whether the file of {@code partition} exists, with its size if that is recorded. */
-  boolean hasPartition(Path directory, int partition) throws IOException {
-    Path file = getFile(directory, partition);
-    return Files.exists(file) && (!complete || Files.size(file) == fileBytes.get(partition));
-  }
-
-  /** Makes the names of the partitions' files durable, and then records their sizes. */
-  void markComplete(Path directory) throws IOException {
-    DurableFiles.syncDirectory(directory);
-    var sizes = new ArrayList<Long>();
-    for (int partition = 0; partition < partitionCount; partition++) {
-      sizes.add(Files.size(getFile(directory, partition)));
-    }
-    Json.writeFileDurably(
-        directory.resolve(FILE_NAME),
-        new ExportManifest(formatVersion, true, tokenFingerprint, gzip, partitionCount, sizes));
-  }
-
-  private void checkComplete(Path directory) throws IOException {
-    String cause = complete ? null : "it has not finished";
-    for (int partition = 0; cause == null && partition < partitionCount; partition++) {
-      if (!hasPartition(directory, partition)) {
-        cause = getFile(directory, partition).getFileName() + " is missing or has another size";
+  /** Reads the manifest, and throws ConfigException unless every file is there with its size. */
+  static ExportManifest readFinished(Path directory) throws IOException {
+    ExportManifest manifest = read(directory);
+    String cause = manifest.isFinished() ? null : "it has not finished";
+    for (int partition = 0; cause == null && partition < manifest.partitionCount; partition++) {
+      Path file = manifest.getFile(directory, partition);
+      if (!Files.exists(file) || Files.size(file) != manifest.fileBytes.get(partition)) {
+        cause = file.getFileName() + " is missing or has another size";
       }
     }
     if (cause != null) {
@@ -134,16 +75,76 @@ record ExportManifest(
           "the export in %s is incomplete: %s; run 'export --resume', or move %s away to import the files as they are"
               .formatted(directory, cause, FILE_NAME));
     }
+    return manifest;
   }
 
-  private static ExportManifest read(Path directory) {
-    Path file = directory.resolve(FILE_NAME);
-    ExportManifest manifest = Json.readFile(file, ExportManifest.class);
-    ConfigFiles.checkFormatVersion(file, manifest.formatVersion, FORMAT_VERSION);
-    if (manifest.complete && manifest.fileBytes.size() != manifest.partitionCount) {
+  private boolean isFinished() {
+    return complete || !fileBytes.isEmpty();
+  }
+
+  Path getFile(Path directory, int partition) {
+    String suffix =
+        (gzip ? ".gz" : "") + (publicKeySha256 == null ? "" : BackupEncryption.FILE_SUFFIX);
+    return directory.resolve(String.format(Locale.ROOT, "part-%05d.ndjson%s", partition, suffix));
+  }
+
+  Map<String, Part> listParts() {
+    return parts == null ? Map.of() : parts;
+  }
+
+  /** Returns the digest of the part {@code file}, or null in format 1. */
+  @Nullable String findSha256(Path file) {
+    Part part = listParts().get(String.valueOf(file.getFileName()));
+    if (part == null && formatVersion > 1) {
       throw new ConfigException(
-          file, "file_bytes", "must hold partition_count sizes; restore the file from a copy");
+          file + " is not listed in the " + FILE_NAME + " beside it; move it elsewhere");
     }
-    return manifest;
+    return part == null ? null : part.sha256();
+  }
+
+  int countUnreadableRecords() {
+    return listParts().values().stream().mapToInt(part -> part.unreadableIdHashes().size()).sum();
+  }
+
+  ExportManifest withProgress(Map<String, Part> newParts, List<Long> newFileBytes) {
+    boolean isComplete =
+        !newFileBytes.isEmpty()
+            && newParts.values().stream().allMatch(part -> part.unreadableIdHashes().isEmpty());
+    return new ExportManifest(
+        formatVersion,
+        isComplete,
+        tokenFingerprint,
+        gzip,
+        envelopes,
+        publicKeySha256,
+        startTime,
+        partitionCount,
+        newFileBytes,
+        new TreeMap<>(newParts));
+  }
+
+  /** Throws ConfigException unless this saved export has the settings of {@code requested}. */
+  void checkResumable(Path directory, ExportManifest requested) {
+    String difference = null;
+    if (formatVersion != requested.formatVersion) {
+      difference = "by an earlier release, without digests";
+    } else if (!tokenFingerprint.equals(requested.tokenFingerprint)
+        || partitionCount != requested.partitionCount) {
+      difference = "with another token or from another cluster";
+    } else if (gzip != requested.gzip) {
+      difference = (gzip ? "with" : "without") + " --gzip";
+    } else if (!Objects.equals(publicKeySha256, requested.publicKeySha256)) {
+      difference =
+          publicKeySha256 == null
+              ? "without --encrypt-to"
+              : "with --encrypt-to and the key whose SHA-256 is " + publicKeySha256;
+    } else if (!Objects.equals(envelopes, requested.envelopes)) {
+      difference = (Boolean.TRUE.equals(envelopes) ? "with" : "without") + " --envelopes";
+    }
+    if (difference != null) {
+      throw new ConfigException(
+          "%s was exported %s; resume it the same way, or give a new directory"
+              .formatted(directory, difference));
+    }
   }
 }

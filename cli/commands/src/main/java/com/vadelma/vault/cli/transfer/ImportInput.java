@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli.transfer;
 
+import com.vadelma.vault.common.ConfigException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,35 +9,53 @@ import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.PrivateKey;
+import java.util.HexFormat;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.CloseShieldInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Opens the input of an import. A gzip checksum comes after the data that it covers, and a line may
- * span members, so gzip input is read twice: first to verify all of it, then for its lines.
+ * Opens the input of an import. A digest, a gzip or zip checksum and an authentication tag each
+ * cover a whole file, so an input that has one is read twice: first to verify all of it, then for
+ * its records.
  */
 final class ImportInput {
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
 
-  private ImportInput() {}
+  private final InputFile file;
+  private final @Nullable PrivateKey privateKey;
+
+  /** Throws ConfigException if {@code file} is encrypted and {@code privateKey} is null. */
+  ImportInput(InputFile file, @Nullable PrivateKey privateKey) {
+    if (file.isEncrypted() && privateKey == null) {
+      throw new ConfigException(file + " is encrypted; add --private-key");
+    }
+    this.file = file;
+    this.privateKey = file.isEncrypted() ? privateKey : null;
+  }
 
   /**
-   * Returns the plain bytes of {@code file}.
+   * Returns the plain bytes.
    *
-   * @throws IOException if it is gzip and any member is damaged, truncated or followed by other
-   *     bytes; the message names the next step
+   * @throws IOException if any check of the input fails; the message names the next step
    */
-  static InputStream openVerified(Path file) throws IOException {
-    var source = new PushbackInputStream(StandardStreams.openInput(file), GZIP_MAGIC.length);
+  InputStream openVerified() throws IOException {
+    Path path = file.path();
+    var source = new PushbackInputStream(StandardStreams.openInput(path), GZIP_MAGIC.length);
     try {
-      byte[] start = source.readNBytes(GZIP_MAGIC.length);
-      source.unread(start);
-      if (!isGzip(file, start)) {
+      if (!isGzip(source) && file.sha256() == null && !file.isZipMember() && privateKey == null) {
         return source;
       }
-      boolean isFile = !file.equals(StandardStreams.STANDARD_INPUT) && Files.isRegularFile(file);
+      boolean isFile = !path.equals(StandardStreams.STANDARD_INPUT) && Files.isRegularFile(path);
       InputStream replay =
-          verifyGzip(
-              isFile ? ReplayableInput.ofFile(file, source) : ReplayableInput.ofPipe(source));
+          verifyInput(
+              isFile ? ReplayableInput.ofFile(path, source) : ReplayableInput.ofPipe(source));
       source.close();
       return replay;
     } catch (IOException e) {
@@ -46,32 +65,65 @@ final class ImportInput {
   }
 
   /** Recognizes gzip also if one byte of its magic number is damaged; no JSON text has either. */
-  private static boolean isGzip(Path file, byte[] start) {
+  private boolean isGzip(PushbackInputStream input) throws IOException {
+    byte[] start = input.readNBytes(GZIP_MAGIC.length);
+    input.unread(start);
     return start.length == 0
         ? file.toString().endsWith(".gz")
         : start[0] == GZIP_MAGIC[0] || (start.length > 1 && start[1] == GZIP_MAGIC[1]);
   }
 
-  private static InputStream verifyGzip(ReplayableInput input) throws IOException {
-    try (InputStream plain = decompressGzip(input.openFirstPass())) {
-      plain.transferTo(OutputStream.nullOutputStream());
-    } catch (IOException | IllegalArgumentException e) {
-      input.close();
-      throw new IOException(
-          "the gzip data is damaged (%s); replace it with an intact copy"
-              .formatted(e instanceof EOFException ? "it is truncated" : e.getMessage()),
-          e);
+  private InputStream verifyInput(ReplayableInput input) throws IOException {
+    try {
+      checkContent(input.openFirstPass());
     } catch (UncheckedIOException e) {
       input.close();
       throw new IOException(e.getMessage(), e);
+    } catch (IOException | RuntimeException e) {
+      // The gzip and ASN.1 parsers report some damage with unchecked exceptions.
+      input.close();
+      throw new IOException(
+          "it fails verification (%s); replace it with an intact copy%s"
+              .formatted(
+                  e instanceof EOFException ? "it is truncated" : e.getMessage(),
+                  privateKey == null ? "" : ", or check the key"),
+          e);
     }
-    return decompressGzip(input.openSecondPass());
+    return decodeContent(input.openSecondPass());
   }
 
-  private static InputStream decompressGzip(InputStream compressed) throws IOException {
-    return GzipCompressorInputStream.builder()
-        .setInputStream(compressed)
-        .setDecompressConcatenated(true)
-        .get();
+  private void checkContent(InputStream stored) throws IOException {
+    MessageDigest digest = DigestUtils.getSha256Digest();
+    var checked = new CheckedInputStream(new DigestInputStream(stored, digest), new CRC32());
+    try (InputStream plain = decodeContent(CloseShieldInputStream.wrap(checked))) {
+      plain.transferTo(OutputStream.nullOutputStream());
+    }
+    checked.transferTo(OutputStream.nullOutputStream());
+    if (file.sha256() != null && !file.sha256().equals(HexFormat.of().formatHex(digest.digest()))) {
+      throw new IOException("its SHA-256 is not the one in " + ExportManifest.FILE_NAME);
+    }
+    // The JDK's zip file system does not check the checksums of members.
+    if (file.isZipMember()
+        && checked.getChecksum().getValue() != (Long) Files.getAttribute(file.path(), "zip:crc")) {
+      throw new IOException("its CRC-32 is not the one in the zip archive");
+    }
+  }
+
+  private InputStream decodeContent(InputStream stored) throws IOException {
+    var decrypted =
+        new PushbackInputStream(
+            privateKey == null ? stored : BackupEncryption.openDecryption(stored, privateKey),
+            GZIP_MAGIC.length);
+    return isGzip(decrypted)
+        ? GzipCompressorInputStream.builder()
+            .setInputStream(decrypted)
+            .setDecompressConcatenated(true)
+            .get()
+        : decrypted;
+  }
+
+  @Override
+  public String toString() {
+    return file.toString();
   }
 }

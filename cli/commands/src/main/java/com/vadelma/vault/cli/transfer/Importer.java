@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -21,11 +22,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the lines of NDJSON files through a sliding window. Lines leave the window in input order,
- * so its start is always a valid resume position. A line is sent only after earlier lines with the
+ * Stores the records of files through a sliding window. Lines leave the window in input order, so
+ * its start is always a valid resume position. A line is sent only after earlier lines with the
  * same id are acknowledged, so the last one wins. Confined to one thread; runs one import.
  */
 public final class Importer {
+  public static final int DEFAULT_MAX_MESSAGE_COUNT = 20;
   private static final long MAX_WINDOW_BYTES = 48 << 20;
 
   /** The window's lines per store in flight, so that one slow store does not stop the others. */
@@ -43,20 +45,39 @@ public final class Importer {
   private final ArrayDeque<PendingLine> window = new ArrayDeque<>();
   private final Map<String, CompletableFuture<?>> latestStoreById = new HashMap<>();
   private long windowBytes;
-  private List<Path> files = List.of();
+  private List<InputFile> files = List.of();
+  private String idPrefix = "";
+  private @Nullable PrivateKey privateKey;
+  private int maxMessageCount = DEFAULT_MAX_MESSAGE_COUNT;
+  private ImportReport rejections;
+  private long deletionCount;
+  private long bundleCount;
   private @Nullable Path resumeFile;
   private ResumePosition position =
       new ResumePosition(ResumePosition.FORMAT_VERSION, List.of(), 0, 0, 0);
 
-  /** {@code lineNumber} is 0 for the rejection of a whole file. */
+  /**
+   * A result of {@link InputParser.Listener}.
+   *
+   * @param parsed the record without the id prefix; null for a rejection
+   */
   private record PendingLine(
-      int fileIndex, long lineNumber, String id, int byteCount, CompletableFuture<?> result) {
-    static PendingLine ofRejection(int fileIndex, long lineNumber, BadLineException cause) {
-      return new PendingLine(fileIndex, lineNumber, "", 0, CompletableFuture.failedFuture(cause));
+      int fileIndex,
+      long lineNumber,
+      boolean endsLine,
+      @Nullable RecordLine parsed,
+      String id,
+      CompletableFuture<?> result) {
+    int countBytes() {
+      return parsed == null ? 0 : parsed.body().length;
+    }
+
+    long getLastFinishedLine() {
+      return endsLine ? lineNumber : lineNumber - 1;
     }
   }
 
-  /** {@code store} sends {@code token} and retries by itself. */
+  /** {@code store} sends {@code token} and retries by itself. It also gets the deletions. */
   public Importer(
       Function<RecordLine, CompletableFuture<?>> store,
       String token,
@@ -71,15 +92,67 @@ public final class Importer {
     storePermits = new Semaphore(concurrency);
     this.messages = messages;
     progress = new Progress(messages, "imported");
+    rejections = new ImportReport(messages, maxMessageCount);
+  }
+
+  /** Sets the text that is prepended to every id. */
+  public void setIdPrefix(String prefix) {
+    idPrefix = prefix;
+  }
+
+  /** Sets the key that decrypts the files of an encrypted export. */
+  public void setPrivateKey(@Nullable PrivateKey key) {
+    privateKey = key;
+  }
+
+  public void setMaxMessageCount(int count) {
+    maxMessageCount = count;
+    rejections = new ImportReport(messages, count);
   }
 
   /** Returns the number of rejected lines and files, including those before the resume position. */
   public long importFiles(List<Path> inputFiles, @Nullable Path resumeFile) throws IOException {
     this.resumeFile = resumeFile;
-    inputFiles.forEach(StandardStreams::checkInput);
-    files = ExportManifest.selectDataFiles(inputFiles);
+    try (var inputs = new InputFiles()) {
+      for (Path argument : inputFiles) {
+        inputs.addArgument(argument);
+      }
+      if (inputs.files.isEmpty()) {
+        throw new ConfigException(
+            ExportManifest.FILE_NAME + " holds no records; name its directory");
+      }
+      files = inputs.files;
+      return storeFiles() + reportOmissions(inputs);
+    }
+  }
+
+  /** Returns the number of exports that lack records. */
+  private int reportOmissions(InputFiles inputs) {
+    var skips = new ImportReport(messages, maxMessageCount);
+    inputs.skippedFiles.forEach(
+        file ->
+            skips.printMessage(
+                file.toString(), "skipped, since it is not named .ndjson, .jsonl or .json"));
+    int partialCount = 0;
+    for (var export : inputs.manifestsByDirectory.entrySet()) {
+      int unreadableCount = export.getValue().countUnreadableRecords();
+      if (unreadableCount > 0) {
+        messages.println(
+            export.getKey()
+                + " lacks "
+                + unreadableCount
+                + " records that its export could not read");
+        partialCount++;
+      }
+    }
+    return partialCount;
+  }
+
+  private long storeFiles() throws IOException {
+    List<ImportInput> inputs =
+        files.stream().map(file -> new ImportInput(file, privateKey)).toList();
     if (resumeFile != null) {
-      position = ResumePosition.load(resumeFile, files, tokenFingerprint);
+      position = ResumePosition.load(resumeFile, files, tokenFingerprint, idPrefix);
       savePosition();
     }
     ResumePosition start = position;
@@ -87,7 +160,9 @@ public final class Importer {
       messages.println("resuming after " + files.get(start.fileIndex()) + ":" + start.lineNumber());
     }
     for (int index = start.fileIndex(); index < files.size(); index++) {
-      importFile(index, index == start.fileIndex() ? start.lineNumber() : 0);
+      importFile(
+          inputs.get(index),
+          new FileListener(index, index == start.fileIndex() ? start.lineNumber() : 0));
     }
     while (!window.isEmpty()) {
       finishOldestLine();
@@ -96,67 +171,79 @@ public final class Importer {
       Files.delete(resumeFile);
     }
     progress.printLine(
-        position.rejectedCount() == 0
-            ? ""
-            : "; rejected lines and files: " + position.rejectedCount());
+        describeCount("deletions among them", deletionCount)
+            + describeCount("Bundles stored as one record", bundleCount)
+            + describeCount("rejected lines and files", position.rejectedCount()));
     return position.rejectedCount();
   }
 
-  private void importFile(int fileIndex, long skippedLineCount) throws IOException {
+  private static String describeCount(String label, long count) {
+    return count == 0 ? "" : "; " + label + ": " + count;
+  }
+
+  private void importFile(ImportInput source, FileListener listener) throws IOException {
     InputStream input;
     try {
-      input = ImportInput.openVerified(files.get(fileIndex));
+      input = source.openVerified();
     } catch (IOException e) {
-      var cause = new BadLineException("nothing from it is stored: " + e.getMessage());
-      addToWindow(PendingLine.ofRejection(fileIndex, 0, cause));
+      listener.acceptRejection(0, true, BadLineException.ofWholeInput(e));
       return;
     }
     try (input) {
-      importLines(fileIndex, new LineReader(input), skippedLineCount);
+      new InputParser(files.get(listener.fileIndex), listener).parseInput(input);
     }
   }
 
-  private void importLines(int fileIndex, LineReader reader, long skippedLineCount)
-      throws IOException {
-    for (long lineNumber = 1; ; lineNumber++) {
-      PendingLine pending;
-      try {
-        byte[] line = reader.readLine();
-        if (line == null) {
-          return;
-        }
-        if (lineNumber <= skippedLineCount || RecordLine.isBlank(line)) {
-          continue;
-        }
-        pending = sendLine(fileIndex, lineNumber, RecordLine.parseLine(line));
-      } catch (BadLineException e) {
-        pending = PendingLine.ofRejection(fileIndex, lineNumber, e);
-      } catch (IOException e) {
-        var cause =
-            new BadLineException(
-                "the rest of the file is unreadable (" + e + "); replace it with an intact copy");
-        addToWindow(PendingLine.ofRejection(fileIndex, lineNumber, cause));
+  /** Adds the results of one file to the window, except for those before the resume position. */
+  private final class FileListener implements InputParser.Listener {
+    private final int fileIndex;
+    private final long skippedLineCount;
+
+    FileListener(int fileIndex, long skippedLineCount) {
+      this.fileIndex = fileIndex;
+      this.skippedLineCount = skippedLineCount;
+    }
+
+    @Override
+    public void acceptRecord(long lineNumber, boolean endsLine, RecordLine parsed)
+        throws IOException {
+      if (lineNumber <= skippedLineCount) {
         return;
       }
-      if (lineNumber > skippedLineCount) {
-        addToWindow(pending);
+      try {
+        RecordLine record = parsed.withIdPrefix(idPrefix);
+        addToWindow(
+            new PendingLine(
+                fileIndex, lineNumber, endsLine, parsed, record.id(), sendRecord(record)));
+      } catch (BadLineException e) {
+        acceptRejection(lineNumber, endsLine, e);
+      }
+    }
+
+    @Override
+    public void acceptRejection(long lineNumber, boolean endsLine, BadLineException cause)
+        throws IOException {
+      if (lineNumber == 0 || lineNumber > skippedLineCount) {
+        addToWindow(
+            new PendingLine(
+                fileIndex, lineNumber, endsLine, null, "", CompletableFuture.failedFuture(cause)));
       }
     }
   }
 
-  private PendingLine sendLine(int fileIndex, long lineNumber, RecordLine record) {
+  private CompletableFuture<?> sendRecord(RecordLine record) {
     storePermits.acquireUninterruptibly();
     CompletableFuture<?> previous = latestStoreById.get(record.id());
     CompletableFuture<?> result =
         previous == null ? store.apply(record) : previous.thenCompose(_ -> store.apply(record));
     result = result.whenComplete((_, _) -> storePermits.release());
     latestStoreById.put(record.id(), result);
-    return new PendingLine(fileIndex, lineNumber, record.id(), record.body().length, result);
+    return result;
   }
 
   private void addToWindow(PendingLine line) throws IOException {
     window.add(line);
-    windowBytes += line.byteCount();
+    windowBytes += line.countBytes();
     while (!window.isEmpty()
         && (window.size() >= maxWindowLines
             || windowBytes > MAX_WINDOW_BYTES
@@ -167,10 +254,16 @@ public final class Importer {
 
   private void finishOldestLine() throws IOException {
     PendingLine line = window.remove();
-    windowBytes -= line.byteCount();
+    windowBytes -= line.countBytes();
     try {
       line.result().join();
-      position = position.withFinishedLine(line.fileIndex(), line.lineNumber(), false);
+      RecordLine record = Objects.requireNonNull(line.parsed());
+      if (record.isDeletion()) {
+        deletionCount++;
+      } else if (record.hasBundleId()) {
+        bundleCount++;
+      }
+      position = position.withFinishedLine(line.fileIndex(), line.getLastFinishedLine(), false);
       if (progress.countRecord()) {
         savePosition();
       }
@@ -183,8 +276,12 @@ public final class Importer {
         progress.printLine("; stopped at " + location + "; run the same command again");
         throw e;
       }
-      messages.println(location + ": " + cause.getMessage());
-      position = position.withFinishedLine(line.fileIndex(), line.lineNumber(), true);
+      boolean isForbidden = cause instanceof RefusedException refusal && refusal.getStatus() == 403;
+      rejections.printMessage(
+          location,
+          cause.getMessage()
+              + (isForbidden ? " A credential with an id prefix needs --id-prefix." : ""));
+      position = position.withFinishedLine(line.fileIndex(), line.getLastFinishedLine(), true);
     }
     latestStoreById.remove(line.id(), line.result());
   }

@@ -1,11 +1,9 @@
 package com.vadelma.vault.cli.transfer;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.vadelma.vault.client.RecordLimits;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
@@ -27,65 +25,90 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mediaType {@code application/fhir+json} for a resource; an envelope's {@code media_type},
  *     or null
+ * @param etag the version that an export read, or null
+ * @param isDeletion whether this stands for the DELETE entry of a Bundle, and has only an id
  */
-public record RecordLine(String id, byte[] body, @Nullable String mediaType) {
-  private static final String TYPE_KEY = "resourceType";
+public record RecordLine(
+    String id, byte[] body, @Nullable String mediaType, @Nullable String etag, boolean isDeletion) {
+  static final String BUNDLE_TYPE = "Bundle";
+  static final String TYPE_KEY = "resourceType";
   private static final String ID_KEY = "id";
   private static final String BODY_KEY = "body_base64";
   private static final String MEDIA_TYPE_KEY = "media_type";
+  private static final String ETAG_KEY = "etag";
   private static final String RESOURCE_MEDIA_TYPE = "application/fhir+json";
   private static final Set<String> KEYS = Set.of(TYPE_KEY, ID_KEY, BODY_KEY);
   private static final Pattern TYPE_PATTERN = Pattern.compile("\\w+");
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(LineReader.MAX_LINE_BYTES).build())
-          .build();
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  private record Envelope(String id, @Nullable String mediaType, byte[] bodyBase64) {}
+  private record Envelope(
+      String id, @Nullable String etag, @Nullable String mediaType, byte[] bodyBase64) {}
 
   static RecordLine parseLine(byte[] line) throws BadLineException {
     Map<String, String> values = readValues(line, KEYS);
+    if (values.containsKey(TYPE_KEY) || !values.containsKey(BODY_KEY)) {
+      return ofResource(requireType(values) + "/" + requireValue(values, ID_KEY), line);
+    }
+    // Takes a pass of its own, since a resource may use these keys freely.
+    values.putAll(readValues(line, Set.of(MEDIA_TYPE_KEY, ETAG_KEY)));
+    return new RecordLine(
+            requireValue(values, ID_KEY),
+            decodeBase64(values.getOrDefault(BODY_KEY, "")),
+            values.get(MEDIA_TYPE_KEY),
+            values.get(ETAG_KEY),
+            false)
+        .checkLimits();
+  }
+
+  /** Parses a resource, which gets {@code defaultId} if it has no id of its own. */
+  static RecordLine parseResource(byte[] body, String defaultId) throws BadLineException {
+    Map<String, String> values = readValues(body, KEYS);
+    values.putIfAbsent(ID_KEY, defaultId);
+    return ofResource(requireType(values) + "/" + requireValue(values, ID_KEY), body);
+  }
+
+  private static RecordLine ofResource(String id, byte[] body) throws BadLineException {
+    return new RecordLine(id, body, RESOURCE_MEDIA_TYPE, null, false).checkLimits();
+  }
+
+  static RecordLine ofDeletion(String id) throws BadLineException {
+    return new RecordLine(id, new byte[0], null, null, true).checkLimits();
+  }
+
+  RecordLine withIdPrefix(String prefix) throws BadLineException {
+    return prefix.isEmpty()
+        ? this
+        : new RecordLine(prefix + id, body, mediaType, etag, isDeletion).checkLimits();
+  }
+
+  private RecordLine checkLimits() throws BadLineException {
     try {
-      RecordLine record =
-          values.containsKey(BODY_KEY) && !values.containsKey(TYPE_KEY)
-              ? new RecordLine(
-                  requireValue(values, ID_KEY),
-                  decodeBase64(values.get(BODY_KEY)),
-                  readMediaType(line))
-              : new RecordLine(
-                  requireType(values) + "/" + requireValue(values, ID_KEY),
-                  line,
-                  RESOURCE_MEDIA_TYPE);
-      RecordLimits.checkId(record.id);
-      RecordLimits.checkBody(record.body);
-      return record;
+      RecordLimits.checkId(id);
+      RecordLimits.checkBody(body);
+      if (mediaType != null) {
+        RecordLimits.checkMediaType(mediaType);
+      }
+      return this;
     } catch (IllegalArgumentException e) {
       throw new BadLineException(String.valueOf(e.getMessage()));
     }
   }
 
-  /**
-   * Reads an envelope's media type in a pass of its own, since a resource may use that key freely.
-   */
-  private static @Nullable String readMediaType(byte[] envelope) throws BadLineException {
-    String mediaType = readValues(envelope, Set.of(MEDIA_TYPE_KEY)).get(MEDIA_TYPE_KEY);
-    if (mediaType != null) {
-      RecordLimits.checkMediaType(mediaType);
-    }
-    return mediaType;
+  boolean hasBundleId() {
+    return id.startsWith(BUNDLE_TYPE + "/");
   }
 
-  /** Returns a line, without a line ending, that is read back with this id and body. */
+  /**
+   * Returns a line, without a line ending, that is read back with this id and body, and with its
+   * media type if it has one.
+   */
   byte[] formatLine() {
     return isResource() ? body : formatEnvelope();
   }
 
-  /** Returns a line, without a line ending, that also preserves the media type of a resource. */
+  /** Returns a line, without a line ending, that holds any record and its ETag. */
   byte[] formatEnvelope() {
-    return Json.toBytes(new Envelope(id, mediaType, body));
+    return Json.toBytes(new Envelope(id, etag, mediaType, body));
   }
 
   @Override
@@ -103,6 +126,10 @@ public record RecordLine(String id, byte[] body, @Nullable String mediaType) {
   }
 
   private boolean isResource() {
+    // An import would store the entries of a Bundle instead of the Bundle.
+    if (hasBundleId() || (mediaType != null && !mediaType.equals(RESOURCE_MEDIA_TYPE))) {
+      return false;
+    }
     for (byte value : body) {
       if (value == '\n' || value == '\r') {
         return false;
@@ -123,10 +150,9 @@ public record RecordLine(String id, byte[] body, @Nullable String mediaType) {
   private static Map<String, String> readValues(byte[] line, Set<String> keys)
       throws BadLineException {
     var values = new HashMap<String, String>();
-    try (JsonParser parser = FACTORY.createParser(line)) {
+    try (JsonParser parser = JsonSlice.FACTORY.createParser(line)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
-        throw new BadLineException(
-            "the line is not a JSON object; write one resource on each line");
+        throw new BadLineException("the value is not a JSON object; give a FHIR resource");
       }
       for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
         JsonToken token = parser.nextToken();
@@ -140,11 +166,7 @@ public record RecordLine(String id, byte[] body, @Nullable String mediaType) {
         throw new BadLineException("the line holds several JSON values; end each with LF or CRLF");
       }
     } catch (JsonProcessingException e) {
-      // Reports only the offset, because Jackson's message would quote patient data.
-      String location =
-          e.getLocation() == null ? "" : " near byte " + e.getLocation().getByteOffset();
-      throw new BadLineException(
-          "invalid JSON or UTF-8" + location + "; write one whole resource on each line, in UTF-8");
+      throw JsonSlice.describeSyntaxError(e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.zip.CRC32C;
 import javax.crypto.Cipher;
@@ -32,19 +33,25 @@ final class ReplayableInput implements Closeable {
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final InputStream source;
-  private final FileChannel channel;
+  private final InputStream stored;
+  private final @Nullable FileChannel spool;
   private final @Nullable SecretKey spoolKey;
   private final Queue<Integer> checksums = new ArrayDeque<>();
 
-  private ReplayableInput(InputStream source, FileChannel channel, @Nullable SecretKey spoolKey) {
+  private ReplayableInput(
+      InputStream source,
+      InputStream stored,
+      @Nullable FileChannel spool,
+      @Nullable SecretKey spoolKey) {
     this.source = source;
-    this.channel = channel;
+    this.stored = stored;
+    this.spool = spool;
     this.spoolKey = spoolKey;
   }
 
   /** {@code source} is at the start of {@code file}. The caller closes it after the first pass. */
   static ReplayableInput ofFile(Path file, InputStream source) throws IOException {
-    return new ReplayableInput(source, FileChannel.open(file), null);
+    return new ReplayableInput(source, Files.newInputStream(file), null, null);
   }
 
   /** The caller closes {@code source} after the first pass. */
@@ -53,7 +60,11 @@ final class ReplayableInput implements Closeable {
       Path spoolFile = Files.createTempFile("vadelma-import", null);
       var channel = FileChannel.open(spoolFile, StandardOpenOption.READ, StandardOpenOption.WRITE);
       Files.delete(spoolFile);
-      return new ReplayableInput(source, channel, KeyGenerator.getInstance("AES").generateKey());
+      return new ReplayableInput(
+          source,
+          Channels.newInputStream(channel),
+          channel,
+          KeyGenerator.getInstance("AES").generateKey());
     } catch (IOException e) {
       throw new IOException(describeSpoolFailure(e), e);
     } catch (GeneralSecurityException e) {
@@ -79,7 +90,9 @@ final class ReplayableInput implements Closeable {
   /** Call this after the first pass has reached the end. Closing the result closes this input. */
   InputStream openSecondPass() throws IOException {
     Cipher cipher = createSpoolCipher();
-    InputStream stored = Channels.newInputStream(channel.position(0));
+    if (spool != null) {
+      spool.position(0);
+    }
     return new ChunkStream(
         () -> {
           byte[] bytes = stored.readNBytes(CHUNK_BYTES);
@@ -94,13 +107,13 @@ final class ReplayableInput implements Closeable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    stored.close();
   }
 
   private void appendToSpool(ByteBuffer bytes) {
     try {
       while (bytes.hasRemaining()) {
-        channel.write(bytes);
+        Objects.requireNonNull(spool).write(bytes);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(describeSpoolFailure(e), e);

@@ -12,7 +12,8 @@ import java.util.List;
  * A position in an import's input up to which every line is stored or reported. Saved as JSON, in
  * the file that the option {@code --checkpoint} names.
  *
- * @param inputs the token's fingerprint, then each file's path, size and modification time
+ * @param inputs the token's fingerprint and the id prefix, then each file's path, size and
+ *     modification time
  * @param lineNumber the last finished line of the file with {@code fileIndex}
  */
 record ResumePosition(
@@ -20,15 +21,21 @@ record ResumePosition(
   static final int FORMAT_VERSION = 1;
 
   /** Reads {@code resumeFile}, or returns the start of {@code files} if it does not exist. */
-  static ResumePosition load(Path resumeFile, List<Path> files, String tokenFingerprint)
+  static ResumePosition load(
+      Path resumeFile, List<InputFile> files, String tokenFingerprint, String idPrefix)
       throws IOException {
-    var inputs = new ArrayList<>(List.of(tokenFingerprint));
-    for (Path file : files) {
+    var inputs = new ArrayList<>(List.of(tokenFingerprint + idPrefix));
+    for (InputFile input : files) {
+      Path file = input.path();
       if (!Files.isRegularFile(file)) {
         throw new ConfigException("--checkpoint needs regular files, which '" + file + "' is not");
       }
       inputs.add(
-          file.toRealPath() + " " + Files.size(file) + " " + Files.getLastModifiedTime(file));
+          (input.isZipMember() ? file.toUri() : file.toRealPath())
+              + " "
+              + Files.size(file)
+              + " "
+              + Files.getLastModifiedTime(file));
     }
     if (!Files.exists(resumeFile)) {
       return new ResumePosition(FORMAT_VERSION, inputs, 0, 0, 0);
@@ -37,8 +44,8 @@ record ResumePosition(
     if (saved.formatVersion != FORMAT_VERSION || !saved.inputs.equals(inputs)) {
       throw new ConfigException(
           resumeFile
-              + " belongs to another token or to other input files, or they have changed; delete it"
-              + " to start again");
+              + " belongs to another token or --id-prefix or to other input files, or they have"
+              + " changed; delete it to start again");
     }
     return saved;
   }

@@ -256,7 +256,7 @@ class ImportExportTest {
   }
 
   @Test
-  void envelopesPreserveMediaTypesAndResourcesAreFhirJson() throws Exception {
+  void exportPreservesMediaTypes() throws Exception {
     byte[] resource = "{\"resourceType\":\"A\",\"id\":\"1\",\"media_type\":7}".getBytes(UTF_8);
     byte[] stream =
         String.join(
@@ -274,9 +274,9 @@ class ImportExportTest {
       exporter.exportToStream(output);
 
       assertThat(importContent(output.toByteArray())).isZero();
-      String resourceType = envelopesOnly ? "application/json" : "application/fhir+json";
+
       assertThat(mediaTypes)
-          .isEqualTo(Map.of("A/1", resourceType, "typed", "image/png", "untyped", "null"));
+          .isEqualTo(Map.of("A/1", "application/json", "typed", "image/png", "untyped", "null"));
     }
   }
 
@@ -299,7 +299,9 @@ class ImportExportTest {
         .hasMessageContaining("--resume");
     exporter.exportToDirectory(outputDirectory, true, TOKEN);
     assertThat(openedPartitions).containsOnly(3);
-    assertThat(outputDirectory.toFile().list()).hasSize(6).contains(ExportManifest.FILE_NAME);
+    assertThat(outputDirectory.toFile().list())
+        .hasSize(7)
+        .contains(ExportManifest.FILE_NAME, ".lock");
   }
 
   @Test
@@ -312,10 +314,14 @@ class ImportExportTest {
         .hasMessageContaining("another cluster");
     assertThatThrownBy(() -> createExporter(5, true, -1).exportToDirectory(directory, true, TOKEN))
         .hasMessageContaining("without --gzip");
+    Exporter envelopeExporter = createExporter(5, false, -1);
+    envelopeExporter.setEnvelopesOnly(true);
+    assertThatThrownBy(() -> envelopeExporter.exportToDirectory(directory, true, TOKEN))
+        .hasMessageContaining("without --envelopes");
     Files.delete(directory.resolve(ExportManifest.FILE_NAME));
     assertThatThrownBy(() -> createExporter(5, false, -1).exportToDirectory(directory, true, TOKEN))
         .hasMessageContaining("cannot be resumed");
-    assertThat(directory.toFile().list()).hasSize(5);
+    assertThat(directory.toFile().list()).hasSize(6).contains(".lock");
   }
 
   @Test

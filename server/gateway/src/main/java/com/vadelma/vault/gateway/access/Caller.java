@@ -26,13 +26,19 @@ public final class Caller {
             .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
             .toList();
     int rate = credential.requestsPerSecond();
-    bucket =
-        rate == 0
-            ? null
-            : Bucket.builder()
-                .withNanosecondPrecision()
-                .addLimit(limit -> limit.capacity(rate).refillGreedy(rate, Duration.ofSeconds(1)))
-                .build();
+    bucket = rate == 0 ? null : createBucket(rate);
+  }
+
+  /** Returns the token bucket of a rate limit, whose burst is one second. */
+  public static Bucket createBucket(int requestsPerSecond) {
+    return Bucket.builder()
+        .withNanosecondPrecision()
+        .addLimit(
+            limit ->
+                limit
+                    .capacity(requestsPerSecond)
+                    .refillGreedy(requestsPerSecond, Duration.ofSeconds(1)))
+        .build();
   }
 
   Credential getCredential() {

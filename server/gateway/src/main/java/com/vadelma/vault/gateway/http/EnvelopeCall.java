@@ -5,7 +5,8 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
-import com.vadelma.vault.common.Json;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.vadelma.vault.shard.api.Operation;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +23,16 @@ final class EnvelopeCall extends RecordCall {
 
   /** The shared mapper limits a string to less than the largest record. */
   private static final ObjectReader READER =
-      Json.MAPPER
-          .copyWith(
+      JsonMapper.builder(
               JsonFactory.builder()
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .streamReadConstraints(
                       StreamReadConstraints.builder().maxStringLength(MAX_ENVELOPE_BYTES).build())
                   .build())
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .build()
           .readerFor(Envelope.class)
+          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private static final Reply INVALID_ENVELOPE =

@@ -1,0 +1,93 @@
+package com.vadelma.vault.cli;
+
+import com.vadelma.vault.cli.transfer.BulkClient;
+import com.vadelma.vault.cli.transfer.RestoreStep;
+import com.vadelma.vault.cli.transfer.Restorer;
+import com.vadelma.vault.cli.transfer.StandardStreams;
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.gateway.audit.AuditQuery;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = {
+      "Undo one credential's writes in a time range, from a backup. Later edits and others' deletes"
+          + " stay.",
+      "Prints the plan as lines of JSON, and changes nothing without --apply. Exit code 1 means"
+          + " that some records cannot be restored."
+    })
+final class RestoreCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "BACKUP",
+      description = "The directory of an export that was made before the writes.")
+  private Path backup = Path.of("");
+
+  @Option(names = "--apply", description = "Execute the plan after printing it.")
+  private boolean apply;
+
+  @Option(
+      names = "--accept-audit-gaps",
+      description = "Apply although the audit log may lack some writes.")
+  private boolean acceptAuditGaps;
+
+  @Mixin private AuditFilterOptions filter = new AuditFilterOptions();
+  @Mixin private PrivateKeyOption privateKey = new PrivateKeyOption();
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Override
+  public Integer call() throws IOException {
+    AuditQuery selection = filter.createQuery(null, null, true);
+    if ((selection.caller() == null && selection.credentialId() == null)
+        || selection.from() == null) {
+      throw new ConfigException(
+          "the writes to undo are not selected; give --credential and --from");
+    }
+    try (var client = new BulkClient(cluster.readClientConfig())) {
+      var restorer = new Restorer(client, backup, privateKey.readKey());
+      List<RestoreStep> steps = restorer.planSteps(selection);
+      var counts = new EnumMap<RestoreStep.Action, Integer>(RestoreStep.Action.class);
+      for (RestoreStep step : steps) {
+        StandardStreams.printLine(Json.toText(step));
+        counts.merge(step.action(), 1, Integer::sum);
+      }
+      System.err.println(
+          steps.isEmpty()
+              ? "no write matches; check the credential and the times with 'vadelma audit search'"
+              : "plan: " + counts);
+      restorer.getAuditGaps().forEach(gap -> System.err.println("audit gap: " + gap));
+      if (apply) {
+        applySteps(restorer, steps);
+      } else {
+        System.err.println("nothing is changed; add --apply to execute the plan");
+      }
+      return counts.containsKey(RestoreStep.Action.UNRESTORABLE) ? ExitCode.FAILURE : ExitCode.OK;
+    }
+  }
+
+  private void applySteps(Restorer restorer, List<RestoreStep> steps) throws IOException {
+    if (!acceptAuditGaps && !restorer.getAuditGaps().isEmpty()) {
+      throw new ConfigException(
+          "nothing is changed, because an edit or erasure within an audit gap would be reverted;"
+              + " restore the missing logs, or check the plan and add --accept-audit-gaps");
+    }
+    List<RestoreStep> skippedSteps = restorer.applySteps(steps);
+    for (RestoreStep step : skippedSteps) {
+      StandardStreams.printLine(
+          Json.toText(
+              new RestoreStep(
+                  RestoreStep.Action.KEEP, step.id(), step.etag(), "it changed after the plan")));
+    }
+    System.err.println(
+        "the plan is applied; records that changed meanwhile and were kept: "
+            + skippedSteps.size());
+  }
+}

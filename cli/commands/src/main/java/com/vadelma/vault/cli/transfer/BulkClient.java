@@ -1,0 +1,91 @@
+package com.vadelma.vault.cli.transfer;
+
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.RefusedException;
+import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.WriteOptions;
+import com.vadelma.vault.gateway.access.Caller;
+import io.github.bucket4j.Bucket;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Sends many operations, and slows them down to the credential's rate limit. Thread-safe. */
+public final class BulkClient implements AutoCloseable {
+  /** Each one follows a whole retry timeout in which others used up the credential's rate. */
+  private static final int MAX_RESUBMISSIONS = 20;
+
+  private final VaultClient client;
+  private final @Nullable Bucket bucket;
+
+  public BulkClient(ClientConfig config) throws IOException {
+    client = new VaultClient(config.setHttp2(true).setRouteCacheSize(0));
+    try {
+      int rate =
+          client
+              .call(ApiRequest.of("GET", "/v1/routing"))
+              .parseJson()
+              .path("requests_per_second")
+              .asInt();
+      bucket = rate == 0 ? null : Caller.createBucket(rate);
+    } catch (RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  /** Returns the client for calls that need no pacing. */
+  public VaultClient getClient() {
+    return client;
+  }
+
+  /** Starts {@code operation} once the rate limit allows it. Does not block. */
+  public <T> CompletableFuture<T> submitOperation(
+      Function<VaultClient, CompletableFuture<T>> operation) {
+    return submitOperation(operation, MAX_RESUBMISSIONS);
+  }
+
+  private <T> CompletableFuture<T> submitOperation(
+      Function<VaultClient, CompletableFuture<T>> operation, int remainingCount) {
+    CompletableFuture<T> attempt =
+        bucket == null
+            ? operation.apply(client)
+            : bucket
+                .asScheduler()
+                .consume(1, client.getIoExecutors().getFirst())
+                .thenCompose(_ -> operation.apply(client));
+    return attempt.exceptionallyCompose(
+        failure ->
+            remainingCount > 0 && isRefusal(failure, 429)
+                ? submitOperation(operation, remainingCount - 1)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Stores {@code record}, or deletes it if it is a deletion. */
+  public CompletableFuture<?> writeRecord(RecordLine record, WriteOptions options) {
+    return record.isDeletion()
+        ? deleteRecord(record.id(), options)
+        : submitOperation(
+            vault ->
+                vault.putAsync(
+                    record.id(), record.body(), options.withMediaType(record.mediaType())));
+  }
+
+  public CompletableFuture<?> deleteRecord(String id, WriteOptions options) {
+    return submitOperation(vault -> vault.deleteAsync(id, options).thenApply(_ -> true));
+  }
+
+  /** Returns whether the {@code failure} of a future is a refusal with {@code status}. */
+  static boolean isRefusal(Throwable failure, int status) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof RefusedException refusal && refusal.getStatus() == status;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,87 @@
+package com.vadelma.vault.cli.transfer;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reads the JSON objects that are not records themselves: Bundles, and the metadata of a bulk
+ * export.
+ */
+final class BundleExpander {
+  /**
+   * FHIR treats Bundles of these types as one unit. The other types only transport their entries.
+   */
+  private static final Set<String> UNIT_TYPES = Set.of("document", "message");
+
+  /** The keys of a bulk export's manifest, and those of a line of its client's log. */
+  private static final List<Set<String>> METADATA_KEYS =
+      List.of(Set.of("transactionTime", "output"), Set.of("exportId", "eventId"));
+
+  private static final Pattern REFERENCE =
+      Pattern.compile("(?:[^?]*/)?(?<type>[A-Z][A-Za-z]*)/(?<id>[^/?]+)");
+  private static final String UUID_PREFIX = "urn:uuid:";
+
+  private final InputParser.Listener listener;
+
+  BundleExpander(InputParser.Listener listener) {
+    this.listener = listener;
+  }
+
+  /**
+   * Passes the entries of a Bundle to the listener, or skips metadata. Returns false, and does
+   * nothing, if {@code value} is to be stored as one record.
+   *
+   * @param keepsCollection whether a Bundle of type collection is one record
+   */
+  boolean expandValue(JsonSlice value, boolean keepsCollection)
+      throws IOException, BadLineException {
+    JsonSlice.Fields fields = value.readFields();
+    String resourceType = fields.readText(RecordLine.TYPE_KEY);
+    if (!resourceType.equals(RecordLine.BUNDLE_TYPE)) {
+      return resourceType.isEmpty()
+          && METADATA_KEYS.stream().anyMatch(fields.values().keySet()::containsAll);
+    }
+    String type = fields.readText("type");
+    if (UNIT_TYPES.contains(type)
+        || (keepsCollection && (type.equals("collection") || type.isEmpty()))) {
+      return false;
+    }
+    if (type.equals("history")) {
+      throw new BadLineException(
+          "a Bundle of type history holds old versions, which would replace newer ones; export the"
+              + " current resources");
+    }
+    JsonSlice entries = fields.getValue("entry");
+    if (!entries.isArray() && !entries.isAbsent()) {
+      throw new BadLineException("the value of the Bundle's 'entry' must be an array");
+    }
+    for (JsonSlice entry : entries.readElements()) {
+      try {
+        listener.acceptRecord(entry.lineNumber(), false, parseEntry(entry.readFields()));
+      } catch (BadLineException e) {
+        listener.acceptRejection(entry.lineNumber(), false, e);
+      }
+    }
+    return true;
+  }
+
+  private static RecordLine parseEntry(JsonSlice.Fields entry) throws BadLineException {
+    JsonSlice.Fields request = entry.getValue("request").readFields();
+    String method = request.readText("method");
+    Matcher reference = REFERENCE.matcher(request.readText("url"));
+    if (method.equals("DELETE") && reference.matches()) {
+      return RecordLine.ofDeletion(reference.group("type") + "/" + reference.group("id"));
+    }
+    if (!List.of("", "POST", "PUT").contains(method) || entry.getValue("resource").isAbsent()) {
+      throw new BadLineException(
+          "the Bundle entry is neither a whole resource nor DELETE Type/id; remove it");
+    }
+    String fullUrl = entry.readText("fullUrl");
+    String uuid = fullUrl.startsWith(UUID_PREFIX) ? fullUrl.substring(UUID_PREFIX.length()) : "";
+    return RecordLine.parseResource(
+        entry.getValue("resource").copyBytes(), reference.matches() ? reference.group("id") : uuid);
+  }
+}

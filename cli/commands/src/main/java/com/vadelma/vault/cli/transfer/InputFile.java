@@ -1,0 +1,34 @@
+package com.vadelma.vault.cli.transfer;
+
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One input of an import.
+ *
+ * @param path a file, a member of a zip archive, or {@link StandardStreams#STANDARD_INPUT}
+ * @param isExportPart whether an export's manifest lists it
+ * @param sha256 the digest in that manifest, or null
+ */
+record InputFile(Path path, boolean isExportPart, @Nullable String sha256) {
+  private static final Pattern NDJSON_NAME = Pattern.compile("(?is)-|.*\\.(ndjson|jsonl)(\\.gz)?");
+
+  boolean isZipMember() {
+    return !path.getFileSystem().equals(FileSystems.getDefault());
+  }
+
+  boolean isEncrypted() {
+    return path.toString().endsWith(BackupEncryption.FILE_SUFFIX);
+  }
+
+  boolean hasNdjsonName() {
+    return NDJSON_NAME.matcher(path.toString()).matches();
+  }
+
+  @Override
+  public String toString() {
+    return isZipMember() ? path.getFileSystem() + "!" + path : path.toString();
+  }
+}

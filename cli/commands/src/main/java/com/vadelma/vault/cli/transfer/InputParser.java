@@ -1,0 +1,188 @@
+package com.vadelma.vault.cli.transfer;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.commons.io.input.TeeInputStream;
+
+/** Finds the records in one input, which is NDJSON or a JSON document. */
+final class InputParser {
+  /** A document is held in memory, and its syntax is checked before any of it is stored. */
+  private static final int MAX_DOCUMENT_BYTES = 512 << 20;
+
+  /** Receives the results in input order. */
+  interface Listener {
+    /** {@code endsLine} is false if more records may start on the same line. */
+    void acceptRecord(long lineNumber, boolean endsLine, RecordLine record) throws IOException;
+
+    /** {@code lineNumber} is 0 for the whole input. */
+    void acceptRejection(long lineNumber, boolean endsLine, BadLineException cause)
+        throws IOException;
+  }
+
+  private final Listener listener;
+  private final BundleExpander expander;
+  private final boolean expandsBundles;
+  private final boolean keepsCollections;
+
+  InputParser(InputFile file, Listener listener) {
+    expandsBundles = !file.isExportPart();
+    keepsCollections = file.hasNdjsonName();
+    this.listener = listener;
+    expander = new BundleExpander(listener);
+  }
+
+  /** Reads {@code source} to its end, and throws only what the listener throws. */
+  void parseInput(InputStream source) throws IOException {
+    InputStream input;
+    List<JsonSlice> documentValues;
+    try {
+      byte[] head = source.readNBytes(InputFormat.HEAD_BYTES);
+      InputFormat.checkJson(head);
+      InputStream whole = prependBytes(head, source);
+      var inspected = new ByteArrayOutputStream();
+      boolean isDocument = expandsBundles && isDocument(new TeeInputStream(whole, inspected));
+      input = prependBytes(inspected.toByteArray(), whole);
+      documentValues = isDocument ? readDocument(input) : null;
+    } catch (BadLineException | IOException e) {
+      listener.acceptRejection(0, true, BadLineException.ofWholeInput(e));
+      return;
+    }
+    if (documentValues == null) {
+      parseLines(new LineReader(input));
+      return;
+    }
+    for (JsonSlice value : documentValues) {
+      try {
+        if (!expander.expandValue(value, false)) {
+          listener.acceptRecord(value.lineNumber(), false, RecordLine.parseLine(value.copyBytes()));
+        }
+      } catch (BadLineException e) {
+        listener.acceptRejection(value.lineNumber(), false, e);
+      }
+    }
+  }
+
+  private static InputStream prependBytes(byte[] bytes, InputStream rest) {
+    return new SequenceInputStream(new ByteArrayInputStream(bytes), rest);
+  }
+
+  /**
+   * Returns whether the input starts with an array, or with an object that does not end on its
+   * line. If the second line is a record, the first is taken as a damaged line of NDJSON instead.
+   */
+  private static boolean isDocument(InputStream input) throws IOException {
+    var reader =
+        new LineReader(
+            BoundedInputStream.builder()
+                .setInputStream(input)
+                .setMaxCount(2L * LineReader.MAX_LINE_BYTES)
+                .get());
+    try {
+      byte[] firstLine = readNonBlankLine(reader);
+      String start = new String(firstLine, StandardCharsets.ISO_8859_1).stripLeading();
+      if (!start.startsWith("{")) {
+        return start.startsWith("[");
+      }
+      return !isJson(firstLine) && !isRecord(readNonBlankLine(reader));
+    } catch (BadLineException lineTooLong) {
+      return true;
+    }
+  }
+
+  private static byte[] readNonBlankLine(LineReader reader) throws IOException, BadLineException {
+    byte[] line = reader.readLine();
+    while (line != null && RecordLine.isBlank(line)) {
+      line = reader.readLine();
+    }
+    return line == null ? new byte[0] : line;
+  }
+
+  private static boolean isJson(byte[] line) {
+    try {
+      return new JsonSlice(line, 0, line.length, 1).readValues().size() == 1;
+    } catch (BadLineException _) {
+      return false;
+    }
+  }
+
+  private static boolean isRecord(byte[] line) {
+    try {
+      RecordLine.parseLine(line);
+      return true;
+    } catch (BadLineException _) {
+      return false;
+    }
+  }
+
+  /** Returns the top-level values, with the elements of an array in its position. */
+  private static List<JsonSlice> readDocument(InputStream input)
+      throws IOException, BadLineException {
+    byte[] bytes =
+        BOMInputStream.builder().setInputStream(input).get().readNBytes(MAX_DOCUMENT_BYTES + 1);
+    if (bytes.length > MAX_DOCUMENT_BYTES) {
+      throw new BadLineException(
+          "it is a JSON document of over %d MiB; split it, or convert it to NDJSON, which has no limit"
+              .formatted(MAX_DOCUMENT_BYTES >> 20));
+    }
+    var values = new ArrayList<JsonSlice>();
+    for (JsonSlice value : new JsonSlice(bytes, 0, bytes.length, 1).readValues()) {
+      values.addAll(value.isArray() ? value.readElements() : List.of(value));
+    }
+    return values;
+  }
+
+  private void parseLines(LineReader reader) throws IOException {
+    for (long lineNumber = 1; ; lineNumber++) {
+      byte[] line;
+      try {
+        line = reader.readLine();
+      } catch (BadLineException e) {
+        listener.acceptRejection(lineNumber, true, e);
+        continue;
+      } catch (IOException e) {
+        listener.acceptRejection(
+            lineNumber,
+            true,
+            new BadLineException(
+                "the rest of the file is unreadable (" + e + "); replace it with an intact copy"));
+        return;
+      }
+      if (line == null) {
+        return;
+      }
+      if (!RecordLine.isBlank(line)) {
+        parseLine(new JsonSlice(line, 0, line.length, lineNumber));
+      }
+    }
+  }
+
+  /** Parses an ordinary resource once, and only other lines a second time. */
+  private void parseLine(JsonSlice line) throws IOException {
+    try {
+      RecordLine record;
+      try {
+        record = RecordLine.parseLine(line.bytes());
+      } catch (BadLineException notRecord) {
+        if (expandsBundles && isJson(line.bytes()) && expander.expandValue(line, false)) {
+          return;
+        }
+        throw notRecord;
+      }
+      if (!expandsBundles
+          || !record.hasBundleId()
+          || !expander.expandValue(line, keepsCollections)) {
+        listener.acceptRecord(line.lineNumber(), true, record);
+      }
+    } catch (BadLineException e) {
+      listener.acceptRejection(line.lineNumber(), true, e);
+    }
+  }
+}

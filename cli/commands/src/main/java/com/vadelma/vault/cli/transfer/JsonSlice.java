@@ -1,0 +1,143 @@
+package com.vadelma.vault.cli.transfer;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.commons.io.function.IOFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * JSON text in a range of {@code bytes}. Its parts are ranges too, so a resource keeps its own
+ * bytes.
+ *
+ * @param lineNumber the line of the input on which the range starts
+ */
+record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
+  static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(LineReader.MAX_LINE_BYTES).build())
+          .build();
+
+  /** The value of an absent key. */
+  static final JsonSlice ABSENT = new JsonSlice(new byte[0], 0, 0, 0);
+
+  /** The fields of an object. */
+  record Fields(Map<String, JsonSlice> values) {
+    JsonSlice getValue(String key) {
+      return values.getOrDefault(key, ABSENT);
+    }
+
+    /** Returns an empty string unless the value of {@code key} is a string. */
+    String readText(String key) throws BadLineException {
+      return getValue(key)
+          .parseWith(parser -> Objects.requireNonNullElse(parser.nextTextValue(), ""));
+    }
+  }
+
+  byte[] copyBytes() {
+    return Arrays.copyOfRange(bytes, start, end);
+  }
+
+  boolean isAbsent() {
+    return start == end;
+  }
+
+  boolean isArray() {
+    return !isAbsent() && bytes[start] == '[';
+  }
+
+  /** Checks the syntax of the whole range, and returns its top-level values. */
+  List<JsonSlice> readValues() throws BadLineException {
+    return parseWith(parser -> readSlicesUntil(parser, null));
+  }
+
+  /** Returns the elements of an array; none for any other value. */
+  List<JsonSlice> readElements() throws BadLineException {
+    return parseWith(
+        parser ->
+            parser.nextToken() == JsonToken.START_ARRAY
+                ? readSlicesUntil(parser, JsonToken.END_ARRAY)
+                : List.of());
+  }
+
+  /** Returns the fields of an object; none for any other value. */
+  Fields readFields() throws BadLineException {
+    var values = new HashMap<String, JsonSlice>();
+    int keyCount =
+        parseWith(
+            parser -> {
+              int count = 0;
+              if (parser.nextToken() == JsonToken.START_OBJECT) {
+                for (; parser.nextValue() != JsonToken.END_OBJECT; count++) {
+                  values.put(parser.currentName(), readSlice(parser));
+                }
+              }
+              return count;
+            });
+    if (keyCount != values.size()) {
+      throw new BadLineException("an object has a repeated key; remove one");
+    }
+    return new Fields(values);
+  }
+
+  private List<JsonSlice> readSlicesUntil(JsonParser parser, @Nullable JsonToken lastToken)
+      throws IOException {
+    var slices = new ArrayList<JsonSlice>();
+    while (parser.nextToken() != lastToken) {
+      slices.add(readSlice(parser));
+    }
+    return slices;
+  }
+
+  private JsonSlice readSlice(JsonParser parser) throws IOException {
+    JsonLocation first = parser.currentTokenLocation();
+    parser.skipChildren().finishToken();
+    return new JsonSlice(
+        bytes,
+        start + (int) first.getByteOffset(),
+        Math.min(end, start + (int) parser.currentLocation().getByteOffset()),
+        lineNumber + first.getLineNr() - 1);
+  }
+
+  private <T> T parseWith(IOFunction<JsonParser, T> reader) throws BadLineException {
+    try (JsonParser parser = FACTORY.createParser(bytes, start, end - start)) {
+      return reader.apply(parser);
+    } catch (JsonProcessingException e) {
+      throw describeSyntaxError(e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Reports only the location, because Jackson's message would quote patient data. */
+  static BadLineException describeSyntaxError(JsonProcessingException failure) {
+    if (failure instanceof StreamConstraintsException) {
+      return new BadLineException(
+          "the JSON is nested deeper than 1000 levels, or has a number of over 1000 digits or an"
+              + " oversized key or id; store it with 'vadelma put'");
+    }
+    JsonLocation location = failure.getLocation();
+    String position =
+        location == null
+            ? ""
+            : " near byte "
+                + location.getColumnNr()
+                + (location.getLineNr() > 1 ? " of line " + location.getLineNr() : "");
+    return new BadLineException(
+        "invalid JSON or UTF-8" + position + "; correct it, or get a complete copy in UTF-8");
+  }
+}

@@ -1,0 +1,36 @@
+package com.vadelma.vault.cli.transfer;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.vadelma.vault.client.WriteOptions;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a restore does with one record.
+ *
+ * @param etag the record's version when the step was planned, or null if it was absent
+ */
+public record RestoreStep(Action action, String id, @Nullable String etag, String reason) {
+  /** The first two write, and only if the record still has {@link #etag}. */
+  public enum Action {
+    RESTORE,
+    DELETE,
+    KEEP,
+    UNRESTORABLE;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  WriteOptions toCondition() {
+    return etag == null ? WriteOptions.IF_ABSENT : WriteOptions.ifMatch(etag);
+  }
+
+  @Override
+  public String toString() {
+    return "RestoreStep[" + action + ": " + reason + "]";
+  }
+}

@@ -1,0 +1,211 @@
+package com.vadelma.vault.cli.transfer;
+
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.gateway.audit.AuditEntry;
+import com.vadelma.vault.gateway.audit.AuditQuery;
+import com.vadelma.vault.gateway.endpoints.AuditRoutes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Undoes one credential's writes with the audit log and a backup. Confined to one thread. */
+public final class Restorer {
+  /** Covers the difference between the clock that dated the backup and those of the gateways. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(5);
+
+  private static final int MAX_QUERY_BYTES = 8 << 20;
+
+  private final BulkClient client;
+  private final Instant backupStart;
+  private final List<ImportInput> parts = new ArrayList<>();
+  private final Map<String, RecordHistory> histories = new TreeMap<>();
+  private final Set<String> auditGaps = new LinkedHashSet<>();
+
+  public Restorer(BulkClient client, Path backup, @Nullable PrivateKey privateKey)
+      throws IOException {
+    this.client = client;
+    ExportManifest manifest = ExportManifest.readFinished(backup);
+    if (manifest.startTime() == null || !Boolean.TRUE.equals(manifest.envelopes())) {
+      throw new ConfigException(
+          backup
+              + " has no ETags; give an export that was made with --encrypt-to or --envelopes, by"
+              + " release 0.3.0 or later");
+    }
+    backupStart = Instant.parse(manifest.startTime());
+    for (int partition = 0; partition < manifest.partitionCount(); partition++) {
+      Path file = manifest.getFile(backup, partition);
+      parts.add(new ImportInput(new InputFile(file, true, manifest.findSha256(file)), privateKey));
+    }
+  }
+
+  /** Returns why the audit log may lack writes that {@link #planSteps} needed to know. */
+  public Set<String> getAuditGaps() {
+    return auditGaps;
+  }
+
+  /**
+   * Returns a step for each record with a write that {@code selection} matches. Changes nothing.
+   */
+  public List<RestoreStep> planSteps(AuditQuery selection) throws IOException {
+    readSelectedWrites(selection);
+    if (histories.isEmpty()) {
+      return List.of();
+    }
+    readBackupEtags();
+    var window = new OperationWindow();
+    histories.forEach(
+        (id, history) ->
+            window.addOperation(
+                client
+                    .submitOperation(vault -> vault.getEtagAsync(id))
+                    .thenAccept(etag -> history.currentEtag = etag.orElse(null)),
+                0));
+    window.awaitAll();
+    // Reads the log last, so that it has the writer of each version that was just seen.
+    readAllWrites();
+    return histories.values().stream().map(history -> history.planStep(backupStart)).toList();
+  }
+
+  private void readSelectedWrites(AuditQuery selection) throws IOException {
+    var credentialIds = new TreeSet<String>();
+    searchAudit(
+        selection,
+        write -> {
+          if (write.id() == null || write.credentialId() == null) {
+            auditGaps.add(describeOldEntry(write));
+          } else {
+            credentialIds.add(write.credentialId());
+            histories.computeIfAbsent(write.id(), RecordHistory::new).addSelectedWrite(write);
+          }
+        });
+    if (credentialIds.size() > 1) {
+      throw new ConfigException(
+          "the credentials " + credentialIds + " all match; choose one with --credential-id");
+    }
+  }
+
+  /** Also drops the parts that hold none of the records. */
+  private void readBackupEtags() throws IOException {
+    var neededParts = new HashSet<ImportInput>();
+    for (ImportInput part : parts) {
+      readPart(
+          part,
+          record -> {
+            RecordHistory history = histories.get(record.id());
+            if (history != null) {
+              history.backupEtag = record.etag();
+              neededParts.add(part);
+            }
+          });
+    }
+    parts.retainAll(neededParts);
+  }
+
+  private void readAllWrites() throws IOException {
+    var ids = new HashSet<String>();
+    int queryBytes = 0;
+    for (Iterator<String> remaining = histories.keySet().iterator(); remaining.hasNext(); ) {
+      String id = remaining.next();
+      ids.add(id);
+      queryBytes += Json.toBytes(id).length + 1;
+      if (queryBytes > MAX_QUERY_BYTES || !remaining.hasNext()) {
+        searchAudit(
+            AuditQuery.ofWrites(ids, backupStart.minus(CLOCK_TOLERANCE)),
+            write -> {
+              RecordHistory history = write.id() == null ? null : histories.get(write.id());
+              if (history == null) {
+                auditGaps.add(describeOldEntry(write));
+              } else {
+                history.addWrite(write);
+              }
+            });
+        ids.clear();
+        queryBytes = 0;
+      }
+    }
+  }
+
+  private void searchAudit(AuditQuery query, Consumer<AuditEntry> consumer) throws IOException {
+    AuditRoutes.Summary summary = AuditSearch.searchLogs(client.getClient(), query, consumer);
+    auditGaps.addAll(summary.errors());
+    auditGaps.addAll(summary.warnings());
+  }
+
+  private static String describeOldEntry(AuditEntry write) {
+    return write.gateway() + ": a release before 0.3.0 logged some of the writes, without ids";
+  }
+
+  /**
+   * Executes {@code steps}, and returns those that were skipped because their record has changed.
+   */
+  public List<RestoreStep> applySteps(List<RestoreStep> steps) throws IOException {
+    var skippedSteps = new ConcurrentLinkedQueue<RestoreStep>();
+    var window = new OperationWindow();
+    var restorations = new HashMap<String, RestoreStep>();
+    for (RestoreStep step : steps) {
+      if (step.action() == RestoreStep.Action.DELETE) {
+        window.addOperation(
+            collectConflict(client.deleteRecord(step.id(), step.toCondition()), step, skippedSteps),
+            0);
+      } else if (step.action() == RestoreStep.Action.RESTORE) {
+        restorations.put(step.id(), step);
+      }
+    }
+    for (int index = 0; index < parts.size() && !restorations.isEmpty(); index++) {
+      readPart(
+          parts.get(index),
+          record -> {
+            RestoreStep step = restorations.remove(record.id());
+            if (step != null) {
+              window.addOperation(
+                  collectConflict(
+                      client.writeRecord(record, step.toCondition()), step, skippedSteps),
+                  record.body().length);
+            }
+          });
+    }
+    window.awaitAll();
+    return List.copyOf(skippedSteps);
+  }
+
+  private static CompletableFuture<?> collectConflict(
+      CompletableFuture<?> write, RestoreStep step, Queue<RestoreStep> skippedSteps) {
+    return write
+        .thenApply(_ -> false)
+        .exceptionallyCompose(
+            failure ->
+                BulkClient.isRefusal(failure, 412)
+                    ? CompletableFuture.completedFuture(skippedSteps.add(step))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static void readPart(ImportInput part, Consumer<RecordLine> consumer) throws IOException {
+    try (InputStream input = part.openVerified()) {
+      var reader = new LineReader(input);
+      for (byte[] line = reader.readLine(); line != null; line = reader.readLine()) {
+        consumer.accept(RecordLine.parseLine(line));
+      }
+    } catch (IOException | BadLineException e) {
+      throw new IOException(part + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package com.vadelma.vault.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ImportFormatsTest {
+  private static final String PATIENT =
+      formatJson("{'resourceType':'Patient','id':'1','dose':237}");
+
+  @TempDir Path directory;
+  private final RecordingImporter importer = new RecordingImporter();
+
+  private static String formatJson(String template, Object... arguments) {
+    return template.replace('\'', '"').formatted(arguments);
+  }
+
+  private static String formatBundle(String type, String... resources) {
+    String entries =
+        Stream.of(resources)
+            .map(resource -> formatJson("{'resource':%s}", resource))
+            .collect(Collectors.joining(","));
+    return formatJson("{'resourceType':'Bundle','id':'b','type':'%s','entry':[%s]}", type, entries);
+  }
+
+  private long importText(String fileName, String text) throws IOException {
+    importer.records.clear();
+    return importer.importFiles(Files.writeString(directory.resolve(fileName), text));
+  }
+
+  @Test
+  void eachResourceKeepsItsOwnBytesInEveryContainerAndLayout() throws IOException {
+    var random = new Random(1);
+    for (int trial = 0; trial < 300; trial++) {
+      String space = List.of("", " ", "\n  ", "\r\n\t").get(random.nextInt(4));
+      var expected = new LinkedHashMap<String, String>();
+      for (int id = random.nextInt(30); id >= 0; id--) {
+        expected.put(
+            "Basic/" + id,
+            formatJson(
+                    "{~'text':'%s\\'}]',~'value':1.500e0,~'id':'%d',~'resourceType':'Basic'~}",
+                    "ä😀".repeat(random.nextInt(900)), id)
+                .replace("~", space));
+      }
+      String text =
+          switch (trial % 3) {
+            case 0 -> String.join("\n", expected.values());
+            case 1 -> "[~" + String.join(",~", expected.values()) + "~]";
+            default ->
+                formatJson(
+                    "{~'entry':[~{'resource':%s}~],~'resourceType':'Bundle','type':'transaction'~}",
+                    String.join(formatJson("},~{'resource':"), expected.values()));
+          };
+
+      assertThat(
+              importText(
+                  "input.json",
+                  (random.nextBoolean() ? "\ufeff" : "\n") + text.replace("~", space)))
+          .as("trial %d: %s", trial, importer.getMessages())
+          .isZero();
+      assertThat(importer.records).as("trial %d", trial).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.ndjson, transaction, Patient/1",
+    "a.ndjson, searchset, Patient/1",
+    "a.json, collection, Patient/1",
+    "a.ndjson, collection, Bundle/b",
+    "a.json, document, Bundle/b"
+  })
+  void bundleIsExpandedUnlessItIsAResourceOfItsOwn(String fileName, String type, String expectedId)
+      throws IOException {
+    assertThat(importText(fileName, formatBundle(type, PATIENT))).isZero();
+
+    assertThat(importer.records).containsOnlyKeys(expectedId);
+    assertThat(importer.getMessages().contains("Bundles stored as one record: 1"))
+        .isEqualTo(expectedId.equals("Bundle/b"));
+  }
+
+  @Test
+  void importResumesWithinABundleOnOneLine() throws IOException {
+    List<Path> files =
+        List.of(
+            Files.writeString(
+                directory.resolve("a.json"),
+                formatBundle("batch", PATIENT, PATIENT.replace("1", "2"))));
+    Path checkpoint = directory.resolve("checkpoint");
+    var failing =
+        new Importer(
+            record ->
+                record.id().endsWith("2")
+                    ? CompletableFuture.failedFuture(new IOException("outage"))
+                    : importer.writeRecord(record),
+            "token",
+            1,
+            importer.messages);
+    assertThatThrownBy(() -> failing.importFiles(files, checkpoint)).hasRootCauseMessage("outage");
+
+    new Importer(importer::writeRecord, "token", 1, importer.messages)
+        .importFiles(files, checkpoint);
+
+    assertThat(importer.records).containsOnlyKeys("Patient/1", "Patient/2");
+  }
+
+  @Test
+  void bulkExportIsImportedFromADirectoryOrZipWithItsDeletions() throws IOException {
+    var members =
+        Map.of(
+            "bulk/1.Patient.ndjson",
+            PATIENT,
+            "bulk/._1.Patient.ndjson",
+            "metadata of a file system",
+            "bulk/README.txt",
+            "text",
+            "bulk/log.ndjson",
+            formatJson("{'exportId':'e','eventId':'kickoff'}\n"),
+            "bulk/manifest.json",
+            formatJson("{\n'transactionTime':'2027-01-01',\n'output':[]}"),
+            "bulk/deleted/1.Bundle.ndjson",
+            formatJson(
+                "{'resourceType':'Bundle','type':'transaction','entry':[{'request':{'method':'DELETE','url':'Patient/old'}}]}"));
+    for (var member : members.entrySet()) {
+      Files.createDirectories(directory.resolve(member.getKey()).getParent());
+      Files.writeString(directory.resolve(member.getKey()), member.getValue());
+    }
+    importer.customizer = created -> created.setIdPrefix("north/");
+
+    for (Path input : List.of(directory.resolve("bulk"), writeZip(members))) {
+      importer.records.clear();
+      importer.records.put("north/Patient/old", "");
+      assertThat(importer.importFiles(input)).as(importer.getMessages()).isZero();
+      assertThat(importer.records).isEqualTo(Map.of("north/Patient/1", PATIENT));
+      assertThat(importer.getMessages()).contains("README.txt: skipped", "deletions among them: 1");
+    }
+  }
+
+  @Test
+  void changedZipMemberStoresNothing() throws IOException {
+    Path archive = writeZip(Map.of("Patient.ndjson", PATIENT));
+    Files.writeString(
+        archive, Files.readString(archive, ISO_8859_1).replace(":237", ":267"), ISO_8859_1);
+
+    assertThat(importer.importFiles(archive)).isOne();
+    assertThat(importer.records).isEmpty();
+  }
+
+  private Path writeZip(Map<String, String> members) throws IOException {
+    Path archive = directory.resolve("archive.zip");
+    try (var output = new ZipOutputStream(Files.newOutputStream(archive))) {
+      output.setLevel(0);
+      for (var member : members.entrySet()) {
+        output.putNextEntry(new ZipEntry(member.getKey()));
+        output.write(member.getValue().getBytes(UTF_8));
+      }
+    }
+    return archive;
+  }
+
+  @Test
+  void otherFormatGetsOneMessageThatNamesIt() throws IOException {
+    String lines = (PATIENT + "\n").repeat(50);
+    var tar = new ByteArrayOutputStream();
+    try (var output = new TarArchiveOutputStream(tar)) {
+      var entry = new TarArchiveEntry("Patient.ndjson");
+      entry.setSize(lines.length());
+      output.putArchiveEntry(entry);
+      output.write(lines.getBytes(UTF_8));
+      output.closeArchiveEntry();
+    }
+    var contentsByMessage =
+        Map.of(
+            "UTF-16", lines.getBytes(UTF_16),
+            "UTF-16 or", lines.getBytes(StandardCharsets.UTF_16LE),
+            "a tar archive", tar.toByteArray(),
+            "HL7 v2", "MSH|^~\\&|LAB\nPID|1\n".getBytes(UTF_8),
+            "XML", "<Patient>\n</Patient>".getBytes(UTF_8),
+            "not JSON", "id,name\n1,Aino\n".getBytes(UTF_8),
+            "of line 3", ("[\n" + PATIENT + ",\n{").getBytes(UTF_8),
+            "1000 levels",
+                PATIENT.replace("237", "[".repeat(1001) + "]".repeat(1001)).getBytes(UTF_8));
+
+    for (var content : contentsByMessage.entrySet()) {
+      assertThat(importer.importFiles(Files.write(directory.resolve("input"), content.getValue())))
+          .as(content.getKey())
+          .isOne();
+      assertThat(importer.getMessages()).contains(content.getKey());
+      assertThat(importer.records).isEmpty();
+    }
+  }
+
+  @Test
+  void damagedFirstLineDoesNotRejectTheOthersAndMessagesAreCapped() throws IOException {
+    assertThat(
+            importText("a.ndjson", PATIENT.substring(0, 20) + "\n" + PATIENT + "\n{}".repeat(999)))
+        .isEqualTo(1000);
+
+    assertThat(importer.records).containsOnlyKeys("Patient/1");
+    assertThat(importer.getMessages().lines().filter(line -> line.contains("a.ndjson:")))
+        .hasSize(Importer.DEFAULT_MAX_MESSAGE_COUNT);
+  }
+}

@@ -1,0 +1,213 @@
+package com.vadelma.vault.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.WriteOptions;
+import com.vadelma.vault.deployment.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+@ExtendWith(SharedCluster.class)
+class BulkCommandsTest {
+  @TempDir Path directory;
+  private final TestCluster cluster;
+
+  BulkCommandsTest(TestCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns the token file of a new credential; {@code options} are separated by spaces. */
+  private Path issueCredential(String options) throws IOException {
+    byte[] token =
+        cluster.runCli(("credentials issue " + options).split(" ")).assertSuccess().output();
+    return Files.write(Files.createTempFile(directory, "token", null), token);
+  }
+
+  private CommandResult runOpenSsl(String arguments) throws IOException {
+    return CommandResult.run(
+            new ProcessBuilder(("openssl " + arguments).split(" ")).directory(directory.toFile()),
+            new byte[0])
+        .assertSuccess();
+  }
+
+  private static void storeText(VaultClient client, String text, String... names) {
+    for (String name : names) {
+      client.put(
+          "undo/" + name,
+          text.getBytes(UTF_8),
+          WriteOptions.UNCONDITIONAL.withMediaType("text/" + text));
+    }
+  }
+
+  private Map<String, String> fetchTexts(List<String> names) {
+    var texts = new HashMap<String, String>();
+    for (String name : names) {
+      cluster
+          .client
+          .get("undo/" + name)
+          .ifPresent(
+              record -> {
+                texts.put(name, new String(record.body(), UTF_8));
+                assertThat(record.mediaType()).isEqualTo("text/" + texts.get(name));
+              });
+    }
+    return texts;
+  }
+
+  @Test
+  void restoreUndoesOnlyTheCredentialsWritesFromAnEncryptedBackup() throws IOException {
+    var names =
+        List.of(
+            "replaced",
+            "deleted",
+            "edited-later",
+            "edited-before",
+            "erased",
+            "erased-twice",
+            "created",
+            "outside-range");
+    storeText(cluster.client, "original", names.subList(0, 6).toArray(String[]::new));
+    Path backup = createEncryptedBackup();
+    String token = ClientConfig.readToken(issueCredential("stolen --rights=write,delete"));
+    storeText(cluster.client, "edit", "edited-before");
+    Instant from;
+    try (var stolen =
+        new VaultClient(
+            ClientConfig.readClusterFile(cluster.nodes.getClusterFile()).setToken(token))) {
+      storeText(stolen, "valid", "outside-range");
+      from = Instant.now().plusMillis(1);
+      assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> Instant.now().isAfter(from)))
+          .isTrue();
+      storeText(
+          stolen,
+          "bad",
+          "replaced",
+          "replaced",
+          "edited-later",
+          "edited-before",
+          "erased",
+          "created");
+      stolen.delete("undo/deleted");
+      stolen.delete("undo/erased-twice");
+    }
+    storeText(cluster.client, "edit", "edited-later");
+    cluster
+        .runCli("undo/erased\nundo/erased-twice".getBytes(UTF_8), "delete", "--ids-file=-")
+        .assertSuccess();
+    Map<String, String> damaged = fetchTexts(names);
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "restore",
+                backup.toString(),
+                "--private-key=" + directory.resolve("key.pem"),
+                "--credential=stolen",
+                "--from=" + from));
+
+    CommandResult plan = cluster.runCli(arguments.toArray(String[]::new)).assertExitCode(1);
+    assertThat(plan.errorText()).contains("{restore=2, delete=1, keep=3, unrestorable=1}");
+    assertThat(plan.getText()).contains("\"unrestorable\",\"id\":\"undo/edited-before\"");
+
+    cluster.nodes.killNode("g2");
+    cluster.restoreNodes();
+    arguments.add("--apply");
+    assertThat(cluster.runCli(arguments.toArray(String[]::new)).assertExitCode(2).errorText())
+        .contains("audit gap: g2: the gateway crashed");
+    assertThat(fetchTexts(names)).isEqualTo(damaged);
+
+    arguments.add("--accept-audit-gaps");
+    cluster.runCli(arguments.toArray(String[]::new)).assertExitCode(1);
+    assertThat(fetchTexts(names))
+        .isEqualTo(
+            Map.of(
+                "replaced",
+                "original",
+                "deleted",
+                "original",
+                "edited-later",
+                "edit",
+                "edited-before",
+                "bad",
+                "outside-range",
+                "valid"));
+    assertThat(
+            runOpenSsl("cms -decrypt -inform DER -inkey key.pem -in " + findLargestPart(backup))
+                .getText())
+        .startsWith("{\"id\":\"undo/");
+  }
+
+  private Path createEncryptedBackup() throws IOException {
+    runOpenSsl("genpkey -algorithm RSA -out key.pem");
+    runOpenSsl("pkey -in key.pem -pubout -out public.pem");
+    Path backup = directory.resolve("backup");
+    cluster
+        .runCli(
+            "export",
+            "--output-directory=" + backup,
+            "--encrypt-to=" + directory.resolve("public.pem"),
+            "--token-file=" + issueCredential("undo-backup --rights=read --id-prefix=undo/"))
+        .assertSuccess();
+    return backup;
+  }
+
+  private Path findLargestPart(Path backup) throws IOException {
+    try (Stream<Path> files = Files.list(backup)) {
+      return directory.relativize(
+          files
+              .filter(file -> file.toString().endsWith(".cms"))
+              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .orElseThrow());
+    }
+  }
+
+  @Test
+  void rateLimitedCredentialImportsUnderItsPrefixAndDeletesAList() throws IOException {
+    String tokenOption =
+        "--token-file="
+            + issueCredential("south --rights=read,write,delete --id-prefix=south/ --rate=100");
+    List<String> ids = IntStream.range(0, 300).mapToObj(index -> "south/Basic/" + index).toList();
+    String array =
+        IntStream.range(0, ids.size())
+            .mapToObj("{\"resourceType\": \"Basic\",\n \"id\": \"%d\"}"::formatted)
+            .collect(Collectors.joining(",\n", "[", "]"));
+
+    cluster
+        .runCli(array.getBytes(UTF_8), "import", "-", "--id-prefix=south/", tokenOption)
+        .assertSuccess();
+
+    assertThat(cluster.client.getAll(ids)).hasSize(ids.size());
+    String list =
+        "\ufeff" + String.join("\r\n", ids.subList(0, 50)) + "\r\n\r\nsouth/Basic/50 \r\n";
+    assertThat(
+            cluster
+                .runCli(list.getBytes(UTF_16), "delete", "--ids-file=-")
+                .assertExitCode(2)
+                .errorText())
+        .contains("not UTF-8", "nothing is deleted");
+    assertThat(
+            cluster
+                .runCli(list.getBytes(UTF_8), "delete", "--ids-file=-", tokenOption)
+                .assertSuccess()
+                .errorText())
+        .contains("deleted 50 records", "-:52: no record had this id");
+    assertThat(cluster.client.getAll(ids)).containsOnlyKeys(ids.subList(50, ids.size()));
+  }
+}
