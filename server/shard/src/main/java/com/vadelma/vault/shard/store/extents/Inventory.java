@@ -1,5 +1,7 @@
 package com.vadelma.vault.shard.store.extents;
 
+import org.jspecify.annotations.Nullable;
+import com.vadelma.vault.shard.store.nodes.ShareRead;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Command;
@@ -50,6 +52,7 @@ public final class Inventory {
   final RedundancyTracker redundancy;
   private final LeaderContext context;
   private final StorageNodes nodes;
+  private final ShardKeys keys;
   private final Proposer proposer;
   private final RollbackDetector rollbackDetector;
   private final StripeIndex stripeIndex;
@@ -83,6 +86,7 @@ public final class Inventory {
       Predicate<ItemId> isUnknownBackup) {
     this.context = context;
     this.nodes = nodes;
+    this.keys = keys;
     this.proposer = proposer;
     rollbackDetector = new RollbackDetector(context, nodes, keys, isUnknownBackup);
     stripeIndex = new StripeIndex(keys);
@@ -192,9 +196,26 @@ public final class Inventory {
   }
 
   public boolean isIncomplete(long extentNumber, int nodeId) {
-    ExtentPart part = index.getPartsOn(nodeId).get(extentNumber);
-    Copy copy = part == null ? null : part.findCopy(nodeId);
+    Copy copy = findCopy(extentNumber, nodeId);
     return copy != null && copy.isIncomplete;
+  }
+
+  /**
+   * Returns whether the node should have had the {@code piece} of {@code extent}. A batch commits
+   * once a quorum has it, and gets use another connection than puts, so a get can reach the last
+   * node before the put does.
+   */
+  public boolean isUnexpectedLoss(Extent extent, ShareRead.MissingPiece piece) {
+    StorageNode node = piece.node();
+    Copy copy = findCopy(extent.getNumber(), node.getId());
+    return copy != null
+        && !copy.isIncomplete
+        && !piece.extentsBeingWritten().contains(keys.computeExtentLabel(node.getProvider(), extent));
+  }
+
+  private @Nullable Copy findCopy(long extentNumber, int nodeId) {
+    ExtentPart part = index.getPartsOn(nodeId).get(extentNumber);
+    return part == null ? null : part.findCopy(nodeId);
   }
 
   /** Returns whether no new page may have its share at {@code provider} in this extent. */

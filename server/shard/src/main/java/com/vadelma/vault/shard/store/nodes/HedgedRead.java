@@ -144,12 +144,13 @@ public final class HedgedRead {
     var indexes = new Object2IntLinkedOpenHashMap<Label>(requests.size());
     requests.forEach(request -> indexes.putIfAbsent(request.label(), indexes.size()));
     awaitedNodes.add(node);
+    List<Label> extentsBeingWritten = List.copyOf(node.extentsBeingWritten);
     nodes.sendRequest(
         node,
         new Request.Get(List.copyOf(indexes.keySet())),
         StorageNodes.REQUEST_TIMEOUT_NANOS,
         response -> verifyShares(requests, indexes, response),
-        response -> handleResponse(node, requests, indexes, response));
+        response -> handleResponse(node, extentsBeingWritten, requests, indexes, response));
   }
 
   /** Runs on the transport's thread, to spare the shard thread most MACs. */
@@ -166,6 +167,7 @@ public final class HedgedRead {
 
   private void handleResponse(
       StorageNode node,
+      List<Label> extentsBeingWritten,
       List<PieceRequest> requests,
       Object2IntMap<Label> indexes,
       Response response) {
@@ -177,7 +179,12 @@ public final class HedgedRead {
       byte[] piece = null;
       if (response instanceof Response.Shares reply && reply.shares().size() == indexes.size()) {
         piece = reply.shares().get(indexes.getInt(request.label()));
-        addPiece(share, node, piece);
+        if (piece == null) {
+          share.missingPiece = new ShareRead.MissingPiece(node, extentsBeingWritten);
+          share.lackingNodeCount++;
+        } else {
+          addPiece(share, node, piece);
+        }
       }
       if (!share.answered && (piece == null || share.outstandingRequests == 0)) {
         failedReads.add(share);
@@ -191,11 +198,8 @@ public final class HedgedRead {
     }
   }
 
-  private void addPiece(ShareRead share, StorageNode sender, byte @Nullable [] piece) {
-    if (piece == null) {
-      share.nodeLackingPiece = sender;
-      share.lackingNodeCount++;
-    } else if (!share.answered) {
+  private void addPiece(ShareRead share, StorageNode sender, byte[] piece) {
+    if (!share.answered) {
       byte[] bytes = share.addPiece(sender, piece, this::reportForgery);
       if (bytes != null) {
         answerShare(share, bytes);
@@ -220,8 +224,8 @@ public final class HedgedRead {
     }
     share.answered = true;
     boolean damaged = bytes == null && !share.canQuorumHold();
-    if (share.nodeLackingPiece != null && (bytes != null || damaged)) {
-      share.listener.onPieceMissing(share.nodeLackingPiece);
+    if (share.missingPiece != null && (bytes != null || damaged)) {
+      share.listener.onPieceMissing(share.missingPiece);
     }
     share.listener.onAnswer(bytes, damaged);
     if (--unansweredCount == 0) {

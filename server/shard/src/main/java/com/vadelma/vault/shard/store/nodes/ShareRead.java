@@ -18,10 +18,17 @@ public abstract sealed class ShareRead permits CopyRead, StripeRead {
   final List<StorageNode> askedNodes = new ArrayList<>(1);
 
   final Listener listener;
-  @Nullable StorageNode nodeLackingPiece;
+  @Nullable MissingPiece missingPiece;
   int lackingNodeCount;
   int outstandingRequests;
   boolean answered;
+
+  /**
+   * A reply of {@code node} without its piece.
+   *
+   * @param extentsBeingWritten those with an unanswered put at the node when it was asked
+   */
+  public record MissingPiece(StorageNode node, List<Label> extentsBeingWritten) {}
 
   /** Receives the result of a read. */
   public interface Listener {
@@ -29,7 +36,7 @@ public abstract sealed class ShareRead permits CopyRead, StripeRead {
      * Called before {@link #onAnswer} with a node that replied without its piece, unless the read
      * failed only for lack of replies.
      */
-    void onPieceMissing(StorageNode node);
+    void onPieceMissing(MissingPiece piece);
 
     /**
      * May be called on the transport's thread, before {@link #onAnswer}, with the authentic share.

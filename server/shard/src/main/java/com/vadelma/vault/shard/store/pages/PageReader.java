@@ -237,10 +237,9 @@ public final class PageReader {
       var shareListener =
           new ShareRead.Listener() {
             @Override
-            public void onPieceMissing(StorageNode node) {
-              if (extent.getState() != Extent.State.RELEASED
-                  && !inventory.isIncomplete(extent.getNumber(), node.getId())) {
-                context.metrics.recordBadShare(node.getMember().name());
+            public void onPieceMissing(ShareRead.MissingPiece piece) {
+              if (inventory.isUnexpectedLoss(extent, piece)) {
+                context.metrics.recordBadShare(piece.node().getMember().name());
               }
             }
 

@@ -189,8 +189,8 @@ class StripeReadTest implements ShareRead.Listener {
   }
 
   @Override
-  public void onPieceMissing(StorageNode node) {
-    assertThat(faults).containsEntry(node.getId(), Fault.MISSING);
+  public void onPieceMissing(ShareRead.MissingPiece piece) {
+    assertThat(faults).containsEntry(piece.node().getId(), Fault.MISSING);
   }
 
   @Override

@@ -1,0 +1,74 @@
+package com.vadelma.vault.simulation;
+
+import java.util.HashSet;
+import com.vadelma.vault.protocol.Label;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.simulation.LoadedCluster.Answer;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+/** Which missing shares count against a node, in virtual time. */
+class BadShareCountTest {
+  private static final int NODE_ID = 1;
+
+  private int missingShareCount;
+
+  @Test
+  void readThatOvertakesThePutOfItsShareIsNotCounted() {
+    var recorder = new RequestRecorder();
+    var load = new LoadedCluster(1, 7, recorder::attachTo);
+    recorder.responseFilter = delayFlushes(load.cluster.events);
+
+    load.runLoad(2000);
+
+    assertThat(load.takeAnswers()).noneMatch(Answer::isFailure);
+    assertThat(missingShareCount).isPositive();
+    assertThat(load.cluster.metrics.getBadShareCount()).isZero();
+  }
+
+  @Test
+  void acknowledgedShareThatANodeWithholdsIsCounted() {
+    var recorder = new RequestRecorder();
+    var load = new LoadedCluster(1, 7, recorder::attachTo);
+    recorder.responseFilter =
+        (entry, response, callback) ->
+            callback.accept(
+                entry.node().id() == NODE_ID && response instanceof Response.Shares reply
+                    ? new Response.Shares(
+                        reply.state(), Collections.nCopies(reply.shares().size(), null))
+                    : response);
+
+    load.runLoad(200);
+
+    assertThat(load.cluster.metrics.getBadShareCount()).isPositive();
+  }
+
+  /** Makes one node answer as if each flush reached it 50 ms late. */
+  private RequestRecorder.ResponseFilter delayFlushes(EventQueue events) {
+    var delayedLabels = new HashSet<Label>();
+    return (entry, response, callback) -> {
+      boolean isDelayedNode = entry.node().id() == NODE_ID;
+      if (isDelayedNode && entry.request() instanceof Request.Put put && put.stream() == Request.Put.Stream.DATA) {
+        delayedLabels.addAll(put.labels());
+        events.schedule(MILLISECONDS.toNanos(50), () -> {
+          put.labels().forEach(delayedLabels::remove);
+          callback.accept(response);
+        });
+        return;
+      }
+      if (isDelayedNode && entry.request() instanceof Request.Get get && response instanceof Response.Shares reply) {
+        for (int index = 0; index < get.labels().size(); index++) {
+          if (delayedLabels.contains(get.labels().get(index))) {
+            reply.shares().set(index, null);
+            missingShareCount++;
+          }
+        }
+      }
+      callback.accept(response);
+    };
+  }
+}
