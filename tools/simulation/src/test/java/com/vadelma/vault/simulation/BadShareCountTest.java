@@ -1,14 +1,14 @@
 package com.vadelma.vault.simulation;
 
-import java.util.HashSet;
-import com.vadelma.vault.protocol.Label;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
 import java.util.Collections;
+import java.util.HashSet;
 import org.junit.jupiter.api.Test;
 
 /** Which missing shares count against a node, in virtual time. */
@@ -52,15 +52,21 @@ class BadShareCountTest {
     var delayedLabels = new HashSet<Label>();
     return (entry, response, callback) -> {
       boolean isDelayedNode = entry.node().id() == NODE_ID;
-      if (isDelayedNode && entry.request() instanceof Request.Put put && put.stream() == Request.Put.Stream.DATA) {
+      if (isDelayedNode
+          && entry.request() instanceof Request.Put put
+          && put.stream() == Request.Put.Stream.DATA) {
         delayedLabels.addAll(put.labels());
-        events.schedule(MILLISECONDS.toNanos(50), () -> {
-          put.labels().forEach(delayedLabels::remove);
-          callback.accept(response);
-        });
+        events.schedule(
+            MILLISECONDS.toNanos(50),
+            () -> {
+              put.labels().forEach(delayedLabels::remove);
+              callback.accept(response);
+            });
         return;
       }
-      if (isDelayedNode && entry.request() instanceof Request.Get get && response instanceof Response.Shares reply) {
+      if (isDelayedNode
+          && entry.request() instanceof Request.Get get
+          && response instanceof Response.Shares reply) {
         for (int index = 0; index < get.labels().size(); index++) {
           if (delayedLabels.contains(get.labels().get(index))) {
             reply.shares().set(index, null);

@@ -1,5 +1,6 @@
 package com.vadelma.vault.simulation;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.Extent;
@@ -36,6 +37,20 @@ class RepairProgressTest {
 
     assertThat(shard.countExtentsOn(1)).as("extents on the node after 70 s").isZero();
     assertThat(shard.getBacklog()).isZero();
+  }
+
+  @Test
+  void newLeaderServesWhileHalfOfAProvidersWriteQueuesHang() {
+    var shard = new RepairFixture(4, 4);
+    shard.runForSeconds(1);
+    shard.getNode(1).stallWrites(SECONDS.toNanos(60));
+    shard.getNode(2).stallWrites(SECONDS.toNanos(60));
+    shard.restartGateways();
+    shard.runForSeconds(15);
+
+    shard.load.runLoad(200);
+
+    assertThat(shard.load.takeAnswers()).isNotEmpty().noneMatch(LoadedCluster.Answer::isFailure);
   }
 
   @Test

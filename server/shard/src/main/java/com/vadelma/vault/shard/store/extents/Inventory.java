@@ -1,7 +1,5 @@
 package com.vadelma.vault.shard.store.extents;
 
-import org.jspecify.annotations.Nullable;
-import com.vadelma.vault.shard.store.nodes.ShareRead;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Command;
@@ -12,6 +10,7 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.extents.ExtentPart.Copy;
 import com.vadelma.vault.shard.store.nodes.NodeRateLimit;
+import com.vadelma.vault.shard.store.nodes.ShareRead;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -25,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which copies of the shard's extents the nodes hold.
@@ -170,13 +170,17 @@ public final class Inventory {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       List<StorageNode> members = nodes.getNodes(provider);
       long verifiedCount = members.stream().filter(this::isChecked).count();
-      boolean allAnswered =
-          members.stream().allMatch(node -> isChecked(node) || !node.isReachable());
+      boolean allAnswered = members.stream().allMatch(node -> isChecked(node) || isSilent(node));
       if (verifiedCount * 2 <= members.size() && (verifiedCount == 0 || !allAnswered)) {
         return false;
       }
     }
     return !hasFoundUnknownExtent();
+  }
+
+  /** A node with a hung write queue answers probes, but no listing. */
+  private boolean isSilent(StorageNode node) {
+    return !node.isReachable() || listingChecker.hasUnansweredListing(node);
   }
 
   private boolean isChecked(StorageNode node) {
@@ -210,7 +214,9 @@ public final class Inventory {
     Copy copy = findCopy(extent.getNumber(), node.getId());
     return copy != null
         && !copy.isIncomplete
-        && !piece.extentsBeingWritten().contains(keys.computeExtentLabel(node.getProvider(), extent));
+        && !piece
+            .extentsBeingWritten()
+            .contains(keys.computeExtentLabel(node.getProvider(), extent));
   }
 
   private @Nullable Copy findCopy(long extentNumber, int nodeId) {

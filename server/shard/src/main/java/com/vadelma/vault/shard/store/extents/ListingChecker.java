@@ -63,6 +63,7 @@ final class ListingChecker {
   private final StripeIndex stripeIndex;
   private final RollbackDetector rollbackDetector;
   private final Listener listener;
+  private final Set<StorageNode> nodesWithUnansweredListing = new HashSet<>();
   private final Int2IntOpenHashMap restartCountsByNodeId = new Int2IntOpenHashMap();
 
   ListingChecker(
@@ -88,6 +89,11 @@ final class ListingChecker {
         node,
         new Request.ListExtents(keys.getOwner(node.getProvider())),
         new Check(node, onEnded)::handleResponse);
+  }
+
+  /** Returns whether the last listing of {@code node} ended without a reply. */
+  boolean hasUnansweredListing(StorageNode node) {
+    return nodesWithUnansweredListing.contains(node);
   }
 
   /** Aborts the check of an earlier incarnation's listing, which must not verify the new one. */
@@ -123,6 +129,11 @@ final class ListingChecker {
     }
 
     void handleResponse(Response response) {
+      if (response instanceof Response.Unreachable) {
+        nodesWithUnansweredListing.add(node);
+      } else {
+        nodesWithUnansweredListing.remove(node);
+      }
       if (!(response instanceof Response.Extents listing)) {
         onEnded.run();
         return;

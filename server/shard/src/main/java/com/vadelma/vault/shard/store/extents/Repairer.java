@@ -59,7 +59,7 @@ public final class Repairer {
   /** The most parts that one task examines, and that one tick resumes, at a provider. */
   private static final int PARTS_PER_SLICE = 16;
 
-  private static final long SLICE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long SLICE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** A task that failed is not repeated for this long. Other tasks of its part may start. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -134,34 +134,36 @@ public final class Repairer {
   public void startRepairs() {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       getQueue(provider).resumeDeferredParts(PARTS_PER_SLICE);
-      startRepairs(provider);
+      scheduleSlice(provider);
     }
   }
 
-  private void startRepairs(int provider) {
-    for (int count = 0; count < PARTS_PER_SLICE; count++) {
-      ExtentPart part =
-          countTasks(target -> target.getProvider() == provider) < MAX_REPAIRS_PER_PROVIDER
-              ? getQueue(provider).takePart(this::isFree)
-              : null;
+  private void scheduleSlice(int provider) {
+    if (getQueue(provider).size() > 0 && !providersWithScheduledSlice.get(provider)) {
+      providersWithScheduledSlice.set(provider);
+      context.schedule(SLICE_DELAY_NANOS, () -> runSlice(provider));
+    }
+  }
+
+  /** Starts at most one task, because its request needs all labels of an extent. */
+  private void runSlice(int provider) {
+    providersWithScheduledSlice.clear(provider);
+    if (countTasks(target -> target.getProvider() == provider) >= MAX_REPAIRS_PER_PROVIDER) {
+      return;
+    }
+    boolean hasStartedTask = false;
+    for (int count = 0; count < PARTS_PER_SLICE && !hasStartedTask; count++) {
+      ExtentPart part = getQueue(provider).takePart(this::isFree);
       if (part == null) {
         return;
       }
-      startRepair(part);
+      hasStartedTask = tryStartRepair(part);
     }
-    if (!providersWithScheduledSlice.get(provider)) {
-      providersWithScheduledSlice.set(provider);
-      context.schedule(
-          SLICE_DELAY_NANOS,
-          () -> {
-            providersWithScheduledSlice.clear(provider);
-            startRepairs(provider);
-          });
-    }
+    scheduleSlice(provider);
   }
 
   /** Starts a task for the first column that has a free target, or tells the queue why not. */
-  private void startRepair(ExtentPart part) {
+  private boolean tryStartRepair(ExtentPart part) {
     var replicas = new ReplicaSet(nodes, part.getLayout());
     StorageNode busyTarget = null;
     for (int column = 0; column < part.copies.size(); column++) {
@@ -173,7 +175,7 @@ public final class Repairer {
                     freeTargets, replicas.listOtherMembers(column), context.random)
                 .orElse(freeTargets.getFirst());
         startTask(new Task(part, target, column));
-        return;
+        return true;
       }
       busyTarget =
           targets.isEmpty() ? busyTarget : targets.get(context.random.nextInt(targets.size()));
@@ -183,6 +185,7 @@ public final class Repairer {
     } else {
       getQueue(part.provider).waitForTarget(part, busyTarget);
     }
+    return false;
   }
 
   /**
@@ -362,7 +365,7 @@ public final class Repairer {
         () -> {
           runningTasks.remove(task.part());
           updateQueue(task.part());
-          startRepairs(task.target().getProvider());
+          scheduleSlice(task.target().getProvider());
         });
   }
 }

@@ -15,7 +15,6 @@ import com.vadelma.vault.shard.store.nodes.CopyRead;
 import com.vadelma.vault.shard.store.nodes.HedgedRead;
 import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.ShareRead;
-import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import com.vadelma.vault.shard.store.nodes.StripeRead;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
