@@ -151,6 +151,7 @@ public final class ShardReplica implements Shard {
                 backupTail.getKeyGeneration(), environment.keyring().get().getCurrentGeneration())),
         new ShardStatus.ExtentCounts(
             pages.getTotals().getOldFormatCount(), pages.getTotals().getStripedCount()),
+        ShardStatus.ExtentRange.of(pages),
         leader == null ? null : leader.getStatus());
   }
 
