@@ -73,6 +73,7 @@ final class ClusterSnapshot {
                 gateway, statuses.get(gateway.name()), getProbe(gateway.name())));
     diagnosis.checkOwnCertificate(nodes.stream().map(node -> getProbe(node.name())).toList());
     providers.forEach(diagnosis::checkProvider);
+    diagnosis.checkMachines(membership);
     boolean hasLeader = streamLeaders().findAny().isPresent();
     nodes.forEach(node -> diagnosis.checkNode(node, getProbe(node.name()), hasLeader));
     shards.forEach(diagnosis::checkShard);

@@ -1,5 +1,7 @@
 package com.vadelma.vault.gateway.membership;
 
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
@@ -61,6 +63,16 @@ final class Diagnosis {
       problems.add(
           "the storage nodes answer no request of the reporting gateway; if its certificate is"
               + " revoked or expired, copy its tls directory from DIR/bundles again");
+    }
+  }
+
+  void checkMachines(Membership membership) {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      if (Redundancy.sharesMachines(membership.listActiveNodes(provider))) {
+        warnings.add(
+            "provider %d has fewer than three machines, so one holds several copies; add machines"
+                .formatted(provider));
+      }
     }
   }
 

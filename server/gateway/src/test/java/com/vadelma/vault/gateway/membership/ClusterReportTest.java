@@ -60,6 +60,10 @@ class ClusterReportTest {
     cluster.setMachine("p0-n1", "rack1");
     assertThat(StopCheck.listObstacles(cluster.createReport(), "rack1"))
         .containsExactly("provider 0 has fewer machines than copies");
+    assertThat(cluster.createReport().warnings())
+        .singleElement()
+        .asString()
+        .startsWith("provider 0 has fewer than three machines");
 
     cluster.nodes.add(TestCluster.createNode(0, 3, false));
     cluster.repairBacklogExtents = 2;
