@@ -74,6 +74,8 @@
             </goals>
             <configuration>
               <groups>faults</groups>
+              <!-- From 32 cores on, three clusters run at once. -->
+              <forkCount>0.1C</forkCount>
             </configuration>
           </execution>
         </executions>

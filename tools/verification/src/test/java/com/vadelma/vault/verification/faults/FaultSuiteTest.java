@@ -10,8 +10,9 @@ import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
 /**
- * Runs about half of the fault suite, on real processes; {@link RemainingScenariosTest} runs the
- * rest in another JVM. A failure's files stay in target/.
+ * Runs part of the fault suite, on real processes with the default stripes. {@link
+ * LongScenariosTest} and {@link RemainingScenariosTest} run the rest in other JVMs. A failure's
+ * files stay in target/.
  */
 @Tag("faults")
 class FaultSuiteTest {
@@ -34,22 +35,21 @@ class FaultSuiteTest {
 
   @Test
   void promisesHoldUnderFaults() {
-    assertScenariosPass(BASIC_SCENARIOS, 6);
+    assertScenariosPass(BASIC_SCENARIOS);
   }
 
   @Test
   void serviceContinuesThroughPartialPartitions() {
-    assertScenariosPass(PARTITION_SCENARIOS, 3);
+    assertScenariosPass(PARTITION_SCENARIOS);
   }
 
-  static void assertScenariosPass(List<Scenario> scenarios, int nodesPerProvider) {
+  static void assertScenariosPass(List<Scenario> scenarios) {
     String names = scenarios.stream().map(Scenario::toString).collect(Collectors.joining(","));
     int exitCode =
         new CommandLine(new FaultsCommand())
             .execute(
                 "--seed=1",
                 "--records=400",
-                "--nodes-per-provider=" + nodesPerProvider,
                 "--output-directory=" + Path.of("target", "faults").toAbsolutePath(),
                 "--scenario=" + names);
     assertThat(exitCode).as("the exit code of verify faults --scenario=%s", names).isZero();

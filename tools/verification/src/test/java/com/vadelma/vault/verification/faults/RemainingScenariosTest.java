@@ -13,7 +13,8 @@ class RemainingScenariosTest {
     var scenarios = new ArrayList<>(List.of(Scenario.values()));
     scenarios.removeAll(FaultSuiteTest.BASIC_SCENARIOS);
     scenarios.removeAll(FaultSuiteTest.PARTITION_SCENARIOS);
+    scenarios.removeAll(LongScenariosTest.SCENARIOS);
 
-    FaultSuiteTest.assertScenariosPass(scenarios, 3);
+    FaultSuiteTest.assertScenariosPass(scenarios);
   }
 }
