@@ -114,6 +114,14 @@ groups:
         annotations:
           summary: "The sweep frees space more slowly than stores use it."
           description: "Lower the store rate, or add provider nodes."
+      - alert: VadelmaErasureBehind
+        expr: max by (shard) (vadelma_oldest_extent_age_seconds) > 0.75 * scalar(min(vadelma_erasure_deadline_seconds))
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Shard {{ $labels.shard }} may keep deleted data beyond the erasure deadline."
+          description: "Run vadelma status to find the outage or the unreadable pages that stop the sweep."
       - alert: VadelmaOldKeyInUse
         expr: min(vadelma_oldest_key_generation) < max(vadelma_key_generation)
         for: 48h

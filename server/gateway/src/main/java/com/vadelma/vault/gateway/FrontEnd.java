@@ -192,6 +192,10 @@ final class FrontEnd {
     metrics.addGauge(
         "audit_available", "1 if the audit log is writable", () -> auditLog.isAvailable() ? 1 : 0);
     metrics.addGauge(
+        "erasure_deadline_seconds",
+        "The setting erasure_deadline_seconds",
+        config.shardSettings()::erasureDeadlineSeconds);
+    metrics.addGauge(
         "key_generation",
         "The key generation that seals new pages",
         () -> documents.getKeyring().get().getCurrentGeneration());

@@ -4,6 +4,7 @@ import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.LogEntryCodec;
 import com.vadelma.vault.directory.PageTable;
@@ -139,6 +140,7 @@ public final class ShardReplica implements Shard {
 
   private ShardStatus buildStatus() {
     PageTable pages = directory.getPages();
+    Extent oldest = pages.findExtentFrom(0);
     return new ShardStatus(
         environment.shard(),
         directory.getRecordCount(),
@@ -150,7 +152,12 @@ public final class ShardReplica implements Shard {
             Math.min(
                 backupTail.getKeyGeneration(), environment.keyring().get().getCurrentGeneration())),
         new ShardStatus.ExtentCounts(
-            pages.getTotals().getOldFormatCount(), pages.getTotals().getStripedCount()),
+            pages.getTotals().getOldFormatCount(),
+            pages.getTotals().getStripedCount(),
+            oldest == null
+                ? 0
+                : TimeUnit.MILLISECONDS.toSeconds(
+                    directory.getClockMillis() - oldest.getOpenedAtMillis())),
         ShardStatus.ExtentRange.of(pages),
         leader == null ? null : leader.getStatus());
   }

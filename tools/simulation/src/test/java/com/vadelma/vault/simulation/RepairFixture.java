@@ -72,9 +72,13 @@ final class RepairFixture {
   }
 
   int getBacklog() {
+    return getStatus().leader().repairBacklogExtents();
+  }
+
+  ShardStatus getStatus() {
     CompletableFuture<ShardStatus> status = cluster.drawLeader().getReplica().getStatus();
     assertThat(cluster.events.runUntil(SECONDS.toNanos(1), status::isDone)).isTrue();
-    return status.join().leader().repairBacklogExtents();
+    return status.join();
   }
 
   /** Changes the leader, and empties the caches and the shuffle pool. */

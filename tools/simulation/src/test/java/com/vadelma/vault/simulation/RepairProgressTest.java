@@ -54,6 +54,18 @@ class RepairProgressTest {
   }
 
   @Test
+  void ageOfTheOldestExtentGrowsUntilTheSweepReleasesIt() {
+    var shard = new RepairFixture(3, 3);
+    shard.runForSeconds(100);
+    assertThat(shard.getStatus().extents().oldestAgeSeconds()).isBetween(99L, 102L);
+
+    shard.cluster.rotateKey();
+    shard.runForSeconds(30);
+
+    assertThat(shard.getStatus().extents().oldestAgeSeconds()).isBetween(1L, 31L);
+  }
+
+  @Test
   void flushEndsIfARestartedNodeAcknowledgesItAndDiesBeforeItsListing() {
     var recorder = new RequestRecorder();
     var shard = new RepairFixture(6, recorder::attachTo);

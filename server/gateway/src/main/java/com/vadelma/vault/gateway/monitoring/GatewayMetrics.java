@@ -40,6 +40,10 @@ public final class GatewayMetrics {
     addShardGauge("stored_slots", "Shares stored at each provider", ShardStatus::storedSlots);
     addShardGauge("quarantined_pages", "Unreadable pages", ShardStatus::quarantinedPages);
     addShardGauge("oldest_key_generation", "Oldest key in use", ShardStatus::oldestKeyGeneration);
+    addShardGauge(
+        "oldest_extent_age_seconds",
+        "Age of the oldest extent",
+        status -> status.extents().oldestAgeSeconds());
     addLeaderGauge("pad_pool_size", "Fewest unused pads at a provider", LeaderStatus::padPoolSize);
     addLeaderGauge("relocation_pool_size", "Entries to relocate", LeaderStatus::relocationPoolSize);
     addLeaderGauge(

@@ -46,13 +46,14 @@ public record ShardStatus(
   }
 
   /**
-   * Counts of the shard's extents by format.
+   * Counts of the shard's extents by format, and the age of the oldest.
    *
    * @param old those in the format of an earlier release, which the sweep has yet to convert
    * @param striped those with stripes at one or more providers
+   * @param oldestAgeSeconds by the directory's clock, which runs while the shard has a leader
    */
-  public record ExtentCounts(long old, long striped) {
-    public static final ExtentCounts NONE = new ExtentCounts(0, 0);
+  public record ExtentCounts(long old, long striped, long oldestAgeSeconds) {
+    public static final ExtentCounts NONE = new ExtentCounts(0, 0, 0);
   }
 
   /**
