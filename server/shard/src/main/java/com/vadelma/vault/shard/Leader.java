@@ -221,7 +221,7 @@ final class Leader {
     if (findOutage() == null) {
       records.getRetiredPages().scheduleRetries();
       store.maintainExtents();
-      records.getPool().flushEntriesThrough(store.findLastOverdueExtent());
+      rounds.vacateExtents();
     }
   }
 

@@ -45,6 +45,8 @@ enum Invariant {
   ADOPTED_COPY_IS_COMPLETE,
   /** A gateway drops a body from its copy when it applies the delete, store or relocation. */
   COPY_HOLDS_ONLY_LIVE_ENTRIES,
+  /** 13: only an outdated extent ends a delay early, and a requested entry gets a whole one. */
+  DELAYS_ARE_NOT_SHORTENED,
   /** No provider receives more than half of a leader's log pages, apart from one extent. */
   NO_PROVIDER_CLOSES_MOST_OF_THE_LOG,
   /** Without faults, the window and the log's slots are bounded by the shuffle pool's delay. */

@@ -1,5 +1,6 @@
 package com.vadelma.vault.simulation;
 
+import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.StorageTransport;
@@ -92,7 +93,7 @@ final class SimulatedGateway implements SimulatedNode {
             cluster.transportDecorator.apply(transport),
             new FifoCache(cluster.scenario.cacheRecordCount(), new LinkedHashMap<>()),
             cluster.metrics,
-            cluster.observer);
+            cluster.observer.equals(ShardObserver.NONE) ? new DelayChecker(cluster) : cluster.observer);
     var replica =
         new ShardReplica(environment.replaceMechanisms(cluster.mechanisms, environment.cache()));
     checkPeriodically(process, replica);

@@ -36,7 +36,7 @@ class LogFaultTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void logExtentWithOneCopyLeftIsFlushedWithoutRequests(boolean restartsEmpty) {
+  void logExtentWithOneCopyLeftIsVacatedWithoutRequests(boolean restartsEmpty) {
     startCluster(7);
     Extent extent = findLiveLogExtent();
     List<SimulatedStorageNode> closingNodes = listClosingNodes(extent);
@@ -46,7 +46,7 @@ class LogFaultTest {
 
     cluster.events.runFor(SECONDS.toNanos(4));
 
-    assertThat(extent.getState()).isEqualTo(Extent.State.RELEASED);
+    assertThat(extent.isReferenced()).isFalse();
     replaceLeader();
     assertThat(fetchAllRecords()).noneMatch(LoadedCluster.Answer::isFailure);
   }

@@ -38,6 +38,12 @@ public interface ShardObserver {
   /** A page of the directory backup is written; {@code labels} has one label per provider. */
   default void onBackupPageWritten(int shard, List<Label> labels) {}
 
+  /** An entry of the retired page {@code sourceSlot} enters the shuffle pool. */
+  default void onDelayStarted(int shard, long sourceSlot, RecordTag tag, double maxDelay) {}
+
+  /** An entry becomes ready for a flush; {@code remainingDelay} is positive if that is early. */
+  default void onDelayEnded(int shard, double remainingDelay) {}
+
   /** A page is read; {@code requestedTags} names the records that clients wait for, if any. */
   default void onPageRead(int shard, long slot, List<RecordTag> requestedTags, boolean swept) {}
 }

@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * Finds entries by tag, version and fragment index. No two records of a shard have one version, so
  * the high bits of a tag suffice as the key.
  */
-final class EntryIndex<T extends OutgoingEntry> {
+final class EntryIndex {
   /** Each segment resizes by itself, so no insertion rehashes the whole index. */
   private static final int SEGMENT_COUNT = 256;
 
   /** The entries of each record, sorted by version and fragment index. */
-  private final List<Long2ObjectMap<List<T>>> segments =
-      Stream.<Long2ObjectMap<List<T>>>generate(Long2ObjectOpenHashMap::new)
+  private final List<Long2ObjectMap<List<PooledEntry>>> segments =
+      Stream.<Long2ObjectMap<List<PooledEntry>>>generate(Long2ObjectOpenHashMap::new)
           .limit(SEGMENT_COUNT)
           .toList();
 
@@ -31,53 +31,53 @@ final class EntryIndex<T extends OutgoingEntry> {
   }
 
   /** Returns a copy of the entries of all versions of {@code tag}. */
-  List<T> listEntries(RecordTag tag) {
+  List<PooledEntry> listEntries(RecordTag tag) {
     return List.copyOf(getSegment(tag).getOrDefault(tag.high(), List.of()));
   }
 
-  @Nullable T findEntry(RecordTag tag, long version, int fragmentIndex) {
-    List<T> entries = getSegment(tag).getOrDefault(tag.high(), List.of());
+  @Nullable PooledEntry findEntry(RecordTag tag, long version, int fragmentIndex) {
+    List<PooledEntry> entries = getSegment(tag).getOrDefault(tag.high(), List.of());
     int index = searchEntries(entries, version, fragmentIndex);
     return index < 0 ? null : entries.get(index);
   }
 
   /** Returns false if an entry with the same tag, version and fragment index is present. */
-  boolean tryAddEntry(T entry) {
-    List<T> entries =
-        getSegment(entry.getTag()).computeIfAbsent(entry.getTag().high(), _ -> new ArrayList<>(1));
+  boolean tryAddEntry(PooledEntry pooled) {
+    List<PooledEntry> entries =
+        getSegment(pooled.tag).computeIfAbsent(pooled.tag.high(), _ -> new ArrayList<>(1));
     int index =
-        searchEntries(entries, entry.getEntry().version(), entry.getEntry().fragmentIndex());
+        searchEntries(entries, pooled.entry.version(), pooled.entry.fragmentIndex());
     if (index >= 0) {
       return false;
     }
-    entries.add(-index - 1, entry);
+    entries.add(-index - 1, pooled);
     size++;
     return true;
   }
 
-  /** Removes {@code entry}, which must be present. */
-  void removeEntry(T entry) {
-    Long2ObjectMap<List<T>> segment = getSegment(entry.getTag());
-    List<T> entries = Objects.requireNonNull(segment.get(entry.getTag().high()));
+  /** Removes {@code pooled}, which must be present. */
+  void removeEntry(PooledEntry pooled) {
+    Long2ObjectMap<List<PooledEntry>> segment = getSegment(pooled.tag);
+    List<PooledEntry> entries = Objects.requireNonNull(segment.get(pooled.tag.high()));
     entries.remove(
-        searchEntries(entries, entry.getEntry().version(), entry.getEntry().fragmentIndex()));
+        searchEntries(entries, pooled.entry.version(), pooled.entry.fragmentIndex()));
     if (entries.isEmpty()) {
-      segment.remove(entry.getTag().high());
+      segment.remove(pooled.tag.high());
     }
     size--;
   }
 
-  private Long2ObjectMap<List<T>> getSegment(RecordTag tag) {
+  private Long2ObjectMap<List<PooledEntry>> getSegment(RecordTag tag) {
     return segments.get(Math.floorMod(tag.low(), SEGMENT_COUNT));
   }
 
   /** Returns the entry's index, or -1 minus the index at which it would be inserted. */
-  private int searchEntries(List<T> entries, long version, int fragmentIndex) {
+  private int searchEntries(List<PooledEntry> entries, long version, int fragmentIndex) {
     int start = 0;
     int end = entries.size();
     while (start < end) {
       int middle = (start + end) >>> 1;
-      PageEntry entry = entries.get(middle).getEntry();
+      PageEntry entry = entries.get(middle).entry;
       int order =
           entry.version() == version
               ? Integer.compare(entry.fragmentIndex(), fragmentIndex)

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.records;
 
+import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.IdempotencyKey;
@@ -57,7 +58,7 @@ final class PendingStore implements LargeTransfers.Transfer {
   final long version;
   final int fragmentCount;
 
-  /** The bytes that the store's first entry takes in a page. */
+  /** The bytes that the store is certain to add to its first batch. */
   final int headBytes;
 
   private final Dependencies leader;
@@ -89,7 +90,7 @@ final class PendingStore implements LargeTransfers.Transfer {
     this.version = version;
     splitter = new RecordSplitter(request, version, leader.context().settings.pageBytes());
     fragmentCount = splitter.getEntryCount();
-    headBytes = splitter.getEncodedSize(0);
+    headBytes = fragmentCount <= RoundSizes.MAX_FRAGMENTS_PER_ROUND ? splitter.sumEncodedSizes() : splitter.getEncodedSize(0);
   }
 
   private void enterState(StoreState next) {

@@ -91,6 +91,11 @@ public final class PoolInheritance {
     retirements.onReadsStarted(slots);
   }
 
+  /** Returns whether this leader has retired the page, and has not yet opened it. */
+  boolean isUnsettled(long slot) {
+    return retirements.isUnsettled(slot);
+  }
+
   /** Records that no entry of the page is missing from the pool, unless it is quarantined. */
   void onPageSettled(long slot) {
     retirements.onPageSettled(slot);

@@ -47,6 +47,14 @@ final class RecordSplitter {
     return getEntryOverhead() + dataLength + sliceMediaType(index).getEncodedSize();
   }
 
+  int sumEncodedSizes() {
+    int byteCount = 0;
+    for (int index = 0; index < entryCount; index++) {
+      byteCount += getEncodedSize(index);
+    }
+    return byteCount;
+  }
+
   /** Returns entry {@code index}. The only entry of a record shares the store's body array. */
   PageEntry createEntry(int index) {
     if (entryCount == 1) {

@@ -1,5 +1,11 @@
 package com.vadelma.vault.shard.records;
 
+import java.util.Set;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Objects;
+import java.util.List;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
@@ -44,6 +50,9 @@ public final class RetiredPages implements PageReader.Listener {
   private final PoolCopy copy;
   private final PoolInheritance inheritance;
 
+  /** The records that were requested from each page, until it is opened or released. */
+  private final Long2ObjectMap<Set<RecordTag>> requestedTags = new Long2ObjectOpenHashMap<>();
+
   private final LongLinkedOpenHashSet rereadQueue = new LongLinkedOpenHashSet();
   private final LongLinkedOpenHashSet unansweredPages = new LongLinkedOpenHashSet();
   private final LongLinkedOpenHashSet quarantinedPages = new LongLinkedOpenHashSet();
@@ -82,6 +91,13 @@ public final class RetiredPages implements PageReader.Listener {
     sweepReadsInProgress.addAll(slots);
   }
 
+  /** Gives the entries of {@code tags} a whole delay, even if a share arrives after their timeout. */
+  public void onPageRequested(long slot, List<RecordTag> tags) {
+    if (inheritance.isUnsettled(slot)) {
+ requestedTags.computeIfAbsent(slot, _ -> new ObjectArraySet<>(1)).addAll(tags);
+}
+  }
+
   /** Returns the pages being read for the sweep or a retry. */
   public int countBackgroundReads() {
     return sweepReadsInProgress.size() + rereadsInProgress.size();
@@ -110,6 +126,7 @@ public final class RetiredPages implements PageReader.Listener {
     } else {
       unansweredReadCounts.remove(slot);
       quarantinedPages.remove(slot);
+      requestedTags.remove(slot);
       endRead(slot);
       inheritance.onPageSettled(slot);
     }
@@ -156,6 +173,7 @@ public final class RetiredPages implements PageReader.Listener {
     unansweredReadCounts.remove(slot);
     unansweredPages.remove(slot);
     rereadQueue.remove(slot);
+    Set<RecordTag> requested = Objects.requireNonNullElse(requestedTags.remove(slot), Set.of());
     if (quarantinedPages.remove(slot)) {
       proposer.enqueueCommand(new Command.RetirePage(slot));
       // Each success starts another retry, so the quarantine drains at the speed of the link.
@@ -169,7 +187,7 @@ public final class RetiredPages implements PageReader.Listener {
     for (PageEntry entry : PageCodec.decodeEntries(plaintext)) {
       RecordTag tag = locator.computeTag(entry.id());
       // A new leader cannot tell which of the entries that it inherits were requested.
-      boolean isRequested = isInherited || fetches.isAwaited(tag);
+      boolean isRequested = isInherited || requested.contains(tag) || fetches.isAwaited(tag);
       if (pool.addEntry(
           tag, entry, slot, source, isRequested ? maxDelay : ShufflePool.UNREQUESTED_DELAY)) {
         copy.addEntry(new PoolCopy.Entry(tag, entry, slot));

@@ -1,5 +1,10 @@
 package com.vadelma.vault.shard.records;
 
+import java.util.Objects;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.shard.records.PooledEntry.State;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.RecordLocation;
@@ -30,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Delays run on a clock whose unit is the longest delay. Retired pages advance it, which bounds
  * how many a new leader must read again. It also jumps ahead while the waiting entries exceed their
  * memory, which shortens all delays alike.
+ *
+ * <p>Nothing that a provider says or withholds shortens a delay. An entry whose durable copy must go
+ * for such a reason is {@linkplain PageRewrites logged again}, and keeps its due time.
  */
 public class ShufflePool {
   /** The longest delay of an entry that no client asked for, and that no request time reveals. */
@@ -55,15 +63,19 @@ public class ShufflePool {
   /** The most pages at the start of the window that one tick examines. */
   private static final int MAX_EXAMINED_WINDOW_PAGES = 2048;
 
+  /** The window may exceed twice the longest delay by this, which holds the floors of rewrites. */
+  static final int WINDOW_SLACK_PAGES = 256;
+
   private final LeaderContext context;
   private final RecordTable records;
   private final Proposer proposer;
   private final RecordCache.Reservation memory;
   private final PoolCredit credit;
-  private final EntryIndex<PooledEntry> entries = new EntryIndex<>();
+  private final PageRewrites rewrites;
+  private final EntryIndex entries = new EntryIndex();
 
   /** The entries that are not urgent. */
-  private final SourceIndex<PooledEntry> sources = new SourceIndex<>();
+  private final SourceIndex sources;
 
   private final TimingWheel<PooledEntry> waiting = new TimingWheel<>();
   private final ReadyEntries<PooledEntry> ready = new ReadyEntries<>();
@@ -76,12 +88,6 @@ public class ShufflePool {
 
   private long lastOverdueExtent = -1;
 
-  private enum State {
-    WAITING,
-    READY,
-    WRITING
-  }
-
   public ShufflePool(
       LeaderContext context,
       RecordTable records,
@@ -92,6 +98,8 @@ public class ShufflePool {
     this.proposer = proposer;
     this.memory = memory;
     credit = new PoolCredit(context.pageCapacity);
+    rewrites = new PageRewrites(context);
+    sources = new SourceIndex(context.pages);
   }
 
   protected long getMaxWaitingBytes() {
@@ -127,6 +135,10 @@ public class ShufflePool {
     return credit;
   }
 
+  public PageRewrites getRewrites() {
+    return rewrites;
+  }
+
   public boolean isFlushDue() {
     PooledEntry oldest = ready.findOldest();
     return oldest != null
@@ -151,11 +163,12 @@ public class ShufflePool {
       RecordTag tag, PageEntry entry, long sourceSlot, Source source, double maxDelay) {
     double dueTime = clock + PoolDelays.drawRemainingDelay(maxDelay, context.random);
     var pooled = new PooledEntry(tag, entry, sourceSlot, dueTime);
-    if (!pooled.isLive()) {
+    if (!pooled.isLive(records)) {
       return false;
     }
     if (entries.tryAddEntry(pooled)) {
-      sources.addEntry(pooled.getSourceExtent(), pooled);
+      context.observer.onDelayStarted(context.shard, sourceSlot, tag, maxDelay);
+      sources.addEntry(pooled);
       totalBytes += pooled.size;
       waitingBytes += pooled.size;
       pooled.dueTick = waiting.addElement(pooled, pooled.dueTime);
@@ -167,7 +180,7 @@ public class ShufflePool {
   /** Frees the waiting entries that a store or delete of {@code tag} has replaced. */
   void removeDeadEntries(RecordTag tag) {
     for (PooledEntry pooled : entries.listEntries(tag).reversed()) {
-      if (pooled.state == State.WAITING && !pooled.isLive()) {
+      if (pooled.state == State.WAITING && !pooled.isLive(records)) {
         endWait(pooled);
         removeEntry(pooled);
       }
@@ -176,6 +189,7 @@ public class ShufflePool {
 
   public void onPagesRetired(int pageCount) {
     clock += (double) pageCount / Math.max(1, context.computeMaxPoolDelay());
+    rewrites.onPagesRetired(pageCount);
   }
 
   /** Makes the entries ready whose delay has ended, and updates the credit and the cache's size. */
@@ -199,45 +213,64 @@ public class ShufflePool {
 
   /** Releases one flush at a time, so that a large pool leaves clients their credit. */
   private void releaseOverdueEntries() {
-    for (int count = 0;
-        count < MAX_RELEASES_PER_EVENT
-            && sources.findFirstExtent() <= lastOverdueExtent
-            && ready.getTotalBytes() <= getFlushThresholdBytes();
-        count++) {
-      makeUrgent(sources.getEntries(sources.findFirstExtent()).iterator().next());
+    for (int count = 0; count < MAX_RELEASES_PER_EVENT; count++) {
+      PooledEntry pooled = sources.findEntryThrough(lastOverdueExtent);
+      if (pooled == null || ready.getTotalBytes() > getFlushThresholdBytes()) {
+        return;
+      }
+      makeUrgent(pooled);
     }
   }
 
   /**
    * Until the next call, makes the entries from extents up to {@code lastExtentNumber} leave
-   * without delay. So do those that keep the window of retired pages above twice the longest delay.
-   * A page that was read late, as after a fault, has such entries.
+   * without delay. No provider may have a say in that number.
    */
   public void flushEntriesThrough(long lastExtentNumber) {
     lastOverdueExtent = Math.min(lastExtentNumber, context.pages.getNextExtentNumber() - 1);
     releaseOverdueEntries();
-    listEntriesBeyondWindow().forEach(this::makeUrgent);
   }
 
-  private List<PooledEntry> listEntriesBeyondWindow() {
-    long excessPages = context.pages.getRecentlyRetiredCount() - 2L * context.computeMaxPoolDelay();
-    LongSet slots =
-        new LongLinkedOpenHashSet(
-            context.pages.getOldestRetiredPages(
-                Math.clamp(excessPages, 0, MAX_EXAMINED_WINDOW_PAGES)));
-    return slots
-        .longStream()
-        .filter(context.pages::hasLiveEntry)
-        .map(Slots::getExtentNumber)
-        .distinct()
-        .mapToObj(sources::getEntries)
-        .flatMap(Set::stream)
-        .filter(pooled -> slots.contains(pooled.sourceSlot))
-        .toList();
+  /**
+   * Moves durable copies out of the data extents up to {@code lastExtentNumber}, and out of the pages
+   * that keep the window above twice the longest delay. A page that was read late, as after a fault,
+   * has such entries. Each call moves a bounded number.
+   */
+  public void vacatePages(long lastExtentNumber) {
+    sources.listDataEntries(lastExtentNumber, MAX_RELEASES_PER_EVENT).forEach(this::vacateSource);
+    long excessPages =
+        context.pages.getRecentlyRetiredCount() - 2L * context.computeMaxPoolDelay() - WINDOW_SLACK_PAGES;
+    long[] slots = context.pages.getOldestRetiredPages(Math.clamp(excessPages, 0, MAX_EXAMINED_WINDOW_PAGES));
+    sources.listEntriesOf(new LongLinkedOpenHashSet(slots)).forEach(this::vacateSource);
+  }
+
+  private void vacateSource(PooledEntry pooled) {
+    if (pooled.state == State.WAITING) {
+      rewrites.queuePage(pooled.sourceSlot);
+    } else {
+      makeUrgent(pooled);
+    }
+  }
+
+  /** Gives the entries of the log extent {@code extent} new durable copies. */
+  public void vacateLogExtent(Extent extent) {
+    rewrites.queueExtent(extent);
+  }
+
+  /** Returns a log page for each of {@code slots}, with those of its entries that are still here. */
+  public List<PageDraft> copyPages(LongList slots) {
+    var pages = new Long2ObjectLinkedOpenHashMap<PageDraft>();
+    slots.forEach(slot -> pages.put(slot, new PageDraft(context.pageCapacity)));
+    for (PooledEntry pooled : sources.listEntriesOf(pages.keySet())) {
+      if (pooled.isLive(records)) {
+        Objects.requireNonNull(pages.get(pooled.sourceSlot)).addEntry(new RewrittenEntry(pooled));
+      }
+    }
+    return List.copyOf(pages.values());
   }
 
   private void makeUrgent(PooledEntry pooled) {
-    sources.removeEntry(pooled.getSourceExtent(), pooled);
+    sources.removeEntry(pooled);
     if (pooled.state == State.WAITING) {
       endWait(pooled);
       makeReady(pooled);
@@ -258,10 +291,10 @@ public class ShufflePool {
       if (pooled == null) {
         return page.isEmpty() ? null : page;
       }
-      pooled.state = State.WRITING;
+      pooled.state = State.FLUSHING;
       urgentCount -= pooled.isUrgent ? 1 : 0;
-      if (pooled.isLive()) {
-        page.addEntry(pooled);
+      if (pooled.isLive(records)) {
+        page.addEntry(new FlushedEntry(pooled));
       } else {
         removeEntry(pooled);
       }
@@ -279,6 +312,9 @@ public class ShufflePool {
   }
 
   private void makeReady(PooledEntry pooled) {
+    if (pooled.state == State.WAITING) {
+      context.observer.onDelayEnded(context.shard, pooled.dueTime - clock);
+    }
     pooled.state = State.READY;
     urgentCount += pooled.isUrgent ? 1 : 0;
     ready.addEntry(pooled, pooled.size);
@@ -286,77 +322,93 @@ public class ShufflePool {
 
   private void removeEntry(PooledEntry pooled) {
     Invariants.checkAtMost("the size of a pooled entry", pooled.size, "totalBytes", totalBytes);
+    pooled.state = State.REMOVED;
     entries.removeEntry(pooled);
-    sources.removeEntry(pooled.getSourceExtent(), pooled);
+    sources.removeEntry(pooled);
     totalBytes -= pooled.size;
   }
 
-  private final class PooledEntry implements OutgoingEntry {
-    private final RecordTag tag;
-    private final PageEntry entry;
-    private final int size;
-    private final long sourceSlot;
-    private final double dueTime;
-    private long dueTick;
-    private State state = State.WAITING;
-    private boolean isUrgent;
+  /** An entry on its way to a new page. */
+  private abstract class MovingEntry implements OutgoingEntry {
+    final PooledEntry pooled;
 
-    PooledEntry(RecordTag tag, PageEntry entry, long sourceSlot, double dueTime) {
-      this.tag = tag;
-      this.entry = entry;
-      this.sourceSlot = sourceSlot;
-      this.dueTime = dueTime;
-      size = entry.getEncodedSize();
-    }
-
-    long getSourceExtent() {
-      return Slots.getExtentNumber(sourceSlot);
-    }
-
-    boolean isLive() {
-      return records.findEntrySlot(tag, entry.version(), entry.fragmentIndex()) == sourceSlot;
+    MovingEntry(PooledEntry pooled) {
+      this.pooled = pooled;
     }
 
     @Override
     public RecordTag getTag() {
-      return tag;
+      return pooled.tag;
     }
 
     @Override
     public PageEntry getEntry() {
-      return entry;
+      return pooled.entry;
     }
 
     @Override
     public int getFragmentCount() {
-      RecordLocation location = records.findRecord(tag);
-      // A staged record has no location yet, so the observer gets a lower bound.
-      return location != null && location.version() == entry.version()
-          ? location.getEntryCount()
-          : entry.fragmentIndex() + 2;
+      return pooled.countFragments(records);
     }
 
     @Override
     public boolean isRelocation() {
       return true;
     }
+  }
+
+  private final class FlushedEntry extends MovingEntry {
+    FlushedEntry(PooledEntry pooled) {
+      super(pooled);
+    }
 
     @Override
     public void onPageDurable(long slot) {
       proposer.enqueueCommand(
-          new Command.Relocate(tag, entry.version(), entry.fragmentIndex(), slot),
+          pooled.createRelocation(slot),
           result -> {
             if (result.status() == Result.Status.REJECTED) {
               onPageFailed();
             } else {
-              removeEntry(this);
+              removeEntry(pooled);
             }
           });
     }
 
     @Override
     public void onPageFailed() {
-      makeReady(this);
+      makeReady(pooled);
     }
+  }
+
+  private final class RewrittenEntry extends MovingEntry {
+    RewrittenEntry(PooledEntry pooled) {
+      super(pooled);
+    }
+
+    /** After the relocation of a flush, another would put the entry in a page that nobody reads. */
+    @Override
+    public void onPageDurable(long slot) {
+      if (pooled.state == State.FLUSHING || pooled.state == State.REMOVED || pooled.rewrittenSlot != Slots.NONE) {
+        return;
+      }
+      pooled.rewrittenSlot = slot;
+      proposer.enqueueCommand(
+          pooled.createRelocation(slot),
+          result -> {
+            pooled.rewrittenSlot = Slots.NONE;
+            if (result.status() == Result.Status.APPLIED && pooled.state != State.REMOVED) {
+              sources.removeEntry(pooled);
+              pooled.sourceSlot = slot;
+              if (!pooled.isUrgent) {
+                sources.addEntry(pooled);
+              }
+            }
+          });
+    }
+
+    /** The batch queues all its pages again, live or dead. */
+    @Override
+    public void onPageFailed() {}
   }
 }

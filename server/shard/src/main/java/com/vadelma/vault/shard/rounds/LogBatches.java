@@ -70,7 +70,7 @@ final class LogBatches {
     var packer = new StorePacker(context.pageCapacity, plan.maxPages());
     stores.fillPages(packer, plan.fragmentQuota());
     List<PageDraft> pages = packer.finishPages(plan.minPages());
-    log.writeBatch(pages);
-    pool.onPagesRetired(pages.size());
+    // A provider can make a batch fail, so only its repetition advances the pool's clock.
+    log.writeBatch(pages, isDurable -> pool.onPagesRetired(isDurable ? pages.size() : 0));
   }
 }

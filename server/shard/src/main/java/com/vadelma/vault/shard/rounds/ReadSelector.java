@@ -53,6 +53,10 @@ final class ReadSelector implements FetchTable.PageRequester {
     return batch;
   }
 
+  Long2ObjectMap<List<RecordTag>> getRequestedTags() {
+    return requestedTags;
+  }
+
   void addPlannedPages(ReadPlan plan, FetchTable fetches) {
     requestLimit = plan.maxRequestedPages();
     fetches.requestPages(plan.fragmentQuota(), this);

@@ -69,6 +69,7 @@ final class RoundReads {
     selector.sendBatch(
         plan.defersShares(), deferredShares, store.getReader(), records.getRetiredPages());
     records.getInheritance().onReadsStarted(selector.getSlots());
+    selector.getRequestedTags().forEach(records.getRetiredPages()::onPageRequested);
     records.getPool().onPagesRetired(selector.getSlots().size());
   }
 }

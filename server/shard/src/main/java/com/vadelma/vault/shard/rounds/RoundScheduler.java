@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.rounds;
 
+import com.vadelma.vault.shard.records.PoolInheritance;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Pacer;
@@ -28,8 +29,11 @@ public final class RoundScheduler {
   private final FetchTable fetches;
   private final StoreQueue stores;
   private final ShufflePool pool;
+  private final PageStore store;
+  private final PoolInheritance inheritance;
   private final RoundReads reads;
   private final LogBatches batches;
+  private final RewriteBatches rewrites;
   private final Flushes flushes;
   private final BackgroundReads backgroundReads;
   private final Pacer readPacer;
@@ -46,6 +50,8 @@ public final class RoundScheduler {
       DeferredShares deferredShares) {
     this.context = context;
     this.planner = planner;
+    this.store = store;
+    inheritance = records.getInheritance();
     providers = store.getProviders();
     tracker = records.getTracker();
     fetches = records.getFetches();
@@ -53,6 +59,7 @@ public final class RoundScheduler {
     pool = records.getPool();
     reads = new RoundReads(context, planner, store, records, deferredShares);
     batches = new LogBatches(context, planner, store, records);
+    rewrites = new RewriteBatches(context, store.getLog(), pool, tracker);
     flushes = new Flushes(context, planner, store.getFlushWriter(), pool);
     backgroundReads = new BackgroundReads(context, store, records);
     readPacer = new Pacer(context);
@@ -67,6 +74,9 @@ public final class RoundScheduler {
     boolean hasSentRound = false;
     while (isReachable && trySendRound()) {
       hasSentRound = true;
+    }
+    if (isReachable && providers.isWritable()) {
+      rewrites.sendDueBatches();
     }
     if (context.barrier.needsRound() && (hasSentRound || probePacer.isDue())) {
       providers.probeProviders();
@@ -86,6 +96,14 @@ public final class RoundScheduler {
           RoundPlanner.isQuiet(meanRecordsPerRound) || !tracker.hasRecentArrival());
       flushes.sendDueFlushes();
     }
+  }
+
+  /** Moves pooled entries out of the extents that should not hold them. Call it periodically. */
+  public void vacateExtents() {
+    // An extent is rewritten once, so that waits until all its entries are in the pool.
+    store.inspectLog(inheritance.isRefilling() ? _ -> {} : pool::vacateLogExtent);
+    pool.flushEntriesThrough(store.findLastOutdatedExtent());
+    pool.vacatePages(store.findLastOverdueExtent());
   }
 
   /** Sends a log batch, a read round or both, and returns false if neither is due. */

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.records;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings;
@@ -64,15 +65,19 @@ class ShufflePoolTest {
             directory.getRecords(),
             proposer,
             new SegmentedLruCache(0).createReservation());
+    openLogExtent(0);
+  }
+
+  private void openLogExtent(long number) {
     applyCommands(
         new Command.OpenExtent(
-            0,
+            number,
             1,
             Slots.MAX_EXTENT_SLOTS,
             new byte[40],
             new int[][] {{1}, {2}, {3}, {4}},
             new ExtentFormat(ExtentFormat.CURRENT_VERSION, 0, List.of(1, 1, 1, 1))),
-        new Command.AddLogPads(0));
+        new Command.AddLogPads(number));
   }
 
   @Test
@@ -180,15 +185,45 @@ class ShufflePoolTest {
   }
 
   @Test
-  void entriesThatKeepTheWindowAboveTwiceTheLongestDelayLeaveAtOnce() {
-    IntStream.range(0, 2 * MAX_DELAY_PAGES + 3).forEach(id -> storeRecord(id, id + 1, 10));
+  void entriesThatKeepTheWindowAboveItsBoundAreLoggedAgain() {
+    IntStream.range(0, Slots.MAX_EXTENT_SLOTS).forEach(id -> storeRecord(id, id + 1, 10));
+    openLogExtent(1);
+    int maxWindowPages = 2 * MAX_DELAY_PAGES + ShufflePool.WINDOW_SLACK_PAGES;
+    applyCommands(new Command.AddLogPages(nextSlot, maxWindowPages + 3 - Slots.MAX_EXTENT_SLOTS));
 
-    pool.flushEntriesThrough(-1);
+    pool.vacatePages(-1);
 
-    assertThat(pool.isFlushDue()).isTrue();
-    assertThat(PageCodec.decodeEntries(pool.packPage().encodePlaintext(PAGE_BYTES)))
+    assertThat(pool.isFlushDue()).isFalse();
+    assertThat(pool.copyPages(pool.getRewrites().takePages(64)))
+        .flatMap(page -> PageCodec.decodeEntries(page.encodePlaintext(PAGE_BYTES)))
         .extracting(PageEntry::version)
-        .containsExactlyInAnyOrder(1L, 2L, 3L);
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void logExtentIsRewrittenOnceWithItsDeadPages() {
+    IntStream.range(0, 20).forEach(index -> storeRecord(index % 2, index + 1, 10));
+
+    pool.vacateLogExtent(directory.getPages().findExtent(0));
+    List<PageDraft> pages = pool.copyPages(pool.getRewrites().takePages(64));
+    pool.vacateLogExtent(directory.getPages().findExtent(0));
+
+    assertThat(pages).hasSize(20).filteredOn(page -> !page.isEmpty()).hasSize(2);
+    assertThat(pool.getRewrites().isEmpty()).isTrue();
+  }
+
+  @Test
+  void rewriteThatAFlushHasOvertakenMovesNothing() {
+    storeRecord(0, 1, 10);
+    PageDraft rewrite = pool.copyPages(LongList.of(0)).getFirst();
+    pool.flushEntriesThrough(0);
+    pool.packPage().onDurable(7);
+
+    rewrite.onDurable(8);
+
+    proposer.proposeLogEntries();
+    assertThat(proposals.getFirst().commands())
+        .containsExactly(new Command.Relocate(new RecordTag(0, 0), 1, WHOLE, 7));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.vadelma.vault.simulation.controls;
 
+import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
@@ -111,6 +112,23 @@ public final class ControlMechanisms implements Mechanisms {
     UnreadPages pages = Objects.requireNonNull(unreadPages);
     boolean delaysEntries = !disabled.contains(Mechanism.RELOCATION_FLOOR);
     return new ShufflePool(context, records, proposer, memory) {
+      private boolean flushesAllEntries;
+
+      @Override
+      public void vacateLogExtent(Extent extent) {
+        if (disabled.contains(Mechanism.LOG_REWRITES)) {
+          flushesAllEntries = true;
+        } else {
+          super.vacateLogExtent(extent);
+        }
+      }
+
+      @Override
+      public void flushEntriesThrough(long lastExtentNumber) {
+        super.flushEntriesThrough(flushesAllEntries ? Long.MAX_VALUE : lastExtentNumber);
+        flushesAllEntries = false;
+      }
+
       @Override
       protected long getMaxWaitingBytes() {
         return delaysEntries ? super.getMaxWaitingBytes() : 0;

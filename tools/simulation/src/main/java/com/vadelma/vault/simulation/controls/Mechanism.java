@@ -11,6 +11,8 @@ public enum Mechanism {
    * that of the setting for the pool's minimum size.
    */
   RELOCATION_FLOOR,
+  /** Logs the entries of a log extent at risk again, instead of flushing the shuffle pool. */
+  LOG_REWRITES,
   /** Writes pads long before the page that uses them. */
   PAD_POOL,
   /** Fills each read round and log batch to 8 pages with cover traffic. */

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.store.pages;
 
+import java.util.function.Consumer;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
@@ -68,6 +69,7 @@ public final class PageStore {
   private final PageReader reader;
   private final FlushWriter flushWriter;
   private final Sweeper sweeper;
+  private final LogInspector logInspector;
 
   /**
    * Creates the store of one leader.
@@ -125,6 +127,7 @@ public final class PageStore {
             unreadPages,
             deferredPages,
             deleter::onExtentReleased);
+    logInspector = new LogInspector(context, inventory, sweeper);
     repairer = new Repairer(context, nodes, keys, inventory, proposer, sweeper::markForRewrite);
     inventory.addListener(
         new OrphanCollector(context, nodes, keys, inventory, repairer, backup)::deleteOrphans);
@@ -261,23 +264,22 @@ public final class PageStore {
     logExtents.abandonExtents(sweeper::mustBeReplaced);
   }
 
-  /**
-   * Returns the last extent whose entries must leave the shuffle pool at once. All must if a log
-   * extent is outdated or would not survive another loss, since any older entry keeps it stored.
-   */
-  public long findLastOverdueExtent() {
-    boolean isLogOverdue =
-        context.pages.getLogExtents().stream()
-            .anyMatch(
-                extent ->
-                    extent.hasRecentlyRetiredPage()
-                        && (sweeper.mustBeReplaced(extent) || isBelowQuorum(extent)));
-    return isLogOverdue ? Long.MAX_VALUE : sweeper.findLastOverdueExtent();
+  /** Passes {@code onAtRisk} each log extent of the window that is forged or lacks redundancy. */
+  public void inspectLog(Consumer<Extent> onAtRisk) {
+    logInspector.startScan(onAtRisk);
   }
 
-  private boolean isBelowQuorum(Extent extent) {
-    return IntStream.range(0, Membership.PROVIDER_COUNT)
-        .anyMatch(provider -> !inventory.hasReadableQuorum(extent, provider));
+  /**
+   * Returns the last extent whose entries must leave the shuffle pool at once. All must if a log
+   * extent is outdated, since any older entry keeps it stored.
+   */
+  public long findLastOutdatedExtent() {
+    return logInspector.hasOutdatedExtent() ? Long.MAX_VALUE : sweeper.findLastOutdatedExtent();
+  }
+
+  /** Returns the last data extent that must hold no entry of the shuffle pool, for any reason. */
+  public long findLastOverdueExtent() {
+    return sweeper.findLastOverdueExtent();
   }
 
   /** Returns the leader's status, given the two values that this store cannot know. */

@@ -1,5 +1,7 @@
 package com.vadelma.vault.shard.store.pages;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import static com.vadelma.vault.shard.core.RoundSizes.FULL_ROUND_PAGES;
 
 import com.vadelma.vault.common.Membership;
@@ -91,6 +93,7 @@ public final class Sweeper {
   private long padSlotsBehindCursor;
 
   private long lastUrgentExtent = NO_EXTENT;
+  private long lastOutdatedExtent = NO_EXTENT;
   private long urgentPageCount;
   private long pagesAheadLimit = Long.MAX_VALUE;
 
@@ -201,8 +204,13 @@ public final class Sweeper {
         || (extent.getNumber() <= lastUrgentExtent && urgentPageCount <= Slots.MAX_EXTENT_SLOTS);
   }
 
+  /** Returns the last extent that keeps an outdated one stored, once the cursor has passed it. */
+  long findLastOutdatedExtent() {
+    return cursorExtent > lastOutdatedExtent ? lastOutdatedExtent : NO_EXTENT;
+  }
+
   /**
-   * Returns the last extent whose entries must leave the shuffle pool at once. Besides urgent
+   * Returns the last extent that must hold no entry of the shuffle pool. Besides urgent
    * extents, these are the ones far behind the cursor, as after an outage in which pages were read
    * but not written. The pool's own deadline counts retired pages, so it never ends on an idle
    * shard.
@@ -210,7 +218,7 @@ public final class Sweeper {
   long findLastOverdueExtent() {
     return Math.max(
         isUrgent() ? NO_EXTENT : lastUrgentExtent,
-        findLastPinningExtent(isSpaceLow() ? padPool.getMaxDelaySlots() : getAllowedPages()));
+        findLastPinningExtent(isSpaceLow() ? Math.min(getAllowedPages(), padPool.getMaxDelaySlots() + context.computeMaxPoolDelay()) : getAllowedPages()));
   }
 
   /**
@@ -403,13 +411,28 @@ public final class Sweeper {
     extentsToRewrite.add(extent);
   }
 
-  /** Returns whether {@code extent} is too old, has an old key or format, or is beyond repair. */
   boolean mustBeReplaced(Extent extent) {
+    return isOutdated(extent) || isBeyondRepair(extent);
+  }
+
+  boolean isBeyondRepair(Extent extent) {
+    return extentsToRewrite.contains(extent);
+  }
+
+  private boolean hasDrainingNode(Extent extent) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT).mapToObj(provider -> nodes.findNodes(extent.getReplicas(provider))).flatMap(List::stream).anyMatch(node -> node.getMember().draining());
+  }
+
+  /**
+   * Returns whether {@code extent} is too old, has an old key or format, or is with a leaving
+   * operator. No provider can cause that.
+   */
+  boolean isOutdated(Extent extent) {
     long ageMillis = context.getClockMillis() - extent.getOpenedAtMillis();
     return ageMillis > TimeUnit.SECONDS.toMillis(context.settings.erasureDeadlineSeconds()) / 2
         || extent.getKeyGeneration() < keys.getKeyring().getCurrentGeneration()
         || extent.getFormat().version() < ExtentFormat.CURRENT_VERSION
-        || extentsToRewrite.contains(extent);
+        || (isBeyondRepair(extent) && hasDrainingNode(extent));
   }
 
   /** Finds how far the cursor must go before every urgent extent can be released. */
@@ -423,6 +446,7 @@ public final class Sweeper {
   private final class UrgencyScan {
     private long lastExtent;
     private long lastReferencingExtent = NO_EXTENT;
+    private long lastOutdated = NO_EXTENT;
     private long visitedPageCount;
     private long pageCount;
 
@@ -435,6 +459,7 @@ public final class Sweeper {
       lastReferencingExtent = Math.max(lastReferencingExtent, extent.getLastReferencingExtent());
       if (mustBeReplaced(extent)) {
         lastExtent = Math.max(lastExtent, lastReferencingExtent);
+        lastOutdated = isOutdated(extent) ? lastReferencingExtent : lastOutdated;
       }
       visitedPageCount += extent.getUnreadPageCount();
       if (extent.getNumber() <= lastExtent) {
@@ -444,6 +469,7 @@ public final class Sweeper {
 
     void publishResult() {
       lastUrgentExtent = lastExtent;
+      lastOutdatedExtent = lastOutdated;
       urgentPageCount = pageCount;
     }
   }

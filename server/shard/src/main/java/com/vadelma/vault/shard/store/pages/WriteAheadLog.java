@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.store.pages;
 
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.core.DirectoryBackup;
@@ -68,18 +69,23 @@ public final class WriteAheadLog {
     return target == null ? 0 : target.getFreeSlots();
   }
 
-  /** Writes at most {@link #findCapacity} pages. The caller must then contact all providers. */
-  public void writeBatch(List<? extends OutgoingPage> pages) {
+  /**
+   * Writes at most {@link #findCapacity} pages. The caller must then contact all providers.
+   *
+   * @param onOutcome is told once whether the pages are durable, or must go into another batch
+   */
+  public void writeBatch(List<? extends OutgoingPage> pages, BooleanConsumer onOutcome) {
     isRepeatDue = false;
     pagesInFlight += pages.size();
     context.addCount(Counter.LOG_BATCHES, 1);
     context.addCount(Counter.LOG_PAGES, pages.size());
-    new PendingBatch(Objects.requireNonNull(extents.findExtent(), "log extent"), pages).sendPut();
+    new PendingBatch(Objects.requireNonNull(extents.findExtent(), "log extent"), pages, onOutcome).sendPut();
   }
 
   private final class PendingBatch {
     private final OpenExtent target;
     private final SlotRange range;
+    private final BooleanConsumer onOutcome;
     private final long startNanos = context.nanoTime();
 
     /** Empty once the pages have been told to move to another batch. */
@@ -89,8 +95,9 @@ public final class WriteAheadLog {
     private @Nullable SentBatch answer;
     private boolean hasContactedProviders;
 
-    PendingBatch(OpenExtent target, List<? extends OutgoingPage> pages) {
+    PendingBatch(OpenExtent target, List<? extends OutgoingPage> pages, BooleanConsumer onOutcome) {
       this.target = target;
+      this.onOutcome = onOutcome;
       this.pages = pages;
       range = extents.beginBatch(target, pages.size());
     }
@@ -167,6 +174,7 @@ public final class WriteAheadLog {
         for (int index = 0; index < pages.size(); index++) {
           pages.get(index).onDurable(range.getSlot(index));
         }
+        reportOutcome(true);
       } else {
         pagesInFlight -= range.slotCount();
         failPages();
@@ -177,7 +185,14 @@ public final class WriteAheadLog {
     private void failPages() {
       isRepeatDue |= !pages.isEmpty();
       pages.forEach(OutgoingPage::onFailed);
+      reportOutcome(false);
       pages = List.of();
+    }
+
+    private void reportOutcome(boolean isDurable) {
+      if (!pages.isEmpty()) {
+        onOutcome.accept(isDurable);
+      }
     }
   }
 }

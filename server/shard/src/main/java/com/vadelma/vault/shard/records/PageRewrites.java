@@ -1,0 +1,87 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.RoundSizes;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/**
+ * Queues the retired pages whose entries must get a new durable copy in the write-ahead log. A flush
+ * would do that too, but it ends their delay, and a provider can cause each reason for it.
+ *
+ * <p>Every page that is sent takes budget, and only pages that the leader retires for other reasons
+ * return it. So a provider can raise the writes by a bounded factor, and an idle shard stops
+ * writing. Without budget, an extent at risk waits for repair.
+ */
+public final class PageRewrites {
+  private static final int MIN_BUDGET_PAGES = 2048;
+  private static final double BUDGET_PER_RETIRED_PAGE = 0.5;
+
+  private final LeaderContext context;
+  private final LongLinkedOpenHashSet queue = new LongLinkedOpenHashSet();
+
+  /** The pages that each log extent had when it was last queued. */
+  private final Long2IntLinkedOpenHashMap queuedPageCounts = new Long2IntLinkedOpenHashMap();
+
+  private double spentPages;
+
+  PageRewrites(LeaderContext context) {
+    this.context = context;
+  }
+
+  void onPagesRetired(int pageCount) {
+    spentPages = Math.max(0, spentPages - BUDGET_PER_RETIRED_PAGE * pageCount);
+  }
+
+  private boolean hasBudgetFor(int pageCount) {
+    return spentPages + queue.size() + pageCount
+        <= Math.max(MIN_BUDGET_PAGES, context.computeMaxPoolDelay());
+  }
+
+  /**
+   * Queues every page of the log extent {@code extent}, once. If dead pages were omitted, the number
+   * of pages would show the provider how many of the extent's entries have been flushed.
+   */
+  void queueExtent(Extent extent) {
+    if (queuedPageCounts.get(extent.getNumber()) == extent.getPageCount()
+        || !hasBudgetFor(extent.getPageCount())) {
+      return;
+    }
+    queuedPageCounts.put(extent.getNumber(), extent.getPageCount());
+    for (int offset = 0; offset < extent.getCapacity(); offset++) {
+      if (extent.isPage(offset)) {
+        queue.add(Slots.of(extent.getNumber(), offset));
+      }
+    }
+    while (context.pages.findExtent(queuedPageCounts.firstLongKey()) == null) {
+      queuedPageCounts.removeFirstInt();
+    }
+  }
+
+  /** Queues one page, if the budget allows it. */
+  public void queuePage(long slot) {
+    if (hasBudgetFor(1)) {
+      queue.add(slot);
+    } else {
+      queuedPageCounts.remove(Slots.getExtentNumber(slot));
+    }
+  }
+
+  public boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
+  /** Removes the pages of one log batch, and charges them and its floor to the budget. */
+  public LongList takePages(int maxPages) {
+    var slots = new LongArrayList();
+    while (slots.size() < maxPages && !queue.isEmpty()) {
+      slots.add(queue.removeFirstLong());
+    }
+    spentPages += Math.max(RoundSizes.GROUP_PAGES, slots.size());
+    return slots;
+  }
+}

@@ -1,0 +1,67 @@
+package com.vadelma.vault.shard.records;
+
+import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.RecordLocation;
+import com.vadelma.vault.directory.RecordTable;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Slots;
+
+/**
+ * An entry in the shuffle pool.
+ *
+ * <pre>
+ * WAITING  -> READY     its delay ends
+ * READY    -> FLUSHING  a page of a flush takes it
+ * FLUSHING -> READY     the flush fails
+ * any      -> REMOVED   it is replaced, or its relocation to that page is applied
+ * </pre>
+ */
+final class PooledEntry {
+  enum State {
+    WAITING,
+    READY,
+    FLUSHING,
+    REMOVED
+  }
+
+  final RecordTag tag;
+  final PageEntry entry;
+  final int size;
+  final double dueTime;
+  long dueTick;
+  State state = State.WAITING;
+  boolean isUrgent;
+
+  /** The retired page that holds its durable copy. */
+  long sourceSlot;
+
+  /** The log page to which an unapplied command moves that copy, if there is one. */
+  long rewrittenSlot = Slots.NONE;
+
+  PooledEntry(RecordTag tag, PageEntry entry, long sourceSlot, double dueTime) {
+    this.tag = tag;
+    this.entry = entry;
+    this.sourceSlot = sourceSlot;
+    this.dueTime = dueTime;
+    size = entry.getEncodedSize();
+  }
+
+  /** The directory applies a whole log entry before any command's callback runs. */
+  boolean isLive(RecordTable records) {
+    long slot = records.findEntrySlot(tag, entry.version(), entry.fragmentIndex());
+    return slot != Slots.NONE && (slot == sourceSlot || slot == rewrittenSlot);
+  }
+
+  int countFragments(RecordTable records) {
+    RecordLocation location = records.findRecord(tag);
+    // A staged record has no location yet, so the observer gets a lower bound.
+    return location != null && location.version() == entry.version()
+        ? location.getEntryCount()
+        : entry.fragmentIndex() + 2;
+  }
+
+  Command createRelocation(long slot) {
+    return new Command.Relocate(tag, entry.version(), entry.fragmentIndex(), slot);
+  }
+}
