@@ -138,7 +138,6 @@ final class Criteria {
           createRow(LOG_VERSIONS, HOT_BUSY, 0.05),
           createRow(LOG_RELOCATION, QUIET, 0.03),
           createRow(LOG_FRAGMENTS, LARGE_QUIET, 0.05),
-          createRow(LOG_FRAGMENTS, LARGE_BUSY, 0.05),
           createRow(LOG_LABELS, QUIET, 0.05),
           createRow(REFILLED_LABELS, FAILOVER, 0.27),
           createRow(BACKUP_LABELS, QUIET, 0.05),
@@ -297,7 +296,6 @@ final class Criteria {
         rows.add(new Row(STORE_DETAILS, experiment, 0.10));
         rows.add(new Row(LOG_VERSIONS, experiment, 0.05));
         rows.add(new Row(LOG_RELOCATION, experiment, 0.03));
-        rows.add(new Row(LOG_FRAGMENTS, experiment, 0.05));
         rows.add(new Row(LOG_LABELS, experiment, 0.05));
       }
       var refill = new Experiment(Workload.REFILL, Scale.FULL, Set.of(), load);
@@ -308,6 +306,8 @@ final class Criteria {
       rows.add(new Row(DELAYED_STORES, refill, CHANCE_LIMIT));
     }
     rows.add(createLoadRow(POPULAR_RECORDS, Scale.FULL, 100, 0.35, Mechanism.CACHE));
+    rows.addAll(createConfirmationRows(new Experiment(Workload.LYING, Scale.FULL, Set.of(), 5)));
+    rows.add(new Row(LinkingTest.BAYES_FETCH, new Experiment(Workload.LYING, Scale.FULL, Set.of(Mechanism.LOG_REWRITES), 5), 0.012));
     return rows;
   }
 

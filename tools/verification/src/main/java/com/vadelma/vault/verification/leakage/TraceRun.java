@@ -94,7 +94,7 @@ final class TraceRun {
     trace.firstRound = trace.getRoundCount() + 1;
     TraceRecorder.PageCounts before = recorder.getPageCounts();
     Histogram latencies = client.runOperations(periodOperations);
-    for (int step = 0; !hasEnoughSamples(); step++) {
+    for (int step = 0; !tests.stream().allMatch(this::hasEnoughSamples); step++) {
       if (step == MAX_PERIODS * STEPS_PER_PERIOD) {
         throw new IllegalStateException("too few cache misses in " + MAX_PERIODS + " periods");
       }
@@ -105,11 +105,10 @@ final class TraceRun {
     return new RunResult(scores, List.of(), computeCost(before, latencies));
   }
 
-  private boolean hasEnoughSamples() {
-    return PROVIDER_COUNT * BayesAttacker.listQueries(recorder.trace, true).size()
-            >= MIN_CHART_SAMPLES
-        && PROVIDER_COUNT * BayesAttacker.listQueries(recorder.trace, false).size()
-            >= MIN_RECORD_SAMPLES;
+  private boolean hasEnoughSamples(LinkingTest test) {
+    boolean scoresCharts = test != LinkingTest.BAYES_FETCH;
+    return PROVIDER_COUNT * BayesAttacker.listQueries(recorder.trace, scoresCharts).size()
+        >= (scoresCharts ? MIN_CHART_SAMPLES : MIN_RECORD_SAMPLES);
   }
 
   /** The providers discard the backup and the shares that were read, so neither is counted. */

@@ -15,9 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
  * with the same test and workload with all mechanisms on.
  */
 class FullSizeControlsTest {
-  private static final long SEED = 1;
-  private static final int CORES_PER_CLUSTER = 8;
-
   @Test
   void limitIsMetWithTheMechanismAndExceededWithoutIt(@TempDir Path directory)
       throws InterruptedException {
@@ -27,17 +24,7 @@ class FullSizeControlsTest {
             .filter(row -> row.isControl() && row.experiment().scale() == Scale.FULL)
             .flatMap(control -> Stream.of(control, findNormalRow(allRows, control)))
             .toList();
-    assertThat(rows).isNotEmpty();
-    var output = new PrintWriter(System.out);
-    var report = new Report(output);
-    int clusterCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_CLUSTER);
-
-    try (var suite =
-        new LeakageSuite(directory, SEED, new ClusterOverrides(), false, clusterCount, output)) {
-      suite.checkRows(rows, report);
-    }
-
-    assertThat(report.printSummary()).as("every check in the printed report passes").isTrue();
+    SuiteRows.assertSatisfied(rows, directory);
   }
 
   private static Row findNormalRow(List<Row> rows, Row control) {
