@@ -209,6 +209,8 @@ final class Criteria {
           createLoadRow(FETCH_DETAILS, Scale.SMALL, 1, 0.20, Mechanism.LABEL_ORDER),
           createLoadRow(RETIRED_LABELS, Scale.SMALL, 1, 0.12),
           createLoadRow(RETIRED_LABELS, Scale.SMALL, 1, 0.12, Mechanism.STAGGERED_READS),
+          createLoadRow(RETIRED_LABELS_TRAINED, Scale.SMALL, 1, 0.06),
+          createLoadRow(RETIRED_LABELS_TRAINED, Scale.SMALL, 1, 0.06, Mechanism.STAGGERED_READS),
           createLoadRow(RELOCATION, Scale.SMALL, 1, 0.03),
           createLoadRow(
               RELOCATION, Scale.SMALL, 1, 0.03, Mechanism.RELOCATION_FLOOR, Mechanism.PAD_POOL),
