@@ -1,8 +1,8 @@
 package com.vadelma.vault.simulation;
 
-import com.vadelma.vault.common.Membership.StorageMember;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.ShardObserver;
 import java.util.HashMap;
@@ -27,7 +27,8 @@ final class DelayChecker implements ShardObserver {
   DelayChecker(SimulatedCluster cluster) {
     this(
         () ->
-            cluster.events.getNowNanos() > SECONDS.toNanos(cluster.scenario.settings().erasureDeadlineSeconds()) / 2
+            cluster.events.getNowNanos()
+                    > SECONDS.toNanos(cluster.scenario.settings().erasureDeadlineSeconds()) / 2
                 || cluster.getKeyring().getGenerations().size() > 1
                 || cluster.getMembership().nodes().stream().anyMatch(StorageMember::draining));
   }

@@ -1,6 +1,5 @@
 package com.vadelma.vault.simulation;
 
-import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.StorageTransport;
@@ -10,6 +9,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.api.SegmentedLruCache;
+import com.vadelma.vault.shard.api.ShardObserver;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -93,7 +93,9 @@ final class SimulatedGateway implements SimulatedNode {
             cluster.transportDecorator.apply(transport),
             new FifoCache(cluster.scenario.cacheRecordCount(), new LinkedHashMap<>()),
             cluster.metrics,
-            cluster.observer.equals(ShardObserver.NONE) ? new DelayChecker(cluster) : cluster.observer);
+            cluster.observer.equals(ShardObserver.NONE)
+                ? new DelayChecker(cluster)
+                : cluster.observer);
     var replica =
         new ShardReplica(environment.replaceMechanisms(cluster.mechanisms, environment.cache()));
     checkPeriodically(process, replica);

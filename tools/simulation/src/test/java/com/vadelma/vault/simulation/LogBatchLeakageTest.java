@@ -27,16 +27,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Log puts show the arrival times and the volume of stores, and not how those divide into records. */
+/**
+ * Log puts show the arrival times and the volume of stores, and not how those divide into records.
+ */
 class LogBatchLeakageTest {
   private static final int PAGE_BYTES = 512;
   private static final int ID_LENGTH = 6;
   private static final int PAGE_CAPACITY = PageCodec.getCapacity(PAGE_BYTES);
-  private static final int ENTRY_OVERHEAD_BYTES = PAGE_CAPACITY - PageCodec.getFragmentCapacity(PAGE_BYTES, ID_LENGTH);
+  private static final int ENTRY_OVERHEAD_BYTES =
+      PAGE_CAPACITY - PageCodec.getFragmentCapacity(PAGE_BYTES, ID_LENGTH);
   private static final int BATCH_COUNT = 400;
   private static final int POSITION_SAMPLE_COUNT = 3000;
 
-  /** Stores arrive in groups of four, whose entries fill four pages. Sizes are in quarters of a page. */
+  /**
+   * Stores arrive in groups of four, whose entries fill four pages. Sizes are in quarters of a
+   * page.
+   */
   @ParameterizedTest
   @CsvSource({"7, 1, 7, 1", "2, 6, 4, 4", "10, 1, 1, 4", "13, 1, 1, 1", "1, 1, 1, 13"})
   void otherFragmentsGiveIdenticalLogPuts(int first, int second, int third, int fourth) {
@@ -57,12 +63,21 @@ class LogBatchLeakageTest {
         .isNotEqualTo(recordLogPuts(List.of(4, 4, 4, 4), Integer.MAX_VALUE));
   }
 
-  /** Each limit is the 99.9th percentile of chi-square with one degree fewer than there are sets. */
+  /**
+   * Each limit is the 99.9th percentile of chi-square with one degree fewer than there are sets.
+   */
   @ParameterizedTest
   @CsvSource({"2, 0, 28, 55.5", "2, 6, 28, 55.5", "4, 3, 70, 111.1"})
-  void positionsOfARecordInItsBatchAreUniform(int fragmentCount, int otherCount, int setCount, double limit) {
-    assertThat(computeChiSquare(new LoggedShard(Set.of()), fragmentCount, otherCount, setCount)).isLessThan(limit);
-    assertThat(computeChiSquare(new LoggedShard(Set.of(Mechanism.LABEL_ORDER)), fragmentCount, otherCount, setCount))
+  void positionsOfARecordInItsBatchAreUniform(
+      int fragmentCount, int otherCount, int setCount, double limit) {
+    assertThat(computeChiSquare(new LoggedShard(Set.of()), fragmentCount, otherCount, setCount))
+        .isLessThan(limit);
+    assertThat(
+            computeChiSquare(
+                new LoggedShard(Set.of(Mechanism.LABEL_ORDER)),
+                fragmentCount,
+                otherCount,
+                setCount))
         .as("the control with unsorted labels")
         .isGreaterThan(limit);
   }
@@ -81,12 +96,15 @@ class LogBatchLeakageTest {
           logged.storeRecord(record++ % idCount, quarterCount * PAGE_CAPACITY / 4);
         }
       }
-      assertThat(logged.shard.events.runUntil(SECONDS.toNanos(1), () -> logged.puts.size() > putCount)).isTrue();
+      assertThat(
+              logged.shard.events.runUntil(SECONDS.toNanos(1), () -> logged.puts.size() > putCount))
+          .isTrue();
     }
     return logged.puts;
   }
 
-  private static double computeChiSquare(LoggedShard logged, int fragmentCount, int otherCount, int setCount) {
+  private static double computeChiSquare(
+      LoggedShard logged, int fragmentCount, int otherCount, int setCount) {
     var countsByPositions = new HashMap<List<Integer>, Integer>();
     for (int sample = 0; sample < POSITION_SAMPLE_COUNT; sample++) {
       logged.spendIdleBatches();
@@ -94,11 +112,15 @@ class LogBatchLeakageTest {
         logged.storeRecord(record, (record == 0 ? fragmentCount : 1) * PAGE_CAPACITY);
       }
       logged.shard.runFor(MILLISECONDS.toNanos(25));
-      assertThat(logged.fragmentPositions).hasSize(fragmentCount).allMatch(position -> position >= 0 && position < 8);
+      assertThat(logged.fragmentPositions)
+          .hasSize(fragmentCount)
+          .allMatch(position -> position >= 0 && position < 8);
       countsByPositions.merge(logged.fragmentPositions, 1, Integer::sum);
     }
     double expectedCount = (double) POSITION_SAMPLE_COUNT / setCount;
-    return countsByPositions.values().stream().mapToDouble(count -> count / expectedCount * count).sum()
+    return countsByPositions.values().stream()
+            .mapToDouble(count -> count / expectedCount * count)
+            .sum()
         - POSITION_SAMPLE_COUNT;
   }
 
@@ -122,7 +144,8 @@ class LogBatchLeakageTest {
               this,
               transport ->
                   (node, request, timeoutNanos, callback) -> {
-                    if (request instanceof Request.Put put && put.stream() == Request.Put.Stream.LOG) {
+                    if (request instanceof Request.Put put
+                        && put.stream() == Request.Put.Stream.LOG) {
                       recordPut(node.provider(), put);
                     }
                     transport.send(node, request, timeoutNanos, callback);
@@ -155,9 +178,11 @@ class LogBatchLeakageTest {
     /** Stores a record whose entries take {@code encodedBytes} of their pages. */
     void storeRecord(int record, int encodedBytes) {
       byte[] id = "%06d".formatted(record).getBytes(UTF_8);
-      int bodyBytes = encodedBytes - Math.ceilDiv(encodedBytes, PAGE_CAPACITY) * ENTRY_OVERHEAD_BYTES;
+      int bodyBytes =
+          encodedBytes - Math.ceilDiv(encodedBytes, PAGE_CAPACITY) * ENTRY_OVERHEAD_BYTES;
       leader.submit(
-          new Operation.Store(locator.computeTag(id), Precondition.NONE, null, id, new byte[bodyBytes]),
+          new Operation.Store(
+              locator.computeTag(id), Precondition.NONE, null, id, new byte[bodyBytes]),
           outcome -> assertThat(outcome).isInstanceOf(Outcome.Stored.class));
     }
   }

@@ -124,12 +124,15 @@ class PoolDelayLeakageTest {
   private Response falsifyReply(int nodeId, Request request, Response.Reply reply) {
     boolean isLogPut =
         request instanceof Request.Put put
-            && (put.stream() == Request.Put.Stream.LOG || put.stream() == Request.Put.Stream.LOG_PADS);
+            && (put.stream() == Request.Put.Stream.LOG
+                || put.stream() == Request.Put.Stream.LOG_PADS);
     if (isLogPut) {
       logExtents.add(((Request.Put) request).extent());
     }
     boolean isEpisode = NANOSECONDS.toSeconds(shard.getNowNanos()) % 6 < 3;
-    var state = new Response.NodeState(reply.state().incarnation(), isEpisode && lies.contains(Lie.LOW_SPACE));
+    var state =
+        new Response.NodeState(
+            reply.state().incarnation(), isEpisode && lies.contains(Lie.LOW_SPACE));
     if (lies.contains(Lie.FORGED_SHARES) && request instanceof Request.Repair) {
       return new Response.Rejected(state, Request.Repair.SOURCES_DISAGREE);
     }
@@ -142,7 +145,9 @@ class PoolDelayLeakageTest {
       case Response.Extents listing ->
           new Response.Extents(
               state,
-              listing.extents().stream().filter(summary -> isListed(nodeId, summary.extent())).toList());
+              listing.extents().stream()
+                  .filter(summary -> isListed(nodeId, summary.extent()))
+                  .toList());
       case Response.Shares shares -> new Response.Shares(state, shares.shares());
       case Response.Done _ -> new Response.Done(state);
       default -> reply;
@@ -165,7 +170,8 @@ class PoolDelayLeakageTest {
     byte[] id = ("r" + record).getBytes(UTF_8);
     leader.submit(
         isStore
-            ? new Operation.Store(locator.computeTag(id), Precondition.NONE, null, id, new byte[300])
+            ? new Operation.Store(
+                locator.computeTag(id), Precondition.NONE, null, id, new byte[300])
             : new Operation.Fetch(locator.computeTag(id), Precondition.NONE, false),
         outcomes::add);
     shard.runFor(MILLISECONDS.toNanos(1));

@@ -45,8 +45,7 @@ final class EntryIndex {
   boolean tryAddEntry(PooledEntry pooled) {
     List<PooledEntry> entries =
         getSegment(pooled.tag).computeIfAbsent(pooled.tag.high(), _ -> new ArrayList<>(1));
-    int index =
-        searchEntries(entries, pooled.entry.version(), pooled.entry.fragmentIndex());
+    int index = searchEntries(entries, pooled.entry.version(), pooled.entry.fragmentIndex());
     if (index >= 0) {
       return false;
     }
@@ -59,8 +58,7 @@ final class EntryIndex {
   void removeEntry(PooledEntry pooled) {
     Long2ObjectMap<List<PooledEntry>> segment = getSegment(pooled.tag);
     List<PooledEntry> entries = Objects.requireNonNull(segment.get(pooled.tag.high()));
-    entries.remove(
-        searchEntries(entries, pooled.entry.version(), pooled.entry.fragmentIndex()));
+    entries.remove(searchEntries(entries, pooled.entry.version(), pooled.entry.fragmentIndex()));
     if (entries.isEmpty()) {
       segment.remove(pooled.tag.high());
     }

@@ -10,8 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
- * Queues the retired pages whose entries must get a new durable copy in the write-ahead log. A flush
- * would do that too, but it ends their delay, and a provider can cause each reason for it.
+ * Queues the retired pages whose entries must get a new durable copy in the write-ahead log. A
+ * flush would do that too, but it ends their delay, and a provider can cause each reason for it.
  *
  * <p>Every page that is sent takes budget, and only pages that the leader retires for other reasons
  * return it. So a provider can raise the writes by a bounded factor, and an idle shard stops
@@ -43,8 +43,8 @@ public final class PageRewrites {
   }
 
   /**
-   * Queues every page of the log extent {@code extent}, once. If dead pages were omitted, the number
-   * of pages would show the provider how many of the extent's entries have been flushed.
+   * Queues every page of the log extent {@code extent}, once. If dead pages were omitted, the
+   * number of pages would show the provider how many of the extent's entries have been flushed.
    */
   void queueExtent(Extent extent) {
     if (queuedPageCounts.get(extent.getNumber()) == extent.getPageCount()
@@ -67,8 +67,13 @@ public final class PageRewrites {
     if (hasBudgetFor(1)) {
       queue.add(slot);
     } else {
-      queuedPageCounts.remove(Slots.getExtentNumber(slot));
+      markUnwritten(slot);
     }
+  }
+
+  /** Lets the extent of {@code slot} be queued again, because its last rewrite missed an entry. */
+  void markUnwritten(long slot) {
+    queuedPageCounts.remove(Slots.getExtentNumber(slot));
   }
 
   public boolean isEmpty() {

@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard.records;
 
-import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.IdempotencyKey;
@@ -16,6 +15,7 @@ import com.vadelma.vault.shard.core.DirectoryBackup;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
+import com.vadelma.vault.shard.core.RoundSizes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +90,10 @@ final class PendingStore implements LargeTransfers.Transfer {
     this.version = version;
     splitter = new RecordSplitter(request, version, leader.context().settings.pageBytes());
     fragmentCount = splitter.getEntryCount();
-    headBytes = fragmentCount <= RoundSizes.MAX_FRAGMENTS_PER_ROUND ? splitter.sumEncodedSizes() : splitter.getEncodedSize(0);
+    headBytes =
+        fragmentCount <= RoundSizes.MAX_FRAGMENTS_PER_ROUND
+            ? splitter.sumEncodedSizes()
+            : splitter.getEncodedSize(0);
   }
 
   private void enterState(StoreState next) {

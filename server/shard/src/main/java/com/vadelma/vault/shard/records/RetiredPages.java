@@ -1,11 +1,5 @@
 package com.vadelma.vault.shard.records;
 
-import java.util.Set;
-import it.unimi.dsi.fastutil.objects.ObjectArraySet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.Objects;
-import java.util.List;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
@@ -16,10 +10,16 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.pages.PageReader;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,11 +91,13 @@ public final class RetiredPages implements PageReader.Listener {
     sweepReadsInProgress.addAll(slots);
   }
 
-  /** Gives the entries of {@code tags} a whole delay, even if a share arrives after their timeout. */
+  /**
+   * Gives the entries of {@code tags} a whole delay, even if a share arrives after their timeout.
+   */
   public void onPageRequested(long slot, List<RecordTag> tags) {
     if (inheritance.isUnsettled(slot)) {
- requestedTags.computeIfAbsent(slot, _ -> new ObjectArraySet<>(1)).addAll(tags);
-}
+      requestedTags.computeIfAbsent(slot, _ -> new ObjectArraySet<>(1)).addAll(tags);
+    }
   }
 
   /** Returns the pages being read for the sweep or a retry. */

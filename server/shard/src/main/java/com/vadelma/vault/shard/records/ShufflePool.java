@@ -1,13 +1,7 @@
 package com.vadelma.vault.shard.records;
 
-import java.util.Objects;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import com.vadelma.vault.directory.Extent;
-import com.vadelma.vault.shard.records.PooledEntry.State;
 import com.vadelma.vault.crypto.PageEntry;
-import com.vadelma.vault.directory.Command;
-import com.vadelma.vault.directory.RecordLocation;
+import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
@@ -18,10 +12,12 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.core.RoundSizes;
 import com.vadelma.vault.shard.records.PoolCredit.Source;
+import com.vadelma.vault.shard.records.PooledEntry.State;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * how many a new leader must read again. It also jumps ahead while the waiting entries exceed their
  * memory, which shortens all delays alike.
  *
- * <p>Nothing that a provider says or withholds shortens a delay. An entry whose durable copy must go
- * for such a reason is {@linkplain PageRewrites logged again}, and keeps its due time.
+ * <p>Nothing that a provider says or withholds shortens a delay. An entry whose durable copy must
+ * go for such a reason is {@linkplain PageRewrites logged again}, and keeps its due time.
  */
 public class ShufflePool {
   /** The longest delay of an entry that no client asked for, and that no request time reveals. */
@@ -173,6 +169,10 @@ public class ShufflePool {
       waitingBytes += pooled.size;
       pooled.dueTick = waiting.addElement(pooled, pooled.dueTime);
       credit.addDebt(source, pooled.size);
+      if (source == Source.SWEEP) {
+        // An inherited entry of a log page can arrive after its extent was rewritten.
+        rewrites.markUnwritten(sourceSlot);
+      }
     }
     return true;
   }
@@ -232,15 +232,18 @@ public class ShufflePool {
   }
 
   /**
-   * Moves durable copies out of the data extents up to {@code lastExtentNumber}, and out of the pages
-   * that keep the window above twice the longest delay. A page that was read late, as after a fault,
-   * has such entries. Each call moves a bounded number.
+   * Moves durable copies out of the data extents up to {@code lastExtentNumber}, and out of the
+   * pages that keep the window above twice the longest delay. A page that was read late, as after a
+   * fault, has such entries. Each call moves a bounded number.
    */
   public void vacatePages(long lastExtentNumber) {
     sources.listDataEntries(lastExtentNumber, MAX_RELEASES_PER_EVENT).forEach(this::vacateSource);
     long excessPages =
-        context.pages.getRecentlyRetiredCount() - 2L * context.computeMaxPoolDelay() - WINDOW_SLACK_PAGES;
-    long[] slots = context.pages.getOldestRetiredPages(Math.clamp(excessPages, 0, MAX_EXAMINED_WINDOW_PAGES));
+        context.pages.getRecentlyRetiredCount()
+            - 2L * context.computeMaxPoolDelay()
+            - WINDOW_SLACK_PAGES;
+    long[] slots =
+        context.pages.getOldestRetiredPages(Math.clamp(excessPages, 0, MAX_EXAMINED_WINDOW_PAGES));
     sources.listEntriesOf(new LongLinkedOpenHashSet(slots)).forEach(this::vacateSource);
   }
 
@@ -257,7 +260,9 @@ public class ShufflePool {
     rewrites.queueExtent(extent);
   }
 
-  /** Returns a log page for each of {@code slots}, with those of its entries that are still here. */
+  /**
+   * Returns a log page for each of {@code slots}, with those of its entries that are still here.
+   */
   public List<PageDraft> copyPages(LongList slots) {
     var pages = new Long2ObjectLinkedOpenHashMap<PageDraft>();
     slots.forEach(slot -> pages.put(slot, new PageDraft(context.pageCapacity)));
@@ -389,7 +394,9 @@ public class ShufflePool {
     /** After the relocation of a flush, another would put the entry in a page that nobody reads. */
     @Override
     public void onPageDurable(long slot) {
-      if (pooled.state == State.FLUSHING || pooled.state == State.REMOVED || pooled.rewrittenSlot != Slots.NONE) {
+      if (pooled.state == State.FLUSHING
+          || pooled.state == State.REMOVED
+          || pooled.rewrittenSlot != Slots.NONE) {
         return;
       }
       pooled.rewrittenSlot = slot;

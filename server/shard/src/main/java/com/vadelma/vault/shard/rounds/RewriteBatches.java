@@ -35,7 +35,9 @@ final class RewriteBatches {
     if (log.isRepeatDue() && tracker.hasRecentArrival()) {
       return;
     }
-    while (!rewrites.isEmpty() && batchesInFlight < MAX_BATCHES_IN_FLIGHT && log.findCapacity() > 0) {
+    while (!rewrites.isEmpty()
+        && batchesInFlight < MAX_BATCHES_IN_FLIGHT
+        && log.findCapacity() > 0) {
       sendBatch(rewrites.takePages(Math.min(log.findCapacity(), RoundSizes.FULL_ROUND_PAGES)));
     }
   }

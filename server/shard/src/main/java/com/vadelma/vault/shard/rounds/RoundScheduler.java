@@ -1,12 +1,12 @@
 package com.vadelma.vault.shard.rounds;
 
-import com.vadelma.vault.shard.records.PoolInheritance;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Pacer;
 import com.vadelma.vault.shard.core.ProviderHealth;
 import com.vadelma.vault.shard.records.FetchTable;
 import com.vadelma.vault.shard.records.OperationTracker;
+import com.vadelma.vault.shard.records.PoolInheritance;
 import com.vadelma.vault.shard.records.RecordService;
 import com.vadelma.vault.shard.records.ShufflePool;
 import com.vadelma.vault.shard.records.StoreQueue;

@@ -1,7 +1,7 @@
 package com.vadelma.vault.simulation.controls;
 
-import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;

@@ -309,7 +309,11 @@ final class Criteria {
     }
     rows.add(createLoadRow(POPULAR_RECORDS, Scale.FULL, 100, 0.35, Mechanism.CACHE));
     rows.addAll(createConfirmationRows(new Experiment(Workload.LYING, Scale.FULL, Set.of(), 5)));
-    rows.add(new Row(LinkingTest.BAYES_FETCH, new Experiment(Workload.LYING, Scale.FULL, Set.of(Mechanism.LOG_REWRITES), 5), 0.012));
+    rows.add(
+        new Row(
+            LinkingTest.BAYES_FETCH,
+            new Experiment(Workload.LYING, Scale.FULL, Set.of(Mechanism.LOG_REWRITES), 5),
+            0.012));
     return rows;
   }
 

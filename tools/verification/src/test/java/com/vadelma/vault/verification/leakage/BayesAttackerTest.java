@@ -25,7 +25,10 @@ class BayesAttackerTest {
   void shortDelayExceedsEveryLimit(LinkingTest test) {
     Score score = test.traceFunction.apply(createTrace(true), new Random(1));
 
-    assertThat(listRows(test)).as("%s", score).isNotEmpty().noneMatch(row -> row.isSatisfiedBy(score));
+    assertThat(listRows(test))
+        .as("%s", score)
+        .isNotEmpty()
+        .noneMatch(row -> row.isSatisfiedBy(score));
   }
 
   @ParameterizedTest
@@ -38,7 +41,9 @@ class BayesAttackerTest {
   }
 
   private static List<Row> listRows(LinkingTest test) {
-    return Criteria.listRows(Scale.DEPLOYED_SHARD).stream().filter(row -> row.test() == test).toList();
+    return Criteria.listRows(Scale.DEPLOYED_SHARD).stream()
+        .filter(row -> row.test() == test)
+        .toList();
   }
 
   private static ReadTrace createTrace(boolean putFollowsStore) {
@@ -58,7 +63,8 @@ class BayesAttackerTest {
   private static void addFetch(ReadTrace trace, boolean putFollowsStore, Random random) {
     int round = trace.getRoundCount();
     int storeRound = round - random.nextInt(SHORT_DELAY_ROUNDS, PERIOD_ROUNDS);
-    var fetch = new Fetch(trace.fetches.size(), round, storeRound, true, round % ROUNDS_PER_CHART == 0);
+    var fetch =
+        new Fetch(trace.fetches.size(), round, storeRound, true, round % ROUNDS_PER_CHART == 0);
     trace.fetches.add(fetch);
     if (fetch.isChart()) {
       trace.chartAccessRounds.addAll(List.of(storeRound, round));

@@ -1,9 +1,6 @@
 package com.vadelma.vault.verification.leakage;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.vadelma.vault.verification.leakage.Criteria.Row;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class LargeShardLeakageTest {
   @Test
-  void everyLoadMeetsTheLimitsOfTheBayesianTests(@TempDir Path directory) throws InterruptedException {
+  void everyLoadMeetsTheLimitsOfTheBayesianTests(@TempDir Path directory)
+      throws InterruptedException {
     SuiteRows.assertSatisfied(Criteria.listTracedRows(Scale.LARGE_SHARD), directory);
   }
 }

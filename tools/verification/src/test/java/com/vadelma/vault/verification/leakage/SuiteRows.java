@@ -20,7 +20,8 @@ final class SuiteRows {
     var report = new Report(output);
     int runCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_RUN);
 
-    try (var suite = new LeakageSuite(directory, SEED, new ClusterOverrides(), false, runCount, output)) {
+    try (var suite =
+        new LeakageSuite(directory, SEED, new ClusterOverrides(), false, runCount, output)) {
       suite.checkRows(rows, report);
     }
 

@@ -26,7 +26,9 @@ final class LogInspector {
     return hasOutdatedExtent;
   }
 
-  /** Passes {@code onAtRisk} each extent that is beyond repair or would not survive another loss. */
+  /**
+   * Passes {@code onAtRisk} each extent that is beyond repair or would not survive another loss.
+   */
   void startScan(Consumer<Extent> onAtRisk) {
     scanner.startScan(
         extent -> {

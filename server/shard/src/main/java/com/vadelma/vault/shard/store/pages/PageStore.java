@@ -1,7 +1,5 @@
 package com.vadelma.vault.shard.store.pages;
 
-import java.util.function.Consumer;
-import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.Snapshot;
@@ -30,8 +28,8 @@ import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package com.vadelma.vault.shard.store.pages;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import static com.vadelma.vault.shard.core.RoundSizes.FULL_ROUND_PAGES;
 
 import com.vadelma.vault.common.Membership;
@@ -20,12 +18,14 @@ import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -210,15 +210,18 @@ public final class Sweeper {
   }
 
   /**
-   * Returns the last extent that must hold no entry of the shuffle pool. Besides urgent
-   * extents, these are the ones far behind the cursor, as after an outage in which pages were read
-   * but not written. The pool's own deadline counts retired pages, so it never ends on an idle
-   * shard.
+   * Returns the last extent that must hold no entry of the shuffle pool. Besides urgent extents,
+   * these are the ones far behind the cursor, as after an outage in which pages were read but not
+   * written. The pool's own deadline counts retired pages, so it never ends on an idle shard.
    */
   long findLastOverdueExtent() {
     return Math.max(
         isUrgent() ? NO_EXTENT : lastUrgentExtent,
-        findLastPinningExtent(isSpaceLow() ? Math.min(getAllowedPages(), padPool.getMaxDelaySlots() + context.computeMaxPoolDelay()) : getAllowedPages()));
+        findLastPinningExtent(
+            isSpaceLow()
+                ? Math.min(
+                    getAllowedPages(), padPool.getMaxDelaySlots() + context.computeMaxPoolDelay())
+                : getAllowedPages()));
   }
 
   /**
@@ -420,7 +423,10 @@ public final class Sweeper {
   }
 
   private boolean hasDrainingNode(Extent extent) {
-    return IntStream.range(0, Membership.PROVIDER_COUNT).mapToObj(provider -> nodes.findNodes(extent.getReplicas(provider))).flatMap(List::stream).anyMatch(node -> node.getMember().draining());
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .mapToObj(provider -> nodes.findNodes(extent.getReplicas(provider)))
+        .flatMap(List::stream)
+        .anyMatch(node -> node.getMember().draining());
   }
 
   /**

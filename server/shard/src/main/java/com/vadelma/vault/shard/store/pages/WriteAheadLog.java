@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard.store.pages;
 
-import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.core.DirectoryBackup;
@@ -11,6 +10,7 @@ import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
 import com.vadelma.vault.shard.store.pages.BatchSender.SentBatch;
 import com.vadelma.vault.shard.store.pages.ShareSealer.PlacedPage;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -79,7 +79,8 @@ public final class WriteAheadLog {
     pagesInFlight += pages.size();
     context.addCount(Counter.LOG_BATCHES, 1);
     context.addCount(Counter.LOG_PAGES, pages.size());
-    new PendingBatch(Objects.requireNonNull(extents.findExtent(), "log extent"), pages, onOutcome).sendPut();
+    new PendingBatch(Objects.requireNonNull(extents.findExtent(), "log extent"), pages, onOutcome)
+        .sendPut();
   }
 
   private final class PendingBatch {
