@@ -659,9 +659,11 @@ components:
       additionalProperties: true
       properties:
         name: {type: string}
-        rights: {type: array, items: {enum: [READ, WRITE, DELETE, ADMIN, MONITOR]}}
+        rights: {type: array, items: {enum: [READ, WRITE, DELETE, ADMIN, MONITOR, EXPORT]}}
         id_prefixes: {type: [array, "null"], items: {type: string}}
         requests_per_second: {type: integer, minimum: 0, description: 0 means no limit.}
+        expires_at: {type: string, format: date-time}
+        id: {type: string, readOnly: true, description: The credential's id in the audit log.}
     KeyringCopy:
       type: object
       required: [saved_keyring]

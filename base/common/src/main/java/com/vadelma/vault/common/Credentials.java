@@ -1,5 +1,6 @@
 package com.vadelma.vault.common;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -7,11 +8,14 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Base64;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The callers that a cluster admits. Tokens have 256 random bits, so an unsalted hash protects
@@ -35,7 +39,9 @@ public record Credentials(long version, List<Credential> credentials) {
     /** Includes {@link #MONITOR}. */
     ADMIN,
     /** Reads metrics and status, which show the misses, stores and sizes of all callers. */
-    MONITOR
+    MONITOR,
+    /** Lists and reads all records within the id prefixes. ADMIN with READ includes it. */
+    EXPORT
   }
 
   /**
@@ -45,13 +51,41 @@ public record Credentials(long version, List<Credential> credentials) {
    * @param rights sorted, so that all gateways encode a credential to the same bytes
    * @param idPrefixes the record ids that it may use; empty for all
    * @param requestsPerSecond the rate limit at each gateway; 0 for none
+   * @param expiresAt in ISO 8601; null for never
    */
   public record Credential(
       String name,
       String tokenSha256,
       @JsonDeserialize(as = TreeSet.class) Set<Right> rights,
       List<String> idPrefixes,
-      int requestsPerSecond) {}
+      int requestsPerSecond,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt) {
+    /** Creates a credential that never expires. */
+    public Credential(
+        String name,
+        String tokenSha256,
+        Set<Right> rights,
+        List<String> idPrefixes,
+        int requestsPerSecond) {
+      this(name, tokenSha256, rights, idPrefixes, requestsPerSecond, null);
+    }
+
+    /** Returns a credential that may do everything, and that release 0.2.0 understands. */
+    public static Credential createAdmin(String name, String tokenSha256) {
+      return new Credential(
+          name, tokenSha256, EnumSet.complementOf(EnumSet.of(Right.EXPORT)), List.of(), 0);
+    }
+
+    /** Returns the expiry in milliseconds since 1970, or {@link Long#MAX_VALUE}. */
+    public long parseExpiryMillis() {
+      return expiresAt == null ? Long.MAX_VALUE : Instant.parse(expiresAt).toEpochMilli();
+    }
+
+    /** Returns whether a gateway of release 0.2.0 would refuse it, or drop its expiry. */
+    public boolean needsUpgradedGateways() {
+      return expiresAt != null || rights.contains(Right.EXPORT);
+    }
+  }
 
   private record Content(int formatVersion, long version, List<Credential> credentials) {}
 

@@ -4,14 +4,21 @@ import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.VaultException;
+import com.vadelma.vault.common.ControlCharacters;
 import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.gateway.access.AdminReset;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Grant;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes.IssuedToken;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Listing;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +29,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "credentials", description = "Issue, list and revoke the callers' tokens.")
 final class CredentialsCommand {
-  private static final String PATH = "/v1/admin/credentials";
+  static final String PATH = "/v1/admin/credentials";
 
   @Command(name = "issue", description = "Print a new token. It cannot be shown again.")
   void issueCredential(
@@ -33,7 +40,7 @@ final class CredentialsCommand {
               required = true,
               split = ",",
               paramLabel = "RIGHT",
-              description = "Any of read, write, delete, monitor and admin.")
+              description = "Any of read, write, delete, export, monitor and admin.")
           Set<Right> rights,
       @Option(
               names = "--id-prefix",
@@ -45,9 +52,23 @@ final class CredentialsCommand {
               paramLabel = "N",
               description = "Allow N requests a second at each gateway (default: no limit).")
           int requestsPerSecond,
+      @Option(
+              names = "--expires",
+              paramLabel = "WHEN",
+              description =
+                  "A time such as 2030-01-31T12:00:00Z, or a lifetime such as 90d, 12h, 30m or 45s"
+                      + " (default: never).")
+          @Nullable String expiry,
       @Mixin ClusterOption cluster)
       throws IOException {
-    byte[] grant = Json.toBytes(new Grant(name, rights, idPrefixes, requestsPerSecond));
+    byte[] grant =
+        Json.toBytes(
+            new Grant(
+                name,
+                rights,
+                idPrefixes,
+                requestsPerSecond,
+                expiry == null ? null : resolveExpiry(expiry)));
     ApiResponse response = cluster.callApi(ApiRequest.of("POST", PATH).withBody(grant));
     try {
       StandardStreams.printLine(Json.fromBytes(response.getBody(), IssuedToken.class).token());
@@ -55,6 +76,36 @@ final class CredentialsCommand {
     } catch (IOException e) {
       throw new IOException(e.getMessage() + "; " + revokeUnwrittenToken(name, cluster), e);
     }
+  }
+
+  private static String resolveExpiry(String expiry) {
+    if (!expiry.matches("[0-9]{1,9}[dhms]")) {
+      return expiry;
+    }
+    return Instant.now()
+        .plus(Duration.parse((expiry.endsWith("d") ? "P" : "PT") + expiry))
+        .truncatedTo(ChronoUnit.MILLIS)
+        .toString();
+  }
+
+  @Command(
+      name = "reset-admin",
+      description = {
+        "Print a new token with all rights, and revoke the old one of that name.",
+        "It needs no token. Run it on the machine of a running gateway."
+      })
+  void resetAdmin(
+      @Parameters(paramLabel = "BUNDLE", description = "That gateway's bundle directory.")
+          Path bundle,
+      @Option(
+              names = "--name",
+              paramLabel = "NAME",
+              defaultValue = "admin",
+              description = "The credential's name (default: admin).")
+          String name)
+      throws IOException, InterruptedException {
+    StandardStreams.printLine(AdminReset.requestReset(GatewayConfig.load(bundle), name));
+    StandardStreams.syncStandardOutput();
   }
 
   /** Revokes a credential whose only token is lost, and returns the result and the next step. */
@@ -76,7 +127,7 @@ final class CredentialsCommand {
   void listCredentials(@Mixin ClusterOption cluster) throws IOException {
     Json.fromBytes(cluster.callApi(ApiRequest.of("GET", PATH)).getBody(), Listing.class)
         .credentials()
-        .forEach(grant -> System.out.println(Json.toText(grant)));
+        .forEach(grant -> System.out.println(ControlCharacters.escapeText(Json.toText(grant))));
   }
 
   @Command(name = "revoke", description = "Make a token invalid at every gateway.")

@@ -1,9 +1,9 @@
 package com.vadelma.vault.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.ConfigFiles;
+import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership.StorageKind;
@@ -13,6 +13,8 @@ import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.gateway.StorageSurvey;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Listing;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes.KeyStatus;
 import com.vadelma.vault.gateway.membership.ClusterReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -251,21 +254,14 @@ final class UpgradeCheck {
   }
 
   private void checkCredentials() {
+    byte[] body = client.call(ApiRequest.of("GET", CredentialsCommand.PATH)).getBody();
     List<String> names =
-        Json.fromBytes(
-                client.call(ApiRequest.of("GET", "/v1/admin/credentials")).getBody(),
-                JsonNode.class)
-            .path("credentials")
-            .valueStream()
+        Json.fromBytes(body, Listing.class).credentials().stream()
             .filter(
-                grant -> {
-                  List<String> rights =
-                      grant.path("rights").valueStream().map(JsonNode::asText).toList();
-                  return rights.contains("READ")
-                      && !rights.contains("ADMIN")
-                      && !rights.contains("EXPORT");
-                })
-            .map(grant -> grant.path("name").asText())
+                grant ->
+                    grant.rights().contains(Right.READ)
+                        && Collections.disjoint(grant.rights(), Set.of(Right.ADMIN, Right.EXPORT)))
+            .map(CredentialRoutes.ListedGrant::name)
             .toList();
     if (!names.isEmpty()) {
       addFinding(

@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -272,9 +271,7 @@ public final class Deployment {
 
     String token = Credentials.generateToken(random);
     DurableFiles.writeAtomically(getTokenFile(), token + "\n");
-    var rights = EnumSet.allOf(Credentials.Right.class);
-    var admin =
-        new Credentials.Credential("admin", Credentials.hashToken(token), rights, List.of(), 0);
+    var admin = Credentials.Credential.createAdmin("admin", Credentials.hashToken(token));
     new Credentials(1, List.of(admin)).writeDurably(getAuthorityFile(CREDENTIALS_FILE));
 
     ShardSettings settings = topology.resolveSettings().toSettings();

@@ -260,6 +260,10 @@ final class FrontEnd {
     return metrics;
   }
 
+  AuditLog getAuditLog() {
+    return auditLog;
+  }
+
   NodeTls getTls() {
     return tls;
   }

@@ -3,10 +3,12 @@ package com.vadelma.vault.gateway;
 import com.vadelma.vault.common.DataDirectory;
 import com.vadelma.vault.common.FileMonitor;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.ConsensusServer;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.access.AdminReset;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentBackupUpdater;
@@ -37,6 +39,7 @@ public final class GatewayNode implements AutoCloseable {
     var directory =
         resources.add(
             DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
+    HardLinkCheck.checkSupport(config.dataDirectory().resolve(Release.FILE_NAME));
     frontEnd =
         new FrontEnd(config, MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()), resources);
     resources.add(
@@ -54,6 +57,8 @@ public final class GatewayNode implements AutoCloseable {
     consensus = resources.add(ConsensusServer.start(consensusConfig, host));
     consensus.addOverrideListener(frontEnd.getDocuments()::overrideVoteThreshold);
     frontEnd.startListening(consensus::getStatus);
+    resources.add(
+        new AdminReset(config, frontEnd.getDocuments().getCredentials(), frontEnd.getAuditLog()));
     LOG.info("Gateway {} listens on {}:{}", config.name(), config.host(), config.httpPort());
   }
 

@@ -54,6 +54,9 @@ class AdministrationTest extends FakeClusterTestBase {
         "{'name':'x'}",
         "{'name':'X y','rights':['READ']}",
         "{'name':'x','rights':[]}",
+        "{'name':'x','rights':['READ'],'expires_at':'tomorrow'}",
+        "{'name':'x','rights':['READ'],'expires_at':'2001-01-01T00:00:00Z'}",
+        "{'name':'x','rights':['READ'],'expires_at':'+999999999-01-01T00:00:00Z'}",
         "{'name':'x','rights':['ROOT']}",
         "{'name':'x','rights':['READ'],'id_prefixes':['']}",
         "{'name':'x','rights':['READ'],'id_prefix':['Lab/']}",
@@ -62,6 +65,25 @@ class AdministrationTest extends FakeClusterTestBase {
       })
   void invalidGrantIsRefused(String json) throws IOException {
     assertProblem(cluster.send(createPost(0, "credentials", json)), 400, "invalid_argument");
+  }
+
+  @Test
+  void unknownKeyIsNamed() throws IOException {
+    assertThat(
+            cluster
+                .send(createPost(0, "credentials", "{'name':'x','rights':['READ'],'expires':1}"))
+                .body())
+        .asString()
+        .contains("unknown key 'expires'");
+  }
+
+  @Test
+  void firstExportRightNeedsEveryGatewaysRelease() throws IOException {
+    cluster.stopGateway(2);
+    assertProblem(
+        cluster.send(createPost(0, "credentials", "{'name':'x','rights':['EXPORT']}")),
+        409,
+        "conflict");
   }
 
   @Test

@@ -74,6 +74,50 @@ class AccessAndAuditTest {
   }
 
   @Test
+  void tokenExpiresAtEveryGateway() throws IOException {
+    try (VaultClient visitor = issueCredential("visitor --rights read --expires 10s")) {
+      assertThat(visitor.get("absent")).isEmpty();
+      assertThat(visitor.send(0, ApiRequest.of("GET", "/v1/export/0")).getText())
+          .contains("export right");
+      assertThat(cluster.runCli("credentials", "list").getText()).contains("expires_at");
+      for (int gateway : List.of(0, 1, 2)) {
+        assertThat(
+                Polling.waitUntil(
+                    TIMEOUT, () -> sendRequest(visitor, gateway, "GET", "absent") == 401))
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void lostAdminTokenIsReplacedFromAGatewaysBundle() throws IOException {
+    try (VaultClient lost = issueCredential("lost --rights admin")) {
+      String bundle = cluster.nodes.getNode("g1").bundleDirectory().toString();
+      String token =
+          TestCluster.runVadelma(
+                  new byte[0], List.of("credentials", "reset-admin", bundle, "--name=lost"))
+              .assertSuccess()
+              .getText()
+              .strip();
+      ApiRequest request = ApiRequest.of("GET", "/v1/admin/credentials");
+      assertThat(lost.send(0, request).getStatus()).isEqualTo(401);
+      assertThat(lost.send(0, request.withHeader("Authorization", "Bearer " + token)).getStatus())
+          .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void controlCharactersInMessagesAreEscaped() throws IOException {
+    assertThat(cluster.runCli("safe-to-stop", "g\033[31m\n0").errorText())
+        .contains("[31m")
+        .doesNotContain("\033")
+        .hasLineCount(1);
+    assertThat(cluster.runCli("status", "\033[31m").errorText())
+        .contains("[31m")
+        .doesNotContain("\033");
+  }
+
+  @Test
   void routingKeyGivesTheShardThatTheGatewayReports() throws GeneralSecurityException {
     JsonNode routing = cluster.client.call(ApiRequest.of("GET", "/v1/routing")).parseJson();
     Mac mac = Mac.getInstance("HmacSHA256");

@@ -163,7 +163,7 @@ class BulkCommandsTest {
             "export",
             "--output-directory=" + backup,
             "--encrypt-to=" + directory.resolve("public.pem"),
-            "--token-file=" + issueCredential("undo-backup --rights=read --id-prefix=undo/"))
+            "--token-file=" + issueCredential("undo-backup --rights=export --id-prefix=undo/"))
         .assertSuccess();
     return backup;
   }
@@ -182,7 +182,8 @@ class BulkCommandsTest {
   void rateLimitedCredentialImportsUnderItsPrefixAndDeletesAList() throws IOException {
     String tokenOption =
         "--token-file="
-            + issueCredential("south --rights=read,write,delete --id-prefix=south/ --rate=100");
+            + issueCredential(
+                "south --rights=read,export,write,delete --id-prefix=south/ --rate=100");
     List<String> ids = IntStream.range(0, 300).mapToObj(index -> "south/Basic/" + index).toList();
     String array =
         IntStream.range(0, ids.size())

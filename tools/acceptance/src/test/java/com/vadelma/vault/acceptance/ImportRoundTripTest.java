@@ -126,7 +126,7 @@ class ImportRoundTripTest {
     cluster.storeRecords(TestCluster.generateRecords("resumed", 20, 100, 1));
     String token =
         cluster
-            .runCli("credentials", "issue", "exporter", "--rights=read", "--id-prefix=resumed/")
+            .runCli("credentials", "issue", "exporter", "--rights=export", "--id-prefix=resumed/")
             .assertSuccess()
             .getText();
     String tokenOption = "--token-file=" + Files.writeString(directory.resolve("token"), token);

@@ -166,7 +166,8 @@ class RecoveryTest {
   }
 
   private static String issueToken(TestCluster cluster, String name) {
-    byte[] grant = Json.toBytes(new Grant(name, EnumSet.of(Right.READ, Right.WRITE), null, 0));
+    byte[] grant =
+        Json.toBytes(new Grant(name, EnumSet.of(Right.READ, Right.WRITE), null, 0, null));
     return cluster
         .client
         .call(ApiRequest.of("POST", "/v1/admin/credentials").withBody(grant))

@@ -32,12 +32,15 @@ public final class Authenticator {
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       return null;
     }
-    return callersByTokenHash.get(
-        Credentials.hashToken(authorization.substring(SCHEME.length()).strip()));
+    Caller caller =
+        callersByTokenHash.get(
+            Credentials.hashToken(authorization.substring(SCHEME.length()).strip()));
+    return caller == null || caller.isExpired() ? null : caller;
   }
 
-  /** Returns whether the credential of {@code caller} has not been revoked. */
+  /** Returns whether the credential of {@code caller} is neither revoked nor expired. */
   public boolean isValid(Caller caller) {
-    return callersByTokenHash.containsKey(caller.getCredential().tokenSha256());
+    return !caller.isExpired()
+        && callersByTokenHash.containsKey(caller.getCredential().tokenSha256());
   }
 }

@@ -14,12 +14,14 @@ public final class Caller {
   private static final int CREDENTIAL_ID_LENGTH = 8;
 
   private final Credential credential;
+  private final long expiryMillis;
   private final String credentialId;
   private final List<byte[]> idPrefixes;
   private final @Nullable Bucket bucket;
 
   Caller(Credential credential) {
     this.credential = credential;
+    expiryMillis = credential.parseExpiryMillis();
     credentialId = computeCredentialId(credential);
     idPrefixes =
         credential.idPrefixes().stream()
@@ -63,9 +65,14 @@ public final class Caller {
     return credential.requestsPerSecond();
   }
 
+  boolean isExpired() {
+    return expiryMillis != Long.MAX_VALUE && System.currentTimeMillis() >= expiryMillis;
+  }
+
   public boolean hasRight(Right right) {
     return credential.rights().contains(right)
-        || (right == Right.MONITOR && credential.rights().contains(Right.ADMIN));
+        || (right == Right.MONITOR && credential.rights().contains(Right.ADMIN))
+        || (right == Right.EXPORT && hasRight(Right.ADMIN) && hasRight(Right.READ));
   }
 
   public boolean mayReadAllIds() {

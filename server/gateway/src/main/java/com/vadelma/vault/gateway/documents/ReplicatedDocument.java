@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.documents;
 
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.documents.DocumentReplica.Proposal;
 import com.vadelma.vault.gateway.documents.DocumentReplica.Vote;
 import com.vadelma.vault.gateway.http.Problem;
@@ -41,6 +42,7 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   private final PeerMethod<Long, Vote> promiseMethod;
   private final PeerMethod<Proposal, Vote> acceptMethod;
   private final PeerMethod<byte[], Boolean> commitMethod;
+  private final PeerMethod<Boolean, String> releaseMethod;
   private final List<BiConsumer<T, T>> proposerListeners = new CopyOnWriteArrayList<>();
 
   ReplicatedDocument(
@@ -52,6 +54,8 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     promiseMethod = new PeerMethod<>(format.getName() + ".promise", Long.class, Vote.class);
     acceptMethod = new PeerMethod<>(format.getName() + ".accept", Proposal.class, Vote.class);
     commitMethod = new PeerMethod<>(format.getName() + ".commit", byte[].class, Boolean.class);
+    releaseMethod = new PeerMethod<>(format.getName() + ".release", Boolean.class, String.class);
+    handlers.addHandler(releaseMethod, _ -> Release.VERSION);
     handlers.addHandler(promiseMethod, replica::promiseBallot);
     handlers.addHandler(acceptMethod, replica::acceptProposal);
     handlers.addHandler(commitMethod, replica::commitValue);
@@ -123,6 +127,12 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
       Thread.sleep(ThreadLocalRandom.current().nextInt(attempt * BACKOFF_MILLIS));
     }
     throw new ProblemException(Problem.NO_QUORUM);
+  }
+
+  /** Returns whether every gateway answers a call that release 0.2.0 does not know. */
+  public boolean areAllGatewaysUpgraded() {
+    GatewayQuorum quorum = quorumSource.get();
+    return quorum.callAll(releaseMethod, true).size() == quorum.membership().gateways().size();
   }
 
   private static long createBallotAbove(long ballot) {

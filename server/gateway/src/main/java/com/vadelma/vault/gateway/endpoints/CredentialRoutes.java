@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.endpoints;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Credentials.Credential;
 import com.vadelma.vault.common.Credentials.Right;
@@ -14,6 +15,9 @@ import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.shard.api.Operation;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -28,17 +32,31 @@ public final class CredentialRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(CredentialRoutes.class);
   private static final int MAX_CREDENTIALS = 1000;
   private static final int MAX_PREFIXES = 32;
+  private static final Duration MAX_LIFETIME = Duration.ofDays(36_525);
   private static final int MAX_REQUESTS_PER_SECOND = 100_000_000;
 
   /** A credential without its secret. */
   public record Grant(
-      String name, Set<Right> rights, @Nullable List<String> idPrefixes, int requestsPerSecond) {}
+      String name,
+      Set<Right> rights,
+      @Nullable List<String> idPrefixes,
+      int requestsPerSecond,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt) {}
+
+  /** A {@link Grant} with the id that the audit log records, which release 0.2.0 omits. */
+  public record ListedGrant(
+      String name,
+      @Nullable String id,
+      Set<Right> rights,
+      List<String> idPrefixes,
+      int requestsPerSecond,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expiresAt) {}
 
   /** The only place where a token ever appears. */
   public record IssuedToken(String name, String token) {}
 
   /** The response to a listing. */
-  public record Listing(List<Grant> credentials) {}
+  public record Listing(List<ListedGrant> credentials) {}
 
   private final ReplicatedDocument<Credentials> document;
 
@@ -54,12 +72,17 @@ public final class CredentialRoutes {
   }
 
   private Reply listCredentials() {
-    List<Grant> grants =
+    List<ListedGrant> grants =
         document.get().credentials().stream()
             .map(
                 each ->
-                    new Grant(
-                        each.name(), each.rights(), each.idPrefixes(), each.requestsPerSecond()))
+                    new ListedGrant(
+                        each.name(),
+                        Caller.computeCredentialId(each),
+                        each.rights(),
+                        each.idPrefixes(),
+                        each.requestsPerSecond(),
+                        each.expiresAt()))
             .toList();
     return Reply.ofJson(200, new Listing(grants));
   }
@@ -67,6 +90,14 @@ public final class CredentialRoutes {
   private Reply issueCredential(Route.Request request) throws InterruptedException {
     String token = Credentials.generateToken(new SecureRandom());
     Credential credential = createCredential(request.parseBody(Grant.class), token);
+    if (credential.needsUpgradedGateways()
+        && document.get().credentials().stream().noneMatch(Credential::needsUpgradedGateways)
+        && !document.areAllGatewaysUpgraded()) {
+      throw new ProblemException(
+          Problem.CONFLICT,
+          "The first credential with expires_at or the export right needs every gateway to answer"
+              + " with release 0.3.0 or later. Start or upgrade them.");
+    }
     document.updateValue(
         current -> {
           if (current.credentials().stream()
@@ -114,7 +145,23 @@ public final class CredentialRoutes {
         Credentials.hashToken(token),
         EnumSet.copyOf(grant.rights()),
         prefixes,
-        grant.requestsPerSecond());
+        grant.requestsPerSecond(),
+        grant.expiresAt() == null ? null : parseExpiry(grant.expiresAt()).toString());
+  }
+
+  private static Instant parseExpiry(String text) {
+    String requirement =
+        "expires_at must be a time in the next 100 years, in the form 2030-01-31T12:00:00Z";
+    Instant expiry;
+    try {
+      expiry = Instant.parse(text);
+    } catch (DateTimeParseException e) {
+      throw createArgumentProblem(requirement);
+    }
+    checkArgument(
+        expiry.isAfter(Instant.now()) && expiry.isBefore(Instant.now().plus(MAX_LIFETIME)),
+        requirement);
+    return expiry;
   }
 
   private static boolean isValidPrefix(String prefix) {
@@ -125,8 +172,12 @@ public final class CredentialRoutes {
 
   private static void checkArgument(boolean valid, String requirement) {
     if (!valid) {
-      throw new ProblemException(Problem.INVALID_ARGUMENT, requirement + ". Correct the request.");
+      throw createArgumentProblem(requirement);
     }
+  }
+
+  private static ProblemException createArgumentProblem(String requirement) {
+    return new ProblemException(Problem.INVALID_ARGUMENT, requirement + ". Correct the request.");
   }
 
   private Reply revokeCredential(Route.Request request) throws InterruptedException {
@@ -140,7 +191,11 @@ public final class CredentialRoutes {
             throw new ProblemException(
                 Problem.UNKNOWN_PATH, "No credential has this name. List them to check it.");
           }
-          if (remaining.stream().noneMatch(each -> each.rights().contains(Right.ADMIN))) {
+          if (remaining.stream()
+              .noneMatch(
+                  each ->
+                      each.rights().contains(Right.ADMIN)
+                          && each.parseExpiryMillis() > System.currentTimeMillis())) {
             throw new ProblemException(
                 Problem.CONFLICT, "This is the last admin credential. Issue another one first.");
           }

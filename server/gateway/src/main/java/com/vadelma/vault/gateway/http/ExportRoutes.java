@@ -44,12 +44,12 @@ public final class ExportRoutes {
     Route.Handler countHandler =
         _ -> Reply.ofJson(200, Map.of("partition_count", getPartitionCount()));
     return List.of(
-        new Route("GET", "/v1/export", true, Right.READ, null, countHandler),
+        new Route("GET", "/v1/export", true, Right.EXPORT, null, countHandler),
         new Route(
             "GET",
             "/v1/export/",
             true,
-            Right.READ,
+            Right.EXPORT,
             AuditEvent.Action.EXPORT,
             this::exportPartition));
   }

@@ -15,7 +15,8 @@ public enum Problem {
       "Search, history, transactions and operations are not supported, since records are indexed"
           + " only by id. Read Type/id, or send a batch of such reads."),
   UNAUTHENTICATED(
-      401, "The token is missing, unknown or revoked. Send 'Authorization: Bearer TOKEN'."),
+      401,
+      "The token is missing, unknown, expired or revoked. Send 'Authorization: Bearer TOKEN'."),
   FORBIDDEN(403, "The credential lacks the right, or the id prefix. Ask an administrator for it."),
   RECORD_NOT_FOUND(404, "No record has this id. Check the id, which is compared byte for byte."),
   UNKNOWN_PATH(404, "The path does not exist. Records are at /v1/records/{id}."),
