@@ -64,7 +64,7 @@ run_vadelma() {
       options=(-XX:+UseZGC -XX:-ZUncommit -Xms2g -XX:SoftMaxHeapSize=2g -XX:+AlwaysPreTouch)
       read -ra extra_options <<<"${VADELMA_OPTS:-}"
       ;;
-    import | export | verify | recover | keys | audit)
+    import | export | restore | unreadable | verify | recover | keys | audit)
       # A small young generation is reused, so it causes neither long pauses nor page faults.
       options=(-XX:+UseG1GC -XX:MaxGCPauseMillis=5 -XX:+UseTransparentHugePages)
       read -ra extra_options <<<"${VADELMA_OPTS:-}"

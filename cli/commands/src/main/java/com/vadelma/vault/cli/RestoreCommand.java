@@ -63,7 +63,8 @@ final class RestoreCommand implements Callable<Integer> {
           steps.isEmpty()
               ? "no write matches; check the credential and the times with 'vadelma audit search'"
               : "plan: " + counts);
-      restorer.getAuditGaps().forEach(gap -> System.err.println("audit gap: " + gap));
+      restorer.listEarlierAuditGaps().forEach(gap -> System.err.println("warning: " + gap));
+restorer.getAuditGaps().forEach(gap -> System.err.println("audit gap: " + gap));
       if (apply) {
         applySteps(restorer, steps);
       } else {

@@ -133,7 +133,7 @@ class AnonymousRequestTest extends FakeClusterTestBase {
     assertThat(events.size()).isLessThan(100);
     assertThat(events)
         .anyMatch(event -> event.actor().caller().equals("admin") && event.status() == 201);
-    assertThat(events).anyMatch(event -> event.status() == 401 && event.tag() != null);
+    assertThat(events).anyMatch(event -> event.status() == 401 && event.id().equals("a"));
     assertThat(events.stream().mapToLong(AnonymousRequestTest::countDenials).sum())
         .isEqualTo(requestCount);
   }

@@ -1,5 +1,8 @@
 package com.vadelma.vault.acceptance;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -56,6 +59,21 @@ class BatchFetchTest {
       }
     }
     TestCluster.runForEachId(ids, cluster.client::deleteAsync);
+  }
+
+  @Test
+  void recordsThatCannotFitAreRefusedFromTheirSizeAndDisplaceNoOthers(TestCluster cluster) throws IOException {
+    Map.of("sized/huge", 9 << 20, "sized/large", 1 << 20, "sized/small", 1).forEach((id, size) -> cluster.client.put(id, new byte[size]));
+    var ids = new ArrayList<>(Collections.nCopies(200, "sized/huge"));
+    ids.addAll(List.of("sized/large", "sized/small"));
+
+    for (int gatewayIndex = 0; gatewayIndex < 3; gatewayIndex++) {
+      JsonNode results = fetchWithCurl(cluster, gatewayIndex, "--http2", ids);
+
+      assertThat(results.findValuesAsText("code")).hasSize(200).containsOnly("reply_too_large");
+      assertThat(results.at("/200/body_base64").binaryValue()).hasSize(1 << 20);
+    }
+    TestCluster.runForEachId(Set.copyOf(ids), cluster.client::deleteAsync);
   }
 
   /** Retries after a 503, which a shard answers while an earlier test's gateway takes it back. */

@@ -100,6 +100,40 @@ class PackageTest {
   }
 
   @Test
+  void newMavenProjectRunsTheClientPagesSnippetsOnJava17(TestCluster cluster) throws IOException {
+    Path project = directory.resolve("application");
+    Path sources = Files.createDirectories(project.resolve("src/main/java"));
+    writeFromTemplate(project.resolve("pom.xml"), readClientSnippet("xml"));
+    writeFromTemplate(sources.resolve("Main.java"), readClientSnippet("java").replace("Patient/", "java-17/"));
+    writeFromTemplate(project.resolve("settings.xml"), Path.of(System.getProperty("localRepository")).toUri().toString());
+
+    CommandResult result =
+        runScript(
+            """
+            cd application
+            cp -r "${1%/bin/vadelma}/maven/." repository
+            cp "$2" cluster.json
+            export JAVA_HOME=$(compgen -G '/usr/lib/jvm/*-17-*' | head -n 1) MAVEN_OPTS=
+            mvn -B -q -s settings.xml -Dmdep.outputFile=class-path \\
+              org.apache.maven.plugins:maven-compiler-plugin:3.14.1:compile \\
+              org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath >&2
+            "$JAVA_HOME/bin/java" -cp "target/classes:$(<class-path)" Main
+            """,
+            cluster.nodes.getClusterFile());
+
+    assertThat(result.assertSuccess().getText()).isEqualTo("ran on Java 17\n");
+  }
+
+  private static String readClientSnippet(String language) throws IOException {
+    return Files.readString(Path.of("docs/client.md")).split("```" + language)[1].split("```")[0];
+  }
+
+  private static void writeFromTemplate(Path file, String value) throws IOException {
+    Path template = Path.of("tools/acceptance/src/test/new-project", file.getFileName() + ".template");
+    Files.writeString(file, Files.readString(template).formatted(value));
+  }
+
+  @Test
   void idSurvivesTheCLocale(TestCluster cluster) throws IOException {
     Path clusterFile = cluster.nodes.getClusterFile();
     runScript("printf body | \"$1\" put --cluster \"$2\" '@launcher/ä *'", clusterFile)

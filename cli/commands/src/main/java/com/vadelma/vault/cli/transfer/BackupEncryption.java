@@ -108,7 +108,7 @@ public final class BackupEncryption {
           .getRecipientInfos()
           .iterator()
           .next()
-          .getContentStream(new JceKeyTransAuthEnvelopedRecipient(key).setProvider(PROVIDER))
+          .getContentStream(new JceKeyTransAuthEnvelopedRecipient(key).setContentProvider(PROVIDER))
           .getContentStream();
     } catch (CMSException | RuntimeException e) {
       throw new IOException("--private-key does not decrypt it", e);

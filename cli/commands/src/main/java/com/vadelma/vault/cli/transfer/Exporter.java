@@ -56,7 +56,8 @@ public final class Exporter {
   private final PrintStream messages;
   private final Progress progress;
   private final Set<String> unreadableIdHashes = ConcurrentHashMap.newKeySet();
-  private boolean envelopesOnly;
+  private Instant startTime = Instant.now();
+private boolean envelopesOnly;
   private @Nullable PublicKey publicKey;
 
   /** Opens the body of {@code GET /v1/export/PARTITION}. */
@@ -85,6 +86,11 @@ public final class Exporter {
   /** Sets whether resources are written as envelopes too, with their ETags. */
   public void setEnvelopesOnly(boolean envelopesOnly) {
     this.envelopesOnly = envelopesOnly;
+  }
+
+  /** Sets the manifest's start time, which {@code restore} compares with those of audit entries. */
+  public void setStartTime(Instant gatewayTime) {
+    startTime = gatewayTime;
   }
 
   /** Encrypts the files of {@link #exportToDirectory} to {@code key}. */
@@ -127,7 +133,7 @@ public final class Exporter {
             gzip,
             envelopesOnly,
             publicKey == null ? null : DigestUtils.sha256Hex(publicKey.getEncoded()),
-            Instant.now().toString(),
+            startTime.toString(),
             partitionCount,
             List.of(),
             Map.of());

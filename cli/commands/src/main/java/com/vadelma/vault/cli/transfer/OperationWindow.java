@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
-/** Bounds the operations in flight, and throws the first failure. Not thread-safe. */
+/** Bounds the operations in flight, and throws the first failure. Thread-safe. */
 final class OperationWindow {
   private static final int MAX_OPERATIONS = 256;
   private static final int MAX_BYTES = 48 << 20;
@@ -15,7 +15,7 @@ final class OperationWindow {
   private int byteCount;
 
   /** Adds a started operation, and waits until there is room for another. */
-  void addOperation(CompletableFuture<?> result, int bodyBytes) {
+  synchronized void addOperation(CompletableFuture<?> result, int bodyBytes) {
     operations.add(new Pending(result, bodyBytes));
     byteCount += bodyBytes;
     while (operations.size() >= MAX_OPERATIONS || byteCount > MAX_BYTES) {
@@ -23,7 +23,7 @@ final class OperationWindow {
     }
   }
 
-  void awaitAll() {
+  synchronized void awaitAll() {
     while (!operations.isEmpty()) {
       awaitOldest();
     }

@@ -1,5 +1,8 @@
 package com.vadelma.vault.cli.transfer;
 
+import java.util.function.BiConsumer;
+import java.io.UncheckedIOException;
+import java.util.concurrent.ConcurrentHashMap;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.audit.AuditEntry;
@@ -29,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Undoes one credential's writes with the audit log and a backup. Confined to one thread. */
 public final class Restorer {
-  /** Covers the difference between the clock that dated the backup and those of the gateways. */
-  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(5);
+  /** Covers the differences between the gateways' clocks, one of which dated the backup. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
 
   private static final int MAX_QUERY_BYTES = 8 << 20;
 
@@ -39,6 +42,7 @@ public final class Restorer {
   private final List<ImportInput> parts = new ArrayList<>();
   private final Map<String, RecordHistory> histories = new TreeMap<>();
   private final Set<String> auditGaps = new LinkedHashSet<>();
+private final Set<String> earlierAuditGaps = new LinkedHashSet<>();
 
   public Restorer(BulkClient client, Path backup, @Nullable PrivateKey privateKey)
       throws IOException {
@@ -57,9 +61,14 @@ public final class Restorer {
     }
   }
 
-  /** Returns why the audit log may lack writes that {@link #planSteps} needed to know. */
+  /** Returns why the audit log may lack writes since the backup, which makes the plan unsafe. */
   public Set<String> getAuditGaps() {
     return auditGaps;
+  }
+
+  /** Returns the gaps before the backup. They can only leave records out of the plan. */
+  public List<String> listEarlierAuditGaps() {
+    return earlierAuditGaps.stream().filter(gap -> !auditGaps.contains(gap)).toList();
   }
 
   /**
@@ -87,8 +96,7 @@ public final class Restorer {
 
   private void readSelectedWrites(AuditQuery selection) throws IOException {
     var credentialIds = new TreeSet<String>();
-    searchAudit(
-        selection,
+    searchAudit(selection, earlierAuditGaps,
         write -> {
           if (write.id() == null || write.credentialId() == null) {
             auditGaps.add(describeOldEntry(write));
@@ -104,19 +112,16 @@ public final class Restorer {
   }
 
   /** Also drops the parts that hold none of the records. */
-  private void readBackupEtags() throws IOException {
-    var neededParts = new HashSet<ImportInput>();
-    for (ImportInput part : parts) {
-      readPart(
-          part,
-          record -> {
-            RecordHistory history = histories.get(record.id());
-            if (history != null) {
-              history.backupEtag = record.etag();
-              neededParts.add(part);
-            }
-          });
-    }
+  private void readBackupEtags() {
+    Set<ImportInput> neededParts = ConcurrentHashMap.newKeySet();
+    readParts(
+        (part, record) -> {
+          RecordHistory history = histories.get(record.id());
+          if (history != null) {
+            history.backupEtag = record.etag();
+            neededParts.add(part);
+          }
+        });
     parts.retainAll(neededParts);
   }
 
@@ -129,7 +134,7 @@ public final class Restorer {
       queryBytes += Json.toBytes(id).length + 1;
       if (queryBytes > MAX_QUERY_BYTES || !remaining.hasNext()) {
         searchAudit(
-            AuditQuery.ofWrites(ids, backupStart.minus(CLOCK_TOLERANCE)),
+            AuditQuery.ofWrites(ids, backupStart.minus(CLOCK_TOLERANCE)), auditGaps,
             write -> {
               RecordHistory history = write.id() == null ? null : histories.get(write.id());
               if (history == null) {
@@ -144,10 +149,10 @@ public final class Restorer {
     }
   }
 
-  private void searchAudit(AuditQuery query, Consumer<AuditEntry> consumer) throws IOException {
+  private void searchAudit(AuditQuery query, Set<String> warnings, Consumer<AuditEntry> consumer) throws IOException {
     AuditRoutes.Summary summary = AuditSearch.searchLogs(client.getClient(), query, consumer);
     auditGaps.addAll(summary.errors());
-    auditGaps.addAll(summary.warnings());
+    warnings.addAll(summary.warnings());
   }
 
   private static String describeOldEntry(AuditEntry write) {
@@ -170,19 +175,13 @@ public final class Restorer {
         restorations.put(step.id(), step);
       }
     }
-    for (int index = 0; index < parts.size() && !restorations.isEmpty(); index++) {
-      readPart(
-          parts.get(index),
-          record -> {
-            RestoreStep step = restorations.remove(record.id());
-            if (step != null) {
-              window.addOperation(
-                  collectConflict(
-                      client.writeRecord(record, step.toCondition()), step, skippedSteps),
-                  record.body().length);
-            }
-          });
-    }
+    readParts(
+        (_, record) -> {
+          RestoreStep step = restorations.get(record.id());
+          if (step != null) {
+            window.addOperation(collectConflict(client.writeRecord(record, step.toCondition()), step, skippedSteps), record.body().length);
+          }
+        });
     window.awaitAll();
     return List.copyOf(skippedSteps);
   }
@@ -198,14 +197,19 @@ public final class Restorer {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static void readPart(ImportInput part, Consumer<RecordLine> consumer) throws IOException {
+  /** Calls {@code consumer} from several threads. */
+  private void readParts(BiConsumer<ImportInput, RecordLine> consumer) {
+    parts.parallelStream().forEach(part -> readPart(part, record -> consumer.accept(part, record)));
+  }
+
+  private static void readPart(ImportInput part, Consumer<RecordLine> consumer) {
     try (InputStream input = part.openVerified()) {
       var reader = new LineReader(input);
       for (byte[] line = reader.readLine(); line != null; line = reader.readLine()) {
         consumer.accept(RecordLine.parseLine(line));
       }
     } catch (IOException | BadLineException e) {
-      throw new IOException(part + ": " + e.getMessage(), e);
+      throw new UncheckedIOException(new IOException(part + ": " + e.getMessage(), e));
     }
   }
 }

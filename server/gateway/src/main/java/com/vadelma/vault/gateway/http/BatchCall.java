@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.http;
 
+import java.util.function.Consumer;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
@@ -27,6 +28,9 @@ class BatchCall extends ApiCall {
 
   /** Bounds a request's share of the shards' queues, and the records that are read but omitted. */
   private static final int MAX_RUNNING_FETCHES = 64;
+
+  /** A larger record is read only once its size is known to fit in the reply. */
+  private static final int FIRST_FETCH_MAX_BYTES = MAX_RECORD_BYTES / MAX_RUNNING_FETCHES;
 
   /** Reserved for each result besides its id, body and media type. */
   private static final int RESULT_OVERHEAD_BYTES = 512;
@@ -150,17 +154,34 @@ class BatchCall extends ApiCall {
     }
 
     private void startFetch(int index) {
-      RecordTag tag = context.getLocator().computeTag(ids.get(index));
+      
       Problem refusal = findRefusal(index);
       if (refusal != null) {
         failFetch(index, refusal);
       } else {
-        context
-            .getRouter()
-            .routeOperation(
-                new Operation.Fetch(tag, Precondition.NONE, false),
-                outcome -> handleOutcome(index, outcome));
+        routeFetch(index, FIRST_FETCH_MAX_BYTES, outcome -> handleOutcome(index, outcome));
       }
+    }
+
+    private void routeFetch(int index, int maxBodyBytes, Consumer<Outcome> callback) {
+      RecordTag tag = context.getLocator().computeTag(ids.get(index));
+      context.getRouter().routeOperation(new Operation.Fetch(tag, Precondition.NONE, false, maxBodyBytes), callback);
+    }
+
+    /** Holds {@code size} bytes of the reply while the record is read. */
+    private void fetchLargeRecord(int index, int size) {
+      if (recordBytes + size > MAX_RECORD_BYTES) {
+        failFetch(index, Problem.REPLY_TOO_LARGE);
+        return;
+      }
+      recordBytes += size;
+      routeFetch(
+          index,
+          Operation.MAX_BODY_BYTES,
+          outcome -> {
+            recordBytes -= size;
+            handleOutcome(index, outcome);
+          });
     }
 
     private @Nullable Problem findRefusal(int index) {
@@ -180,7 +201,8 @@ class BatchCall extends ApiCall {
     private void handleOutcome(int index, Outcome outcome) {
       switch (outcome) {
         case Outcome.Found record -> addRecord(index, record);
-        case Outcome.NotFound() -> failFetch(index, Problem.RECORD_NOT_FOUND);
+        case Outcome.Metadata metadata -> fetchLargeRecord(index, metadata.size());
+case Outcome.NotFound() -> failFetch(index, Problem.RECORD_NOT_FOUND);
         case Outcome.Refused(var cause) -> failFetch(index, Problem.fromRefusal(cause));
         default ->
             throw new IllegalStateException(

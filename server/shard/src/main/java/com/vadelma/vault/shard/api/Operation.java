@@ -15,9 +15,14 @@ public sealed interface Operation {
 
   Precondition precondition();
 
-  /** Reads a record, or with {@code metadataOnly} just its version and size. */
-  record Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly)
-      implements Operation {}
+  /**
+   * Reads a record. It returns just the version and size with {@code metadataOnly}, or if the body exceeds {@code maxBodyBytes}. A leader of release 0.2.0 ignores that limit.
+   */
+  record Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly, int maxBodyBytes) implements Operation {
+    public Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly) {
+      this(tag, precondition, metadataOnly, MAX_BODY_BYTES);
+    }
+  }
 
   /** A store or a delete. */
   sealed interface Write extends Operation {

@@ -124,7 +124,7 @@ public final class FetchTable {
     if (!fetch.precondition().passesIfNoneMatch(version)) {
       return new Outcome.NotModified(version);
     }
-    if (!fetch.metadataOnly()) {
+    if (!fetch.metadataOnly() && size <= fetch.maxBodyBytes()) {
       return null;
     }
     Found cached = findCachedRecord(fetch.tag(), version);
