@@ -21,3 +21,10 @@ None was timed against its alternative; the reasons are arguments.
 
 Jackson's byte parser accepts UTF-16 and overlong UTF-8, so the body is decoded by the JDK first. Its messages quote the input,
 which holds ids, so none is passed on.
+
+## Oversized batches (0.3.0)
+
+A batch read up to 64 large records and then omitted them. Two ideas were dropped without building them: HEAD before each fetch costs
+every chart a second round, and HEAD only when a batch is slow adds load during overload. A fetch now carries a size limit of
+8 MiB / 64, above which the leader returns only the size. The gateway fetches such a record again if it fits, which costs it one more round.
+The limit is a trailing field that 0.2.0 skips.

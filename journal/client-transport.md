@@ -30,3 +30,21 @@ itself answers.
   reported as an unknown outcome.
 - `import` accepted `"resourceType": " Patient "` and stored the record under that id. Feeding it
   mistyped variants of a sample file showed this. It is now a bad line.
+
+## Believing a status (0.3.0)
+
+Behind a proxy without a route, `getAll` returned 31 of 60 records and no error. The same kind: a proxy's 503 or 400 counted as
+"no effect" although it may follow a forwarded write, and a proxy that encodes `%2F` again makes a real gateway answer for another id.
+
+| Option | Result |
+| --- | --- |
+| Require `code: record_not_found` in the body | HEAD has no body, and it does nothing for 200, 204 and 304. |
+| The gateway echoes a digest of the id | 0.2.0 gateways do not, and a store has then already gone to the wrong id. |
+| Require `Vadelma-Shard`, or a `urn:vadelma:problem:` type for a refusal; send a CRC of the id for the gateway to check | Chosen. 0.2.0 sends both and ignores the CRC. |
+
+Generated clients: the `native` Java template can send only a `String` or JSON, and the Python one calls `json.dumps` on any body with a
+JSON media type. No schema makes them send bytes. A special media type on `PUT /v1/records/` would make a 0.2.0 gateway store the
+envelope as the record, so envelopes have a path of their own, and the raw PUT is `x-internal`, which the generator skips.
+
+A download at 24 KiB/s was cut off after 30 s without a completed write, because the socket's buffer hides progress. The gateway now also
+waits until a reader at 16 KiB/s would have drained up to 2 MiB. A stalled large download is therefore closed after 128 s, not 30 s.

@@ -38,3 +38,19 @@ gzip trailer.
 
 `System.out` hides write errors. A token that cannot be written is revoked, and not printed on
 standard error, which usually goes to a log.
+
+## Digests, formats and undo (0.3.0)
+
+- A digest is taken while a part is written, and saved within 2 s. Hashing at the end would have approved a part that changed before `--resume`.
+- A partition with unreadable records ends with `"end": false` and no `count`, so a 0.2.0 exporter still fails instead of losing them silently.
+- The JDK's zip file system checks no CRC, so members take the same two passes as gzip.
+- Expanding every Bundle would break the round trip of a stored one, and let a document's old Patient replace the current one. Expanding by file name
+  alone would again store only the Bundle after `jq -c`. The type decides, and export writes Bundles as envelopes.
+- 105 mechanical variants of three samples found one fault: a Bundle after a comment line gave an error for each line. A `resourceType` in the wrong
+  case is still stored under that spelling, as 0.2.0 documented.
+- Encryption: age was the first choice, but its Java library was not fully available. Tink has no file format that another tool reads. CMS needs only
+  Bouncy Castle, which was there, and `openssl` decrypts it.
+- Undo could have kept old versions in the vault, which conflicts with erasure. It uses the audit log and compares ETags, and uses times only to
+  order other callers' writes. A model test of 5,000 random histories checks each plan.
+- The first restore of 5,627 records spent 147 s of CPU time, for 3,072 RSA-3072 decryptions with Bouncy Castle and without the optimizing compiler.
+  It now uses the JDK's RSA and that compiler, and reads parts in parallel. The three changes were not measured apart.

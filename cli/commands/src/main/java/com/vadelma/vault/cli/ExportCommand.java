@@ -1,18 +1,18 @@
 package com.vadelma.vault.cli;
 
-import java.util.Objects;
-import java.time.Instant;
-import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.cli.transfer.BackupEncryption;
 import com.vadelma.vault.cli.transfer.Exporter;
 import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -93,8 +93,16 @@ final class ExportCommand implements Callable<Integer> {
   static Exporter createExporter(VaultClient client, int concurrency, boolean gzip) {
     ApiResponse response = client.call(ApiRequest.of("GET", "/v1/export"));
     int partitionCount = response.parseJson().required("partition_count").asInt();
-    var exporter = new Exporter(partition -> client.openStream("/v1/export/" + partition), partitionCount, concurrency, gzip, System.err);
-    exporter.setStartTime(DateTimeFormatter.RFC_1123_DATE_TIME.parse(Objects.requireNonNull(response.getHeader("date")), Instant::from));
+    var exporter =
+        new Exporter(
+            partition -> client.openStream("/v1/export/" + partition),
+            partitionCount,
+            concurrency,
+            gzip,
+            System.err);
+    exporter.setStartTime(
+        DateTimeFormatter.RFC_1123_DATE_TIME.parse(
+            Objects.requireNonNull(response.getHeader("date")), Instant::from));
     return exporter;
   }
 }

@@ -64,7 +64,7 @@ final class RestoreCommand implements Callable<Integer> {
               ? "no write matches; check the credential and the times with 'vadelma audit search'"
               : "plan: " + counts);
       restorer.listEarlierAuditGaps().forEach(gap -> System.err.println("warning: " + gap));
-restorer.getAuditGaps().forEach(gap -> System.err.println("audit gap: " + gap));
+      restorer.getAuditGaps().forEach(gap -> System.err.println("audit gap: " + gap));
       if (apply) {
         applySteps(restorer, steps);
       } else {

@@ -1,8 +1,5 @@
 package com.vadelma.vault.acceptance;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,10 +9,13 @@ import com.vadelma.vault.common.Json;
 import com.vadelma.vault.deployment.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,8 +62,10 @@ class BatchFetchTest {
   }
 
   @Test
-  void recordsThatCannotFitAreRefusedFromTheirSizeAndDisplaceNoOthers(TestCluster cluster) throws IOException {
-    Map.of("sized/huge", 9 << 20, "sized/large", 1 << 20, "sized/small", 1).forEach((id, size) -> cluster.client.put(id, new byte[size]));
+  void recordsThatCannotFitAreRefusedFromTheirSizeAndDisplaceNoOthers(TestCluster cluster)
+      throws IOException {
+    Map.of("sized/huge", 9 << 20, "sized/large", 1 << 20, "sized/small", 1)
+        .forEach((id, size) -> cluster.client.put(id, new byte[size]));
     var ids = new ArrayList<>(Collections.nCopies(200, "sized/huge"));
     ids.addAll(List.of("sized/large", "sized/small"));
 

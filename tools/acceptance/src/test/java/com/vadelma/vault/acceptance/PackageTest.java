@@ -104,8 +104,11 @@ class PackageTest {
     Path project = directory.resolve("application");
     Path sources = Files.createDirectories(project.resolve("src/main/java"));
     writeFromTemplate(project.resolve("pom.xml"), readClientSnippet("xml"));
-    writeFromTemplate(sources.resolve("Main.java"), readClientSnippet("java").replace("Patient/", "java-17/"));
-    writeFromTemplate(project.resolve("settings.xml"), Path.of(System.getProperty("localRepository")).toUri().toString());
+    writeFromTemplate(
+        sources.resolve("Main.java"), readClientSnippet("java").replace("Patient/", "java-17/"));
+    writeFromTemplate(
+        project.resolve("settings.xml"),
+        Path.of(System.getProperty("localRepository")).toUri().toString());
 
     CommandResult result =
         runScript(
@@ -129,7 +132,8 @@ class PackageTest {
   }
 
   private static void writeFromTemplate(Path file, String value) throws IOException {
-    Path template = Path.of("tools/acceptance/src/test/new-project", file.getFileName() + ".template");
+    Path template =
+        Path.of("tools/acceptance/src/test/new-project", file.getFileName() + ".template");
     Files.writeString(file, Files.readString(template).formatted(value));
   }
 

@@ -57,7 +57,7 @@ public final class Exporter {
   private final Progress progress;
   private final Set<String> unreadableIdHashes = ConcurrentHashMap.newKeySet();
   private Instant startTime = Instant.now();
-private boolean envelopesOnly;
+  private boolean envelopesOnly;
   private @Nullable PublicKey publicKey;
 
   /** Opens the body of {@code GET /v1/export/PARTITION}. */

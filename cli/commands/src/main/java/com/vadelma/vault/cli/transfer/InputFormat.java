@@ -18,7 +18,7 @@ final class InputFormat {
   private static final Pattern HL7_V2 = Pattern.compile(LEADING_SPACE + "(?:MSH|FHS|BHS)\\|");
   private static final Pattern XML = Pattern.compile(LEADING_SPACE + "<");
   private static final Pattern JSON_START = Pattern.compile(LEADING_SPACE + "(?:[{\\[]|\\z)");
-  private static final Pattern LATER_JSON_LINE = Pattern.compile("\\n[ \\t]*+\\{\\s*+\"");
+  private static final Pattern LATER_JSON_LINE = Pattern.compile("\\n[ \\t]*+\\{ *+\"");
 
   private InputFormat() {}
 

@@ -1,8 +1,5 @@
 package com.vadelma.vault.cli.transfer;
 
-import java.util.function.BiConsumer;
-import java.io.UncheckedIOException;
-import java.util.concurrent.ConcurrentHashMap;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.audit.AuditEntry;
@@ -10,6 +7,7 @@ import com.vadelma.vault.gateway.audit.AuditQuery;
 import com.vadelma.vault.gateway.endpoints.AuditRoutes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.time.Duration;
@@ -26,7 +24,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ public final class Restorer {
   private final List<ImportInput> parts = new ArrayList<>();
   private final Map<String, RecordHistory> histories = new TreeMap<>();
   private final Set<String> auditGaps = new LinkedHashSet<>();
-private final Set<String> earlierAuditGaps = new LinkedHashSet<>();
+  private final Set<String> earlierAuditGaps = new LinkedHashSet<>();
 
   public Restorer(BulkClient client, Path backup, @Nullable PrivateKey privateKey)
       throws IOException {
@@ -96,7 +96,9 @@ private final Set<String> earlierAuditGaps = new LinkedHashSet<>();
 
   private void readSelectedWrites(AuditQuery selection) throws IOException {
     var credentialIds = new TreeSet<String>();
-    searchAudit(selection, earlierAuditGaps,
+    searchAudit(
+        selection,
+        earlierAuditGaps,
         write -> {
           if (write.id() == null || write.credentialId() == null) {
             auditGaps.add(describeOldEntry(write));
@@ -134,7 +136,8 @@ private final Set<String> earlierAuditGaps = new LinkedHashSet<>();
       queryBytes += Json.toBytes(id).length + 1;
       if (queryBytes > MAX_QUERY_BYTES || !remaining.hasNext()) {
         searchAudit(
-            AuditQuery.ofWrites(ids, backupStart.minus(CLOCK_TOLERANCE)), auditGaps,
+            AuditQuery.ofWrites(ids, backupStart.minus(CLOCK_TOLERANCE)),
+            auditGaps,
             write -> {
               RecordHistory history = write.id() == null ? null : histories.get(write.id());
               if (history == null) {
@@ -149,7 +152,8 @@ private final Set<String> earlierAuditGaps = new LinkedHashSet<>();
     }
   }
 
-  private void searchAudit(AuditQuery query, Set<String> warnings, Consumer<AuditEntry> consumer) throws IOException {
+  private void searchAudit(AuditQuery query, Set<String> warnings, Consumer<AuditEntry> consumer)
+      throws IOException {
     AuditRoutes.Summary summary = AuditSearch.searchLogs(client.getClient(), query, consumer);
     auditGaps.addAll(summary.errors());
     warnings.addAll(summary.warnings());
@@ -179,7 +183,9 @@ private final Set<String> earlierAuditGaps = new LinkedHashSet<>();
         (_, record) -> {
           RestoreStep step = restorations.get(record.id());
           if (step != null) {
-            window.addOperation(collectConflict(client.writeRecord(record, step.toCondition()), step, skippedSteps), record.body().length);
+            window.addOperation(
+                collectConflict(client.writeRecord(record, step.toCondition()), step, skippedSteps),
+                record.body().length);
           }
         });
     window.awaitAll();

@@ -194,15 +194,24 @@ class ImportFormatsTest {
     }
     var contentsByMessage =
         Map.of(
-            "UTF-16", lines.getBytes(UTF_16),
-            "UTF-16 or", lines.getBytes(StandardCharsets.UTF_16LE),
-            "a tar archive", tar.toByteArray(),
-            "HL7 v2", "MSH|^~\\&|LAB\nPID|1\n".getBytes(UTF_8),
-            "XML", "<Patient>\n</Patient>".getBytes(UTF_8),
-            "not JSON", "id,name\n1,Aino\n".getBytes(UTF_8),
-            "of line 3", ("[\n" + PATIENT + ",\n{").getBytes(UTF_8),
+            "UTF-16",
+            lines.getBytes(UTF_16),
+            "UTF-16 or",
+            lines.getBytes(StandardCharsets.UTF_16LE),
+            "a tar archive",
+            tar.toByteArray(),
+            "HL7 v2",
+            "MSH|^~\\&|LAB\nPID|1\n".getBytes(UTF_8),
+            "XML",
+            "<Patient>\n</Patient>".getBytes(UTF_8),
+            "not JSON",
+            "id,name\n1,Aino\n".getBytes(UTF_8),
+            "is not JSON",
+            ("// note\n" + lines.replace("{", "{\n")).getBytes(UTF_8),
+            "of line 3",
+            ("[\n" + PATIENT + ",\n{").getBytes(UTF_8),
             "1000 levels",
-                PATIENT.replace("237", "[".repeat(1001) + "]".repeat(1001)).getBytes(UTF_8));
+            PATIENT.replace("237", "[".repeat(1001) + "]".repeat(1001)).getBytes(UTF_8));
 
     for (var content : contentsByMessage.entrySet()) {
       assertThat(importer.importFiles(Files.write(directory.resolve("input"), content.getValue())))

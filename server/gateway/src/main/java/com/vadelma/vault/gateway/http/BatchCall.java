@@ -1,6 +1,5 @@
 package com.vadelma.vault.gateway.http;
 
-import java.util.function.Consumer;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
@@ -11,6 +10,7 @@ import com.vadelma.vault.shard.api.Outcome;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,7 +154,7 @@ class BatchCall extends ApiCall {
     }
 
     private void startFetch(int index) {
-      
+
       Problem refusal = findRefusal(index);
       if (refusal != null) {
         failFetch(index, refusal);
@@ -165,7 +165,10 @@ class BatchCall extends ApiCall {
 
     private void routeFetch(int index, int maxBodyBytes, Consumer<Outcome> callback) {
       RecordTag tag = context.getLocator().computeTag(ids.get(index));
-      context.getRouter().routeOperation(new Operation.Fetch(tag, Precondition.NONE, false, maxBodyBytes), callback);
+      context
+          .getRouter()
+          .routeOperation(
+              new Operation.Fetch(tag, Precondition.NONE, false, maxBodyBytes), callback);
     }
 
     /** Holds {@code size} bytes of the reply while the record is read. */
@@ -202,7 +205,7 @@ class BatchCall extends ApiCall {
       switch (outcome) {
         case Outcome.Found record -> addRecord(index, record);
         case Outcome.Metadata metadata -> fetchLargeRecord(index, metadata.size());
-case Outcome.NotFound() -> failFetch(index, Problem.RECORD_NOT_FOUND);
+        case Outcome.NotFound() -> failFetch(index, Problem.RECORD_NOT_FOUND);
         case Outcome.Refused(var cause) -> failFetch(index, Problem.fromRefusal(cause));
         default ->
             throw new IllegalStateException(

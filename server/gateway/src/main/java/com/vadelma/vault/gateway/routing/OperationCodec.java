@@ -62,7 +62,10 @@ final class OperationCodec {
   static void writeOperation(ByteBuf output, Operation operation) {
     switch (operation) {
       case Operation.Fetch fetch -> {
-        writePrefix(output, fetch.metadataOnly() ? OperationKind.FETCH_METADATA : OperationKind.FETCH, fetch);
+        writePrefix(
+            output,
+            fetch.metadataOnly() ? OperationKind.FETCH_METADATA : OperationKind.FETCH,
+            fetch);
         // An optional last field, which release 0.2.0 skips with the rest of the frame.
         if (fetch.maxBodyBytes() != Operation.MAX_BODY_BYTES) {
           output.writeInt(fetch.maxBodyBytes());
@@ -86,7 +89,12 @@ final class OperationCodec {
     var tag = new RecordTag(input.readLong(), input.readInt());
     var precondition = new Precondition(readVersions(input), readVersions(input));
     return switch (kind) {
-      case FETCH, FETCH_METADATA -> new Operation.Fetch(tag, precondition, kind == OperationKind.FETCH_METADATA, input.isReadable() ? input.readInt() : Operation.MAX_BODY_BYTES);
+      case FETCH, FETCH_METADATA ->
+          new Operation.Fetch(
+              tag,
+              precondition,
+              kind == OperationKind.FETCH_METADATA,
+              input.isReadable() ? input.readInt() : Operation.MAX_BODY_BYTES);
       case STORE ->
           new Operation.Store(
               tag, precondition, readKey(input), readBytes(input), body, readMediaType(input));

@@ -44,8 +44,8 @@ class OperationCodecTest {
       for (Operation operation :
           List.of(
               new Operation.Fetch(tag, precondition, random.nextBoolean()),
-new Operation.Fetch(tag, precondition, false, random.nextInt(1 << 20)),
-new Operation.Store(
+              new Operation.Fetch(tag, precondition, false, random.nextInt(1 << 20)),
+              new Operation.Store(
                   tag, precondition, key, createBytes(), createBytes(), createMediaType()),
               new Operation.Delete(tag, precondition, key))) {
         OperationCodec.writeOperation(buffer, operation);

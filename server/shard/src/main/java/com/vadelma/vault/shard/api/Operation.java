@@ -16,9 +16,11 @@ public sealed interface Operation {
   Precondition precondition();
 
   /**
-   * Reads a record. It returns just the version and size with {@code metadataOnly}, or if the body exceeds {@code maxBodyBytes}. A leader of release 0.2.0 ignores that limit.
+   * Reads a record. It returns just the version and size with {@code metadataOnly}, or if the body
+   * exceeds {@code maxBodyBytes}. A leader of release 0.2.0 ignores that limit.
    */
-  record Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly, int maxBodyBytes) implements Operation {
+  record Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly, int maxBodyBytes)
+      implements Operation {
     public Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly) {
       this(tag, precondition, metadataOnly, MAX_BODY_BYTES);
     }
