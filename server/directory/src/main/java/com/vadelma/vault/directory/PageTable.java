@@ -102,6 +102,14 @@ public final class PageTable {
     return recentlyRetired.toArray(count);
   }
 
+  /**
+   * Like {@link #getRecentlyRetiredPages} without the copy, and with {@link Slots#NONE} where a
+   * page was quarantined.
+   */
+  public LongList freezeRetiredPages() {
+    return recentlyRetired.createFrozenView();
+  }
+
   public int getRecentlyRetiredCount() {
     return recentlyRetired.size();
   }

@@ -2,12 +2,15 @@ package com.vadelma.vault.directory;
 
 import com.vadelma.vault.directory.CompactTable.Row;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.AbstractLongList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A set of slots in insertion order. A change costs at most one block or one partition of the
@@ -79,6 +82,25 @@ final class SlotQueue {
   /** Returns the first {@code count} slots, where {@code count} is at most the size. */
   long[] toArray(int count) {
     return copySlots(blocks, toOffset(startPosition), count);
+  }
+
+  /** Returns the present slots by position, with {@link Slots#NONE} for removed ones. */
+  LongList createFrozenView() {
+    List<long[]> frozenBlocks = List.copyOf(blocks);
+    int startOffset = toOffset(startPosition);
+    int positionCount = (int) (endPosition - startPosition);
+    return new AbstractLongList() {
+      @Override
+      public long getLong(int index) {
+        int offset = startOffset + Objects.checkIndex(index, positionCount);
+        return frozenBlocks.get(offset / BLOCK_SLOTS)[offset % BLOCK_SLOTS];
+      }
+
+      @Override
+      public int size() {
+        return positionCount;
+      }
+    };
   }
 
   Snapshot createSnapshot() {

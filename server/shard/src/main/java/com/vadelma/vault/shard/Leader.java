@@ -128,6 +128,11 @@ final class Leader {
     tracker.abandonAll(RefusalCause.NOT_LEADER);
   }
 
+  /** Sends the operations that have not reached the log back to their routers. */
+  void rerouteUnproposed() {
+    context.runEvent(() -> tracker.abandonUnproposed(RefusalCause.NOT_LEADER));
+  }
+
   private void enterPhase(Phase next) {
     phase = Invariants.checkTransition("a leader", phase, next);
   }

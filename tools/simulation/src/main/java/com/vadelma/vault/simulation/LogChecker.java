@@ -118,7 +118,7 @@ final class LogChecker {
     refillSlots.clear();
     silentNodeIds.clear();
     PageTable pages = committed.get().getPages();
-    long[] window = pages.getRecentlyRetiredPages();
+    long[] window = pages.freezeRetiredPages().toLongArray();
     int pageCount =
         refillLength.applyAsInt(Objects.requireNonNull(gatewaysByEpoch.get(epoch)), window);
     for (long slot :

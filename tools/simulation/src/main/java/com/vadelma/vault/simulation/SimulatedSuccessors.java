@@ -3,6 +3,7 @@ package com.vadelma.vault.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.directory.RecordTable;
+import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.ShardReplica;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.records.PoolCopy;
@@ -46,7 +47,7 @@ final class SimulatedSuccessors {
     long coveredSlot = leader.getReplica().getWarmState().getCopy().getCoveredSlot();
     int pageCount = 0;
     for (long slot : window) {
-      pageCount = slot == coveredSlot ? 0 : pageCount + 1;
+      pageCount = slot == coveredSlot && slot != Slots.NONE ? 0 : pageCount + 1;
     }
     return Math.ceilDiv(pageCount, CHUNK_PAGES) * CHUNK_PAGES;
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.simulation.FailoverFixture.Results;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -17,12 +16,8 @@ class ColdRefillTest {
   private final FailoverFixture shard = loadShard();
 
   private static FailoverFixture loadShard() {
-    var options = new PageCostCommand();
-    options.recordCount = RECORD_COUNT;
-    options.uniform = true;
+    var options = FailoverFixture.describeUniformRecords(RECORD_COUNT, 512, 400);
     options.memoryFraction = 0.5;
-    options.recordSizes.add(400);
-    options.settingValues.put("page_bytes", BigDecimal.valueOf(512));
     var loaded = new FailoverFixture(options, 3, CHUNK_PAGES);
     loaded.runFor(100);
     loaded.link.inbound.bytesPerSecond = 25e6;

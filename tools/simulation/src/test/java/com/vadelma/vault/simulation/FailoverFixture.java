@@ -21,7 +21,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
@@ -57,6 +59,16 @@ final class FailoverFixture {
       latenciesNanos.sort(null);
       return latenciesNanos.getLong((int) (quantile * (latenciesNanos.size() - 1))) / 1_000_000;
     }
+  }
+
+  static PageCostCommand describeUniformRecords(
+      int recordCount, int pageBytes, Integer... recordSizes) {
+    var options = new PageCostCommand();
+    options.recordCount = recordCount;
+    options.uniform = true;
+    options.recordSizes.addAll(List.of(recordSizes));
+    options.settingValues.put("page_bytes", BigDecimal.valueOf(pageBytes));
+    return options;
   }
 
   /** Loads the records that {@code options} describe. */
@@ -107,6 +119,10 @@ final class FailoverFixture {
   void removeSuccessor() {
     closeStream();
     successor = null;
+  }
+
+  void prepareTransfer() {
+    var _ = replica.prepareTransfer();
   }
 
   PoolReplicator getLeaderState() {

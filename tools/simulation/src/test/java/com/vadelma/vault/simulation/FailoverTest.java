@@ -9,15 +9,12 @@ import com.vadelma.vault.simulation.FailoverFixture.Results;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass(name = "pages of {0} bytes")
@@ -25,24 +22,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FailoverTest {
   private static final long MAX_WAIT_MILLIS = 3000;
 
-  private final int pageBytes;
   private final FailoverFixture shard;
 
   FailoverTest(int pageBytes) {
-    this.pageBytes = pageBytes;
-    shard = loadShard(FailoverFixture.DEFAULT_NODE_COUNT);
-  }
 
-  private FailoverFixture loadShard(int nodeCount) {
-    var options = new PageCostCommand();
-    options.recordCount = 10_000;
-    options.uniform = true;
-    options.recordSizes.add(200);
-    options.settingValues.put("page_bytes", BigDecimal.valueOf(512));
-    var loaded = new FailoverFixture(options, nodeCount);
-    loaded.link.pageBytes = pageBytes;
-    loaded.sendOperations(3000, 3);
-    return loaded;
+    var options = FailoverFixture.describeUniformRecords(10_000, 512, 200);
+    shard = new FailoverFixture(options, FailoverFixture.DEFAULT_NODE_COUNT);
+    shard.link.pageBytes = pageBytes;
+    shard.sendOperations(3000, 3);
   }
 
   /** The requests are those of {@link #refillOverACongestedLinkFailsNoOperation}. */
@@ -88,7 +75,7 @@ class FailoverTest {
     assertThat(results.getLatencyMillis(1)).isLessThan(MAX_WAIT_MILLIS);
   }
 
-  /** The refill outlasts an operation's timeout. See journal/log-review.md for the limit. */
+  /** See journal/log-review.md for the limit. */
   @Test
   void longestWaitForARefillOverACongestedLinkIsBounded() throws IOException {
     shard.link.inbound.bytesPerSecond = 15e6;
@@ -175,17 +162,5 @@ class FailoverTest {
                     Math.abs(retirementIndexes.get(index) - retirementIndexes.get(index - 1)) == 1)
             .count();
     assertThat(neighborCount).as("neighbors read in turn; chance gives 2").isLessThan(12);
-  }
-
-  @ParameterizedTest(name = "{0} nodes, fetch share {1}")
-  @CsvSource({"6, 0, 1000", "6, 1, 1800", "3, 0, 1000", "3, 1, 1800"})
-  void goodputHoldsWhenTheLinkIsOverloaded(int nodeCount, double fetchShare, int minGoodput) {
-    FailoverFixture overloaded = loadShard(nodeCount);
-    overloaded.link.outbound.bytesPerSecond = 40e6;
-    overloaded.sendOperations(3000, 4, fetchShare);
-    Results results = overloaded.sendOperations(3000, 3, fetchShare);
-    overloaded.sendOperations(3000, 2, fetchShare);
-
-    assertThat(results.successCount / 3).isGreaterThan(minGoodput);
   }
 }

@@ -12,7 +12,6 @@ import com.vadelma.vault.shard.records.PoolReplicator;
 import com.vadelma.vault.simulation.FailoverFixture.Results;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -44,11 +43,7 @@ class WarmSuccessorTest {
   }
 
   private static FailoverFixture loadShard() {
-    var options = new PageCostCommand();
-    options.recordCount = RECORD_COUNT;
-    options.uniform = true;
-    options.recordSizes.addAll(List.of(100, 200, 1000));
-    options.settingValues.put("page_bytes", BigDecimal.valueOf(512));
+    var options = FailoverFixture.describeUniformRecords(RECORD_COUNT, 512, 100, 200, 1000);
     return new FailoverFixture(options, FailoverFixture.DEFAULT_NODE_COUNT, CHUNK_PAGES);
   }
 
@@ -108,6 +103,19 @@ class WarmSuccessorTest {
 
     assertThat(successor.getCopy().streamEntries()).isEmpty();
     assertThat(successor.isWarm()).isFalse();
+  }
+
+  @Test
+  void transferDoesNotWaitForALargeRecord() {
+    var small = new Results();
+    var large = new Results();
+    shard.sendStore(0, 100, small);
+    shard.sendStore(1, 4 << 20, large);
+    shard.prepareTransfer();
+    shard.runFor(50);
+
+    assertThat(small.successCount).isOne();
+    assertThat(large.failureCount).isOne();
   }
 
   @Test

@@ -189,9 +189,10 @@ public final class HostedShard implements LogStateMachine {
     scheduler.schedule(TRANSFER_TIMEOUT_NANOS, () -> expireTransfer(transferNumber));
     suspended = true;
     onClaimChanged.run();
+    CompletableFuture<?> prepared = shard.prepareTransfer();
     var idle = new CompletableFuture<Boolean>();
     completeWhenIdle(idle, scheduler.nanoTime() + QUIESCE_TIMEOUT_NANOS);
-    return idle;
+    return CompletableFuture.allOf(prepared, idle);
   }
 
   private void expireTransfer(long transferNumber) {

@@ -3,7 +3,7 @@ package com.vadelma.vault.shard.records;
 import com.vadelma.vault.directory.Slots;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.stream.IntStream;
 
 /**
@@ -11,21 +11,22 @@ import java.util.stream.IntStream;
  * is the number of pages that were retired after it, and chunk 0 has the lowest ages.
  */
 final class InheritedWindow {
-  static final InheritedWindow EMPTY = new InheritedWindow(new long[0], 1, Slots.NONE);
+  static final InheritedWindow EMPTY = new InheritedWindow(LongList.of(), 1, Slots.NONE);
 
-  private final long[] slots;
+  private final LongList slots;
   private final int chunkPages;
   private final int refillPageCount;
 
   /**
-   * {@code slots} is in the order of retirement. The leader has the entries of all pages up to
-   * {@code coveredSlot}, if that is one of them.
+   * {@code slots} is in the order of retirement, and may have gaps of {@link Slots#NONE}. The
+   * leader has the entries of all pages up to {@code coveredSlot}, if that is one of them.
    */
-  InheritedWindow(long[] slots, int chunkPages, long coveredSlot) {
+  InheritedWindow(LongList slots, int chunkPages, long coveredSlot) {
     this.slots = slots;
     this.chunkPages = chunkPages;
-    int uncoveredCount = slots.length - 1 - LongArrayList.wrap(slots).lastIndexOf(coveredSlot);
-    refillPageCount = Math.min(slots.length, Math.ceilDiv(uncoveredCount, chunkPages) * chunkPages);
+    int uncoveredCount =
+        slots.size() - (coveredSlot == Slots.NONE ? 0 : slots.lastIndexOf(coveredSlot) + 1);
+    refillPageCount = Math.min(slots.size(), Math.ceilDiv(uncoveredCount, chunkPages) * chunkPages);
   }
 
   /** Returns the fraction of the longest delay that is left for an entry of {@code age}. */
@@ -39,20 +40,28 @@ final class InheritedWindow {
   }
 
   int size() {
-    return slots.length;
+    return slots.size();
   }
 
   int getChunkPages() {
     return chunkPages;
   }
 
-  /** Returns {@link Slots#NONE} if no page has that {@code age}. */
   long getSlot(int age) {
-    return age < slots.length ? slots[slots.length - 1 - age] : Slots.NONE;
+    return slots.getLong(slots.size() - 1 - age);
+  }
+
+  /** Returns the newest page of at least {@code minAge}, or {@link Slots#NONE}. */
+  long findNewestSlot(int minAge) {
+    return IntStream.range(minAge, size())
+        .mapToLong(this::getSlot)
+        .filter(slot -> slot != Slots.NONE)
+        .findFirst()
+        .orElse(Slots.NONE);
   }
 
   IntStream streamAges(int chunk) {
-    return IntStream.range(chunk * chunkPages, Math.min(slots.length, (chunk + 1) * chunkPages));
+    return IntStream.range(chunk * chunkPages, Math.min(slots.size(), (chunk + 1) * chunkPages));
   }
 
   /**

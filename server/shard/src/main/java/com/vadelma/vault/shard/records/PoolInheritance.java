@@ -42,11 +42,11 @@ public final class PoolInheritance {
   void beginInheritance() {
     var window =
         new InheritedWindow(
-            context.pages.getRecentlyRetiredPages(),
+            context.pages.freezeRetiredPages(),
             factory.getRefillChunkPages(),
             copy.getCoveredSlot());
-    copy.setCoveredSlot(window.getSlot(window.getRefillPageCount()));
-    retirements.startAfter(window.getSlot(0));
+    copy.setCoveredSlot(window.findNewestSlot(window.getRefillPageCount()));
+    retirements.startAfter(window.findNewestSlot(0));
     refill = createRefill(window);
     adoption.beginAdoption(window);
   }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.Slots;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +23,7 @@ class PoolRefillTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final InheritedWindow window =
-      new InheritedWindow(LongStream.range(0, PAGE_COUNT).toArray(), CHUNK_PAGES, Slots.NONE);
+      new InheritedWindow(listSlots(PAGE_COUNT), CHUNK_PAGES, Slots.NONE);
   private int examinedPageCount;
   private final PoolRefill refill =
       new PoolRefill(
@@ -89,20 +91,20 @@ class PoolRefillTest {
 
   @Test
   void longOverdueChunksTakeEveryTurn() {
-    assertThat(new InheritedWindow(new long[75], 10, Slots.NONE).orderChunks(40).toIntArray())
+    assertThat(new InheritedWindow(listSlots(75), 10, Slots.NONE).orderChunks(40).toIntArray())
         .containsExactly(7, 6, 5, 0, 4, 1, 2, 3);
   }
 
   @Test
   void overdueChunksTakeEverySecondTurn() {
-    assertThat(new InheritedWindow(new long[65], 10, Slots.NONE).orderChunks(50).toIntArray())
+    assertThat(new InheritedWindow(listSlots(65), 10, Slots.NONE).orderChunks(50).toIntArray())
         .containsExactly(6, 0, 5, 1, 2, 3, 4);
   }
 
   @ParameterizedTest(name = "covered slot {0}")
   @CsvSource({"64, 0", "63, 10", "54, 10", "53, 20", "3, 65", "99, 65"})
   void refillReadsWholeChunksUpToTheCoveredPage(long coveredSlot, int expectedPageCount) {
-    var covered = new InheritedWindow(LongStream.range(0, 65).toArray(), 10, coveredSlot);
+    var covered = new InheritedWindow(listSlots(65), 10, coveredSlot);
 
     assertThat(covered.getRefillPageCount()).isEqualTo(expectedPageCount);
   }
@@ -125,6 +127,10 @@ class PoolRefillTest {
         Stream.generate(() -> refill.takeDueBatch(0)).takeWhile(batch -> batch != null).toList();
     batches.forEach(PoolRefillTest::answerBatch);
     return batches;
+  }
+
+  private static LongList listSlots(int count) {
+    return LongArrayList.toList(LongStream.range(0, count));
   }
 
   private static void answerBatch(PoolRefill.Batch batch) {
