@@ -19,11 +19,7 @@ class MachineRedundancyTest {
     assertThat(shard.getBacklog()).isZero();
     assertThat(shard.countColocatedExtents()).isZero();
 
-    for (SimulatedStorageNode node : shard.listNodesOfMachine(3)) {
-      node.crash();
-      node.wipeDisk();
-      node.start();
-    }
+    shard.listNodesOfMachine(3).forEach(RepairFixture::replaceDisk);
 
     shard.assertAllRecordsAreReadable();
   }

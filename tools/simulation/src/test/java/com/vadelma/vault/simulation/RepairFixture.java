@@ -38,6 +38,12 @@ final class RepairFixture {
     return cluster.storageNodes.get(id - 1);
   }
 
+  static void replaceDisk(SimulatedStorageNode node) {
+    node.crash();
+    node.wipeDisk();
+    node.start();
+  }
+
   String getMachine(int nodeId) {
     return cluster.getMembership().nodes().get(nodeId - 1).machine();
   }

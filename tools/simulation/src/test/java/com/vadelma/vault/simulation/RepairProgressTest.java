@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,49 @@ class RepairProgressTest {
     shard.load.runLoad(200);
 
     assertThat(shard.load.takeAnswers()).isNotEmpty().noneMatch(LoadedCluster.Answer::isFailure);
+  }
+
+  @Test
+  void lostExtentsWithoutLivePagesAreReleased() {
+    var shard = new RepairFixture(3, 3);
+    for (int index = 0; index < LoadedCluster.RECORD_COUNT; index++) {
+      shard.load.submitOperation(shard.load.createDelete(index));
+      shard.cluster.events.runFor(SECONDS.toNanos(1) / LoadedCluster.RECORD_COUNT);
+    }
+    shard.runForSeconds(5);
+
+    shard.cluster.getProviderNodes(0).forEach(RepairFixture::replaceDisk);
+    shard.runForSeconds(2);
+    assertThat(shard.getBacklog()).isPositive();
+    shard.runForSeconds(60);
+
+    assertThat(shard.getBacklog()).isZero();
+  }
+
+  @Test
+  void repairThatKeepsFailingIsTriedAboutOnceAMinute() {
+    var recorder = new RequestRecorder();
+    var shard = new RepairFixture(3, recorder::attachTo);
+    recorder.responseFilter =
+        (entry, response, callback) ->
+            callback.accept(
+                switch (response) {
+                  case Response.Extents listing when entry.node().id() == 1 ->
+                      new Response.Extents(listing.state(), List.of());
+                  case Response.Done done when entry.request() instanceof Request.Repair ->
+                      new Response.Rejected(done.state(), "failure");
+                  default -> response;
+                });
+    shard.runForSeconds(80);
+    recorder.clearEntries();
+
+    shard.runForSeconds(70);
+
+    assertThat(
+            recorder.entries.stream()
+                .filter(entry -> entry.request() instanceof Request.Repair)
+                .count())
+        .isBetween(1L, 2L * shard.listExtents().size());
   }
 
   @Test

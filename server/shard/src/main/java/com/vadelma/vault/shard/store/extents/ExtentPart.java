@@ -19,6 +19,9 @@ final class ExtentPart {
   /** The result of the latest assessment by {@link RedundancyTracker}. */
   boolean lacksCopy;
 
+  /** The repairs that have failed since the last one that succeeded. */
+  int failedRepairCount;
+
   /** What one node holds of one extent. */
   record Content(int shareCount, long labelDigest) {
     static final Content EMPTY = new Content(0, 0);

@@ -39,8 +39,8 @@ import java.util.stream.Stream;
  * <p>A copy with a gap is recopied. A node that drains, has left, stays away or shares its machine
  * with another of the extent is replaced by a spare from {@link ReplicaSet}, which receives its
  * copy before the directory names it. The sweep rewrites what no node can repair: an extent that
- * lacks a spare to drain or spread to, and one whose sources disagree, since only a gateway can
- * tell which is authentic.
+ * lacks a spare to drain or spread to, one that has lost shares, and one whose sources disagree,
+ * since only a gateway can tell which is authentic.
  */
 public final class Repairer {
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -53,8 +53,8 @@ public final class Repairer {
 
   private static final int MAX_REPAIRS_PER_TARGET = 2;
 
-  /** The sweeps that one node's reports of forgery may start at once, and per erasure deadline. */
-  private static final int MAX_FORGERY_SWEEPS = 3;
+  /** The sweeps that one node's reports of damage may start at once, and per erasure deadline. */
+  private static final int MAX_DAMAGE_SWEEPS = 3;
 
   /** The most parts that one task examines, and that one tick resumes, at a provider. */
   private static final int PARTS_PER_SLICE = 16;
@@ -63,6 +63,11 @@ public final class Repairer {
 
   /** A task that failed is not repeated for this long. Other tasks of its part may start. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Each further failure of a part doubles that delay, since each attempt reads the extent. */
+  private static final int MAX_PROMPT_RETRIES = 3;
+
+  private static final int MAX_RETRY_DELAY_DOUBLINGS = 5;
 
   private final LeaderContext context;
   private final StorageNodes nodes;
@@ -77,9 +82,9 @@ public final class Repairer {
   private final Map<ExtentPart, Task> runningTasks = new HashMap<>();
   private final Set<Task> failedTasks = new HashSet<>();
   private final BitSet providersWithScheduledSlice = new BitSet();
-  private final NodeRateLimit forgerySweepLimit;
+  private final NodeRateLimit damageSweepLimit;
 
-  /** For each node, the next extent number when its last report of a forgery started a sweep. */
+  /** For each node, the next extent number when its last report of damage started a sweep. */
   private final Map<StorageNode, Long> sweptExtentLimits = new HashMap<>();
 
   /**
@@ -106,12 +111,12 @@ public final class Repairer {
     checker = new CopyChecker(nodes, keys, stripeIndex);
     this.proposer = proposer;
     this.onRewriteNeeded = onRewriteNeeded;
-    forgerySweepLimit =
+    damageSweepLimit =
         new NodeRateLimit(
             context,
-            MAX_FORGERY_SWEEPS,
+            MAX_DAMAGE_SWEEPS,
             Duration.ofSeconds(context.settings.erasureDeadlineSeconds())
-                .dividedBy(MAX_FORGERY_SWEEPS));
+                .dividedBy(MAX_DAMAGE_SWEEPS));
     redundancy.addListener(this::updateQueue);
   }
 
@@ -295,20 +300,19 @@ public final class Repairer {
           task.target(),
           task.column(),
           content -> completeTask(task, content),
-          () -> failTask(task));
+          () -> failTask(task, false));
       return;
     }
-    if (response instanceof Response.Rejected rejected
-        && rejected.reason().equals(Request.Repair.SOURCES_DISAGREE)
-        && tryAcceptForgeryReport(task)) {
-      onRewriteNeeded.accept(task.extent());
-    }
-    failTask(task);
+    failTask(
+        task,
+        response instanceof Response.Rejected rejected
+            && rejected.reason().equals(Request.Repair.SOURCES_DISAGREE));
   }
 
   /** Records that the target holds {@code content}, which includes every committed share. */
   private void completeTask(Task task, Content content) {
     ExtentPart part = task.part();
+    part.failedRepairCount = 0;
     Copy copy = part.findCopy(task.target().getId());
     if (copy != null) {
       copy.isIncomplete = false;
@@ -335,21 +339,32 @@ public final class Repairer {
         });
   }
 
-  private void failTask(Task task) {
+  private void failTask(Task task, boolean hasFoundForgery) {
+    ExtentPart part = task.part();
+    int doublingCount =
+        Math.clamp(++part.failedRepairCount - MAX_PROMPT_RETRIES, 0, MAX_RETRY_DELAY_DOUBLINGS);
+    // The sweep quarantines the live pages of lost shares, and releases the extent if it has none.
+    boolean hasLostShares =
+        doublingCount > 0
+            && part.copies.stream().filter(copy -> !copy.isIncomplete).count()
+                < nodes.getRedundancy(part.getLayout()).width();
+    if ((hasFoundForgery || hasLostShares) && tryAcceptDamageReport(task)) {
+      onRewriteNeeded.accept(part.extent);
+    }
     failedTasks.add(task);
-    context.schedule(RETRY_DELAY_NANOS, () -> failedTasks.remove(task));
+    context.schedule(RETRY_DELAY_NANOS << doublingCount, () -> failedTasks.remove(task));
     endTask(task);
   }
 
   /**
-   * Returns whether the target's report of a forgery may start a sweep. Its reports about the
-   * extents that existed at its last accepted one are free, and others are rate-limited. Otherwise
-   * false reports about newly written extents would keep the sweep running indefinitely.
+   * Returns whether the target's report of a forgery or a loss may start a sweep. Its reports about
+   * the extents that existed at its last accepted one are free, and others are rate-limited.
+   * Otherwise false reports about newly written extents would keep the sweep running indefinitely.
    */
-  private boolean tryAcceptForgeryReport(Task task) {
+  private boolean tryAcceptDamageReport(Task task) {
     if (task.extent().getNumber() < sweptExtentLimits.getOrDefault(task.target(), 0L)) {
       return true;
-    } else if (!forgerySweepLimit.tryCountEvent(task.target())) {
+    } else if (!damageSweepLimit.tryCountEvent(task.target())) {
       return false;
     }
     sweptExtentLimits.put(task.target(), context.pages.getNextExtentNumber());
