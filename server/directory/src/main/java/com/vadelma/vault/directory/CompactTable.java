@@ -31,6 +31,9 @@ final class CompactTable {
   private final boolean[] shared = new boolean[PARTITION_COUNT];
   private long size;
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchRow}. */
+  long prefetchSum;
+
   /** A copy of one row. {@code first} is never zero. */
   record Row(long keyHigh, int keyLow, int small, long first, long second) {}
 
@@ -51,7 +54,20 @@ final class CompactTable {
     return isEmpty(rows, index) ? null : readRow(rows, index);
   }
 
-  void put(Row row) {
+  /**
+   * Loads the first rows of a key's probe sequence into the processor's cache. No branch depends on
+   * them, so the cache misses of consecutive calls overlap.
+   */
+  void prefetchRow(long keyHigh, int keyLow) {
+    BlockArray rows = partitions[selectPartition(keyHigh)];
+    if (rows.length > 0) {
+      int index = computeHomeIndex(rows, keyHigh, keyLow);
+      prefetchSum += rows.get(index) + rows.get(Math.min(index + 2 * ROW_LONGS, rows.length - 1));
+    }
+  }
+
+  /** Adds or replaces a row, and returns the replaced one. */
+  @Nullable Row put(Row row) {
     if (row.first() == 0) {
       throw new IllegalArgumentException("the first value of a row must not be zero");
     }
@@ -62,7 +78,8 @@ final class CompactTable {
     }
     BlockArray rows = getWritableRows(partition);
     int index = findIndex(rows, row.keyHigh(), row.keyLow());
-    if (isEmpty(rows, index)) {
+    Row replaced = isEmpty(rows, index) ? null : readRow(rows, index);
+    if (replaced == null) {
       rowCounts[partition]++;
       size++;
     }
@@ -70,6 +87,7 @@ final class CompactTable {
     rows.set(index + 1, (long) row.keyLow() << Integer.SIZE | Integer.toUnsignedLong(row.small()));
     rows.set(index + 2, row.first());
     rows.set(index + 3, row.second());
+    return replaced;
   }
 
   /** Removes a row and returns it, or null if the key is absent. */

@@ -138,6 +138,7 @@ public final class Directory {
     idempotentResults.expireResults(clockMillis);
     List<Command> commands = logEntry.commands();
     var results = new ArrayList<Result>(commands.size());
+    prefetchRows(commands);
     int successorIndex = 0;
     for (int index = 0; index < commands.size(); index++) {
       while (successorIndex < index
@@ -147,8 +148,20 @@ public final class Directory {
       }
       results.add(applyCommand(commands.get(index), commands.get(successorIndex)));
     }
-    pages.retireLogPages();
+    pages.endLogEntry();
     return results;
+  }
+
+  private void prefetchRows(List<Command> commands) {
+    for (Command command : commands) {
+      if (command instanceof Relocate relocate) {
+        records.prefetchEntry(relocate.tag(), relocate.version(), relocate.fragmentIndex());
+      } else if (command instanceof StageFragment stage) {
+        records.prefetchEntry(stage.tag(), stage.version(), stage.fragmentIndex());
+      } else if (command instanceof Store store) {
+        records.prefetchEntry(store.tag(), 0, RecordLocation.WHOLE_RECORD);
+      }
+    }
   }
 
   /**

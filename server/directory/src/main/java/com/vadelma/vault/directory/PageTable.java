@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * anything refers to it, now or later.
  */
 public final class PageTable {
+  /**
+   * The window's oldest part is sparse, so one relocation can expose tens of thousands of dead
+   * pages. A log entry removes at most this many more than it adds.
+   */
+  private static final int MAX_WINDOW_DECREASE_PAGES = 512;
+
   /** In order of insertion, which is the order of their numbers. */
   private final Long2ObjectMap<Extent> extents = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -41,6 +47,9 @@ public final class PageTable {
   private final ExtentTotals totals = new ExtentTotals();
   private long nextExtentNumber;
   private long pageCount;
+
+  /** The pages that the log entry being applied has added to {@link #recentlyRetired}. */
+  private int newRetiredCount;
 
   public @Nullable Extent findExtent(long number) {
     return extents.get(number);
@@ -354,9 +363,11 @@ public final class PageTable {
   }
 
   /** Ends a log entry. A log page is never read on demand, so it is retired at once. */
-  void retireLogPages() {
+  void endLogEntry() {
     newLogPages.forEach(this::retirePage);
     newLogPages.clear();
+    trimRetiredPages(newRetiredCount + MAX_WINDOW_DECREASE_PAGES);
+    newRetiredCount = 0;
   }
 
   boolean retirePage(long slot) {
@@ -372,8 +383,8 @@ public final class PageTable {
     }
     if (recentlyRetired.add(slot)) {
       countRecentlyRetired(slot, 1);
+      newRetiredCount++;
     }
-    trimRetiredPages();
     return true;
   }
 
@@ -387,7 +398,6 @@ public final class PageTable {
     if (recentlyRetired.remove(slot)) {
       countRecentlyRetired(slot, -1);
     }
-    trimRetiredPages();
     return true;
   }
 
@@ -416,12 +426,12 @@ public final class PageTable {
     if (--extent.liveEntryCounts[offset] == 0 && !extent.isUnreadPage(offset)) {
       addReferences(slot, -1);
       endQuarantine(slot);
-      trimRetiredPages();
     }
   }
 
-  private void trimRetiredPages() {
-    while (!recentlyRetired.isEmpty() && !hasLiveEntry(recentlyRetired.getFirst())) {
+  private void trimRetiredPages(int maxCount) {
+    int minSize = Math.max(0, recentlyRetired.size() - maxCount);
+    while (recentlyRetired.size() > minSize && !hasLiveEntry(recentlyRetired.getFirst())) {
       long slot = recentlyRetired.getFirst();
       recentlyRetired.remove(slot);
       countRecentlyRetired(slot, -1);

@@ -82,6 +82,15 @@ public final class RecordTable {
     return row == null ? Slots.NONE : row.second();
   }
 
+  /** See {@link CompactTable#prefetchRow}. */
+  void prefetchEntry(RecordTag tag, long version, int fragmentIndex) {
+    if (fragmentIndex == RecordLocation.WHOLE_RECORD) {
+      records.prefetchRow(tag.high(), tag.low());
+    } else {
+      fragments.prefetchRow(tag.high() ^ version, tag.low() ^ fragmentIndex);
+    }
+  }
+
   public List<RecordTag> listTags(int partition) {
     var tags = new ArrayList<RecordTag>();
     records.forEachInPartition(
@@ -167,16 +176,20 @@ public final class RecordTable {
   }
 
   void putRecord(RecordTag tag, RecordLocation location) {
-    removeRecord(tag);
     int packedSizes = location.overheadWords() << SIZE_BITS | location.size();
-    records.put(
-        new Row(tag.high(), tag.low(), packedSizes, location.version(), location.address()));
+    releaseRow(
+        tag,
+        records.put(
+            new Row(tag.high(), tag.low(), packedSizes, location.version(), location.address())));
     stagedStores.remove(location.version());
     countRecord(location);
   }
 
   void removeRecord(RecordTag tag) {
-    Row row = records.remove(tag.high(), tag.low());
+    releaseRow(tag, records.remove(tag.high(), tag.low()));
+  }
+
+  private void releaseRow(RecordTag tag, @Nullable Row row) {
     if (row == null) {
       return;
     }
