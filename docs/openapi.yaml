@@ -246,6 +246,7 @@ paths:
                     type: integer
                     description: The credential's rate limit at each gateway, or 0.
         4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
   /v1/status:
     get:
       operationId: getGatewayStatus

@@ -76,7 +76,8 @@ final class GatewayMonitor {
             (response, failure) -> {
               probeInFlight[index] = false;
               if (response != null) {
-                gateways.get(index).reachable = true;
+                // A gateway answers 503 while it would refuse every request, as after a long pause.
+                gateways.get(index).reachable = response.getStatus() != 503;
                 if (response.getStatus() == 200) {
                   router.updateLeaders(response.parseJson());
                 }

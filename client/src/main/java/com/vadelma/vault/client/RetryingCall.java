@@ -52,6 +52,7 @@ final class RetryingCall {
   private int gatewayIndex = -1;
   private int expectedResponseBytes;
   private boolean outcomeUnknown;
+  private boolean wasRedirected;
 
   RetryingCall(
       Transport transport,
@@ -94,6 +95,9 @@ final class RetryingCall {
                 // caused this timeout.
                 expectedResponseBytes = RecordLimits.MAX_BODY_BYTES;
               }
+              if (tryRedirect(exchange)) {
+                return;
+              }
               try {
                 handleAttempt(
                     response == null ? null : attempts.interpretResponse(response), failure);
@@ -102,6 +106,21 @@ final class RetryingCall {
                 failCall(VaultException.NO_RESPONSE, "malformed response: " + e);
               }
             });
+  }
+
+  /** Moves a request that never left this process to another gateway, once. That is no retry. */
+  private boolean tryRedirect(Exchange exchange) {
+    if (wasRedirected
+        || exchange.abortAction != null
+        || exchange.timedOut
+        || transport.isClosed()
+        || transport.gateways.get(gatewayIndex).reachable
+        || transport.gateways.stream().noneMatch(gateway -> gateway.reachable)) {
+      return false;
+    }
+    wasRedirected = true;
+    sendAttempt();
+    return true;
   }
 
   private void handleAttempt(@Nullable ApiResponse response, @Nullable Throwable failure) {

@@ -291,6 +291,31 @@ class VaultClientTest {
   }
 
   @Test
+  void callWithoutRetriesMovesFromAGatewayThatRefusesConnections() throws Exception {
+    var stopped = new MockGateway(authority);
+    stopped.close();
+    openClient(ClientConfig::disableRetries, gateway, stopped);
+    for (int index = 0; index < 40; index++) {
+      client.put("record" + index, BODY);
+    }
+
+    assertThat(gateway.recordRequests).hasSize(40);
+  }
+
+  @Test
+  void leaderWhoseProbeIsRefusedIsAvoided() throws Exception {
+    try (var leader = new MockGateway(authority)) {
+      openClientAndLearnLeader(leader, "{\"leaders\": [null, \"URL\"]}", "a");
+      leader.probeHandler = exchange -> MockGateway.respond(exchange, 503, "");
+
+      // The test's timeout bounds this.
+      while (gateway.recordRequests.isEmpty()) {
+        assertThat(client.put("a", BODY).created()).isTrue();
+      }
+    }
+  }
+
+  @Test
   void callWithoutRetriesFailsOnceItsSilentLeaderIsReplaced() throws Exception {
     try (var leader = new MockGateway(authority)) {
       String routing = "{\"leaders\": [null, \"URL\"]}";

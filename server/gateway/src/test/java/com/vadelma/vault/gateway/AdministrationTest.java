@@ -103,6 +103,7 @@ class AdministrationTest extends FakeClusterTestBase {
     cluster.startGateway(2);
     cluster.electLeader(2);
     assertThat(sendAs(token, cluster.createRequest(2, "/v1/records/r"))).isEqualTo(503);
+    assertThat(sendAs(token, cluster.createRequest(2, "/v1/routing"))).isEqualTo(503);
     cluster.startGateway(0);
     cluster.waitUntilReady();
     assertThat(sendAs(token, cluster.createRequest(2, "/v1/records/r"))).isEqualTo(401);

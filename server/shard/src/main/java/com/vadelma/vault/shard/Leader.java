@@ -2,6 +2,7 @@ package com.vadelma.vault.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.LogEntry;
@@ -25,6 +26,7 @@ import com.vadelma.vault.shard.store.backup.BackupTail;
 import com.vadelma.vault.shard.store.pages.PageStore;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -128,9 +130,13 @@ final class Leader {
     tracker.abandonAll(RefusalCause.NOT_LEADER);
   }
 
-  /** Sends the operations that have not reached the log back to their routers. */
-  void rerouteUnproposed() {
-    context.runEvent(() -> tracker.abandonUnproposed(RefusalCause.NOT_LEADER));
+  CompletableFuture<Boolean> prepareTransfer(Scheduler scheduler) {
+    rounds.setTransferring(true);
+    return new TransferPreparation(context, records).start(scheduler);
+  }
+
+  void finishTransfer() {
+    rounds.setTransferring(false);
   }
 
   private void enterPhase(Phase next) {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies a shard's log to its directory, and runs a {@link Leader} while this gateway leads. */
 public final class ShardReplica implements Shard {
   private static final long RESTART_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long TRANSFER_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
   private static final int MAX_DRAINED_SUBMISSIONS = 1024;
 
   private final ShardEnvironment environment;
@@ -225,14 +225,18 @@ public final class ShardReplica implements Shard {
             });
   }
 
-  /** All requests wait for the running ones, so a large record starts again at the next leader. */
   @Override
   public CompletableFuture<?> prepareTransfer() {
-    Leader current = leader;
-    if (current != null) {
-      environment.scheduler().schedule(TRANSFER_GRACE_NANOS, current::rerouteUnproposed);
+    return leader == null
+        ? CompletableFuture.completedFuture(true)
+        : leader.prepareTransfer(environment.scheduler());
+  }
+
+  @Override
+  public void finishTransfer() {
+    if (leader != null) {
+      leader.finishTransfer();
     }
-    return CompletableFuture.completedFuture(true);
   }
 
   @Override

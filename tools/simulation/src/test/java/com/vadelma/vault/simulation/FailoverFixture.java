@@ -25,6 +25,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** One shard behind a {@link LimitedLink} in virtual time, with open-loop fetches and stores. */
@@ -121,8 +122,8 @@ final class FailoverFixture {
     successor = null;
   }
 
-  void prepareTransfer() {
-    var _ = replica.prepareTransfer();
+  CompletableFuture<?> prepareTransfer() {
+    return replica.prepareTransfer();
   }
 
   PoolReplicator getLeaderState() {

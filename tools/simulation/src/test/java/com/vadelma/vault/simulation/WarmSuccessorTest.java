@@ -111,11 +111,26 @@ class WarmSuccessorTest {
     var large = new Results();
     shard.sendStore(0, 100, small);
     shard.sendStore(1, 4 << 20, large);
-    shard.prepareTransfer();
+    var _ = shard.prepareTransfer();
     shard.runFor(50);
 
     assertThat(small.successCount).isOne();
     assertThat(large.failureCount).isOne();
+  }
+
+  @Test
+  void successorReadsNothingAfterAPlannedTransfer() {
+    CompletableFuture<?> preparation = shard.prepareTransfer();
+    shard.runUntil(1, preparation::isDone);
+    assertThat(preparation.resultNow()).isEqualTo(true);
+    // Stands for the flush of the stream, which has an update at least every 100 ms.
+    shard.runFor(110);
+    List<Long> window = LongList.of(shard.getRecentlyRetiredPages());
+    shard.promoteSuccessor();
+    shard.runFor(1000);
+
+    assertThat(readPages).doesNotContainAnyElementsOf(window);
+    assertAllRecordsAreReadable();
   }
 
   @Test

@@ -36,7 +36,7 @@ final class RouteCall extends ApiCall {
     Route found = findRoute();
     route = found;
     // Skips the check for metrics and status, with which operators diagnose an outage.
-    if (found.right() != null && found.right() != Right.MONITOR) {
+    if (found.needsToken() && found.right() != Right.MONITOR) {
       checkAvailability();
     }
     if (found.needsToken()) {

@@ -28,6 +28,10 @@ public class OperationTracker {
     return pending.size();
   }
 
+  public boolean hasUnproposed() {
+    return !pending.stream().allMatch(PendingOperation::isProposed);
+  }
+
   /** Returns whether an operation of any type arrived within the timeout. */
   public boolean hasRecentArrival() {
     return context.nanoTime() - lastArrivalNanos < TIMEOUT_NANOS;

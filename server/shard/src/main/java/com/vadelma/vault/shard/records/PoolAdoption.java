@@ -47,8 +47,12 @@ final class PoolAdoption {
     nextAge = window.getRefillPageCount();
   }
 
+  boolean isFinished() {
+    return nextAge == window.size();
+  }
+
   void adoptDueSlice() {
-    if (nextAge == window.size() || !pacer.isDue()) {
+    if (isFinished() || !pacer.isDue()) {
       return;
     }
     int firstAge = nextAge;

@@ -64,6 +64,16 @@ public final class PoolInheritance {
     return !refill.isFinished();
   }
 
+  /** Returns whether both the refill and the adoption have ended. */
+  public boolean isPoolRestored() {
+    return refill.isFinished() && adoption.isFinished();
+  }
+
+  /** Returns whether a page that this leader has retired is still being read. */
+  public boolean hasUnsettledPages() {
+    return retirements.hasUnsettledPages();
+  }
+
   /** Adopts the next slice if it is due, and returns the refill's next batch if that is. */
   public PoolRefill.@Nullable Batch advanceInheritance() {
     adoption.adoptDueSlice();

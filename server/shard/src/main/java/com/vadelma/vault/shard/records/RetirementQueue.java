@@ -26,6 +26,10 @@ final class RetirementQueue {
     lastSettledSlot = slot;
   }
 
+  boolean hasUnsettledPages() {
+    return !unsettledPages.isEmpty();
+  }
+
   boolean isUnsettled(long slot) {
     return unsettledPages.contains(slot);
   }

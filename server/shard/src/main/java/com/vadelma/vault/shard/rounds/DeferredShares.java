@@ -38,6 +38,7 @@ public final class DeferredShares {
   private final RandomGenerator random;
   private final LongSupplier clockNanos;
   private long poolClockNanos;
+  private boolean isDraining;
 
   public DeferredShares(RandomGenerator random, LongSupplier clockNanos) {
     this.random = random;
@@ -47,6 +48,11 @@ public final class DeferredShares {
   /** Ages the shares by the advance of the shuffle pool's clock. */
   void setPoolClock(double poolClock) {
     poolClockNanos = (long) (poolClock * MAX_DELAY_NANOS);
+  }
+
+  /** Makes every deferred share overdue while {@code draining} is set. */
+  void setDraining(boolean draining) {
+    isDraining = draining;
   }
 
   /** Returns how many shares the smallest pool lacks. */
@@ -61,7 +67,7 @@ public final class DeferredShares {
   /** Returns whether rounds have stopped drawing, so that all shares must be read now. */
   boolean needsFlush() {
     for (List<Share> pool : pools) {
-      if (hasOlderShare(pool, MAX_DELAY_NANOS)) {
+      if (isDraining ? !pool.isEmpty() : hasOlderShare(pool, MAX_DELAY_NANOS)) {
         return true;
       }
     }

@@ -31,6 +31,7 @@ public final class RoundScheduler {
   private final ShufflePool pool;
   private final PageStore store;
   private final PoolInheritance inheritance;
+  private final DeferredShares deferredShares;
   private final RoundReads reads;
   private final LogBatches batches;
   private final RewriteBatches rewrites;
@@ -40,6 +41,7 @@ public final class RoundScheduler {
   private final Pacer batchPacer;
   private final Pacer probePacer;
   private long roundCount;
+  private boolean isTransferring;
   private double meanRecordsPerRound;
 
   public RoundScheduler(
@@ -50,6 +52,7 @@ public final class RoundScheduler {
       DeferredShares deferredShares) {
     this.context = context;
     this.planner = planner;
+    this.deferredShares = deferredShares;
     this.store = store;
     inheritance = records.getInheritance();
     providers = store.getProviders();
@@ -65,6 +68,12 @@ public final class RoundScheduler {
     readPacer = new Pacer(context);
     batchPacer = new Pacer(context);
     probePacer = new Pacer(context);
+  }
+
+  /** While the leadership is being handed over, defers no share, and starts no sweep or flush. */
+  public void setTransferring(boolean transferring) {
+    isTransferring = transferring;
+    deferredShares.setDraining(transferring);
   }
 
   /** Sends every request that is due, those that clients wait for first. */
@@ -91,7 +100,7 @@ public final class RoundScheduler {
     if (isReachable) {
       backgroundReads.sendRereads();
     }
-    if (providers.isWritable()) {
+    if (providers.isWritable() && !isTransferring) {
       backgroundReads.sendSweepRequests(
           RoundPlanner.isQuiet(meanRecordsPerRound) || !tracker.hasRecentArrival());
       flushes.sendDueFlushes();
@@ -101,7 +110,7 @@ public final class RoundScheduler {
   /** Moves pooled entries out of the extents that should not hold them. Call it periodically. */
   public void vacateExtents() {
     // An extent is rewritten once, so that waits until all its entries are in the pool.
-    store.inspectLog(inheritance.isRefilling() ? _ -> {} : pool::vacateLogExtent);
+    store.inspectLog(inheritance.isPoolRestored() ? pool::vacateLogExtent : _ -> {});
     pool.flushEntriesThrough(store.findLastOutdatedExtent());
     pool.vacatePages(store.findLastOverdueExtent());
   }
