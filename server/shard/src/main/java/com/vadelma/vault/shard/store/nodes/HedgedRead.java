@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.store.nodes;
 
+import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -37,6 +38,11 @@ public final class HedgedRead {
   private final Map<StorageNode, List<PieceRequest>> unsentRequests = new LinkedHashMap<>();
   private int unansweredCount;
 
+/** The answered gets that are still missing until {@link #sampleLatency} runs. */
+private int getsUntilSample;
+
+private Runnable latencySampler = () -> {};
+
   private record PieceRequest(Label label, ShareRead share) {}
 
   public HedgedRead(
@@ -55,8 +61,13 @@ public final class HedgedRead {
     unansweredCount = shares.size();
   }
 
-  public void sendRequests(long hedgeDelayNanos) {
-    long nowNanos = context.nanoTime();
+  /** Sends the first gets, and hedges after {@code threshold} or {@code minHedgeNanos}.
+ *
+ * <p>The threshold learns when two thirds of these gets were answered. The time of the whole read would include the wait for its hedge, so each hedge would make the next one later.
+ */
+public void sendRequests(LatencyThreshold threshold, long minHedgeNanos) {
+long hedgeDelayNanos = Math.max(minHedgeNanos, threshold.getNanos());
+long nowNanos = context.nanoTime();
     var copyReadsByPieceCount = new TreeMap<Integer, List<CopyRead>>();
     for (ShareRead share : shares) {
       if (!share.isReadable()) {
@@ -78,9 +89,16 @@ public final class HedgedRead {
     copyReadsByPieceCount
         .values()
         .forEach(reads -> addCopyRequests(reads, nowNanos - hedgeDelayNanos / 2));
-    sendGets();
-    scheduleHedge(nowNanos, hedgeDelayNanos);
-  }
+    getsUntilSample = Math.ceilDiv(2 * unsentRequests.size(), 3);
+latencySampler = () -> threshold.recordLatency(context.nanoTime() - nowNanos);
+sendGets();
+scheduleHedge(nowNanos, hedgeDelayNanos);
+}
+
+private void sampleLatency() {
+latencySampler.run();
+latencySampler = () -> {};
+}
 
   private void addCopyRequests(List<CopyRead> reads, long silenceCutoffNanos) {
     ReplicaSelector.planReads(
@@ -172,6 +190,7 @@ public final class HedgedRead {
       Object2IntMap<Label> indexes,
       Response response) {
     awaitedNodes.remove(node);
+if (--getsUntilSample == 0) { sampleLatency(); }
     var failedReads = new ArrayList<ShareRead>();
     for (PieceRequest request : requests) {
       ShareRead share = request.share();
@@ -229,7 +248,8 @@ public final class HedgedRead {
     }
     share.listener.onAnswer(bytes, damaged);
     if (--unansweredCount == 0) {
-      onAllAnswered.run();
+      sampleLatency();
+onAllAnswered.run();
     }
   }
 }

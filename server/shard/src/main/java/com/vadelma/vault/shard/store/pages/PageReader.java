@@ -194,14 +194,12 @@ public final class PageReader {
     long startNanos = context.nanoTime();
     Runnable finishRead =
         () -> {
-          long latencyNanos = context.nanoTime() - startNanos;
-          hedgeDelays.get(provider).recordLatency(latencyNanos);
-          context.metrics.recordProviderLatency(provider, false, latencyNanos);
+          context.metrics.recordProviderLatency(provider, false, context.nanoTime() - startNanos);
           onAnswered.run();
         };
 
     new HedgedRead(context, nodes, shares, labelOrder, finishRead)
-        .sendRequests(Math.max(minHedgeNanos, hedgeDelays.get(provider).getNanos()));
+        .sendRequests(hedgeDelays.get(provider), minHedgeNanos);
   }
 
   private final class PageRead {
