@@ -18,10 +18,15 @@ public final class QuorumWrite {
 
   private final int quorum;
   private final List<StorageNode> unansweredNodes;
-  private final BooleanConsumer onComplete;
+  
+/** The nodes whose answer has not been counted, because it is missing or waits for a listing. */
+private final List<StorageNode> uncountedNodes;
+
+private final BooleanConsumer onComplete;
   private final Consumer<StorageNode> onNodeFailed;
   private int acknowledgementCount;
   private int toleratedFailures;
+private Consumer<StorageNode> onAnswerCounted = _ -> {};
   private @Nullable Consumer<StorageNode> onStalledNodeAnswered;
 
   private QuorumWrite(
@@ -33,7 +38,8 @@ public final class QuorumWrite {
     this.onComplete = onComplete;
     this.onNodeFailed = onNodeFailed;
     unansweredNodes = new ArrayList<>(replicas);
-    toleratedFailures = replicas.size() - quorum;
+    uncountedNodes = new ArrayList<>(replicas);
+toleratedFailures = replicas.size() - quorum;
   }
 
   /**
@@ -93,7 +99,13 @@ public final class QuorumWrite {
     }
   }
 
-  private void handleResponse(StorageNode node, Response response) {
+  /** Makes each node that has yet to confirm this durable write lack {@code extentNumber} until it answers. */
+public void markUnconfirmedNodes(long extentNumber) {
+uncountedNodes.forEach(node -> node.unconfirmedExtents.add(extentNumber));
+onAnswerCounted = node -> node.unconfirmedExtents.rem(extentNumber);
+}
+
+private void handleResponse(StorageNode node, Response response) {
     unansweredNodes.remove(node);
     if (onStalledNodeAnswered != null) {
       onStalledNodeAnswered.accept(node);
@@ -107,7 +119,8 @@ public final class QuorumWrite {
   }
 
   private void countAnswer(StorageNode node, boolean durable) {
-    if (durable) {
+onAnswerCounted.accept(node);
+if (durable) {
       if (++acknowledgementCount == quorum) {
         onComplete.accept(true);
       }

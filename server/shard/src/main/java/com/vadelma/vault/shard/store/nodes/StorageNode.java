@@ -1,5 +1,8 @@
 package com.vadelma.vault.shard.store.nodes;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -53,7 +56,10 @@ public final class StorageNode {
   /** The extent of each unanswered put. */
   final List<Label> extentsBeingWritten = new ArrayList<>();
 
-  StorageNode(StorageMember member, long nowNanos) {
+  /** The extent number of each put that became durable without this node's answer, so far. */
+final LongList unconfirmedExtents = new LongArrayList();
+
+StorageNode(StorageMember member, long nowNanos) {
     this.member = member;
     lastReplyNanos = nowNanos;
     lastProbeNanos = nowNanos;
@@ -88,7 +94,10 @@ public final class StorageNode {
     suspect = true;
   }
 
-  /** Returns the extent of each unanswered put. */
+  /** Returns whether the node replies, and has answered each durable put of {@code extentNumber}. */
+public boolean canServeExtent(long extentNumber) { return reachable && !unconfirmedExtents.contains(extentNumber); }
+
+/** Returns the extent of each unanswered put. */
   public List<Label> getExtentsBeingWritten() {
     return Collections.unmodifiableList(extentsBeingWritten);
   }

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.store.nodes;
 
+import com.vadelma.vault.shard.core.LatencyThreshold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership;
@@ -171,7 +172,7 @@ class StripeReadTest implements ShareRead.Listener {
       reads.add(new StripeRead(nodes, layout, position, authenticator, SHARE_BYTES, this));
     }
     new HedgedRead(context, nodes, reads, Comparator.naturalOrder(), () -> {})
-        .sendRequests(TimeUnit.MILLISECONDS.toNanos(HEDGE_DELAY_MILLIS));
+        .sendRequests(new LatencyThreshold(), TimeUnit.MILLISECONDS.toNanos(HEDGE_DELAY_MILLIS));
     fixture.runFor(Duration.ofMillis(3 * HEDGE_DELAY_MILLIS));
   }
 
