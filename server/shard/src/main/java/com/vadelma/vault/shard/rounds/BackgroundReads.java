@@ -92,10 +92,7 @@ final class BackgroundReads {
    * window.
    */
   void sendSweepRequests(boolean isQuiet) {
-    if (inheritance.isRefilling() && !sweeper.isSpaceLow()) {
-      return;
-    }
-    while (countFreePages() >= requestPages) {
+    if ((inheritance.isRefilling() && !sweeper.isSpaceLow()) || countFreePages() < requestPages) { return; }
       long minBacklog = computeToleratedBacklog();
       boolean isGrowing =
           minBacklog != Long.MAX_VALUE
@@ -111,8 +108,9 @@ final class BackgroundReads {
               RoundSizes.MAX_ROUND_PAGES);
       sweepPacer.restartInterval(context.roundDelay.getNanos() * requestPages / pagesPerRound);
       sendSweepRequest();
-    }
-  }
+// Leaves the next request to another task, since reconstructions make each take milliseconds.
+context.execute(() -> {});
+}
 
   /** The limit on pages in flight keeps the pace within what the link carries. */
   private boolean isPacedRequestDue() {

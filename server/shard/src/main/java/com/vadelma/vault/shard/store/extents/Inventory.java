@@ -246,7 +246,7 @@ public final class Inventory {
   /** Returns whether the extent would be readable at {@code provider} without one more node. */
   public boolean hasReadableQuorum(Extent extent, int provider) {
     ExtentPart part = index.findPart(extent.getNumber(), provider);
-    return part != null && hasCompleteQuorum(part, StorageNode::isReachable);
+    return part != null && hasCompleteQuorum(part, node -> node.canServeExtent(extent.getNumber()));
   }
 
   /** Returns whether a quorum of nodes meets {@code condition} and is not known to lack shares. */

@@ -32,6 +32,9 @@ public class PadPool {
   /** The suspended extents per provider that one call of {@link #resumePads} tests. */
   private static final int MAX_RESUME_CHECKS = 64;
 
+/** After this many, the rest of a flush holds only pads, which replace the suspended ones. */
+private static final int MAX_SUSPENSIONS_PER_FLUSH = 128;
+
   /** The age, in slots per pad of the pool, beyond which a new leader leaves a pad unused. */
   private static final int MAX_PAD_AGE_IN_POOLS = 3;
 
@@ -45,6 +48,7 @@ public class PadPool {
   private final ExtentScanner loader;
   private long slotCount;
   private int targetSize;
+private int flushSuspensionCount;
 
   public PadPool(LeaderContext context, Inventory inventory) {
     this.context = context;
@@ -162,12 +166,15 @@ public class PadPool {
     }
   }
 
-  /** Skips the unusable pads that are due first, and returns whether one page can take pads. */
+  public void onFlushStarted() { flushSuspensionCount = 0; }
+
+/** Skips the unusable pads that are due first, and returns whether one page can take pads. */
   public boolean preparePadsForPage() {
     for (int provider = 0; provider < pads.size(); provider++) {
       PadQueue queue = pads.get(provider);
       while (queue.size() > 0 && !hasUsablePads(queue.getFirstExtent(), provider)) {
-        queue.suspendFirstExtent();
+        if (++flushSuspensionCount > MAX_SUSPENSIONS_PER_FLUSH) { return false; }
+queue.suspendFirstExtent();
       }
     }
     return getAvailablePages() > 0;

@@ -133,7 +133,8 @@ public final class FlushWriter {
     OpenExtent target = readyExtents.element();
     SlotRange range = target.beginBatch(slotCount);
     var placedPages = new ArrayList<PlacedPage>(pages.size());
-    for (P page : pages) {
+    padPool.onFlushStarted();
+for (P page : pages) {
       if (padPool.preparePadsForPage()) {
         placedPages.add(
             takePads(page, closingProviders.applyAsInt(page), range.getSlot(placedPages.size())));
