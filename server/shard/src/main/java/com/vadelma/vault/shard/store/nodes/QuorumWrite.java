@@ -119,6 +119,7 @@ private void handleResponse(StorageNode node, Response response) {
   }
 
   private void countAnswer(StorageNode node, boolean durable) {
+uncountedNodes.remove(node);
 onAnswerCounted.accept(node);
 if (durable) {
       if (++acknowledgementCount == quorum) {
