@@ -82,6 +82,22 @@ groups:
         annotations:
           summary: "Storage node {{ $labels.node }} does not reply."
           description: "Start it again or replace it."
+      - alert: VadelmaProviderUnwritable
+        expr: max by (provider) (vadelma_provider_unwritable) == 1
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: "Provider {{ $labels.provider }} cannot take writes, so stores and deletes are refused."
+          description: "'vadelma status' names its nodes that are down or reject writes."
+      - alert: VadelmaNodeUnwritable
+        expr: max by (node) (vadelma_node_unwritable) == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Storage node {{ $labels.node }} replies but cannot take writes."
+          description: "Check its disk and its release. The gateways' logs have its reason."
       - alert: VadelmaNodeLowOnSpace
         expr: max by (node) (vadelma_node_low_space) == 1
         for: 1m

@@ -121,6 +121,7 @@ final class FrontEnd {
             documents,
             auditLog,
             () -> unreachableProviders.get(),
+            shards::findWriteFaults,
             () -> draining);
     var status =
         new StatusRoutes(

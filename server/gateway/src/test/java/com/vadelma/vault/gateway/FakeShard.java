@@ -119,7 +119,16 @@ final class FakeShard implements Shard {
       return CompletableFuture.failedFuture(new IllegalStateException("injected"));
     }
     var leader =
-        new ShardStatus.LeaderStatus(null, store.unreachableProviders, 0, 0, 0, 0, 0, List.of());
+        new ShardStatus.LeaderStatus(
+            null,
+            store.unreachableProviders,
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            ShardStatus.WriteFaults.NONE);
     return CompletableFuture.completedFuture(
         new ShardStatus(
             0,

@@ -1,8 +1,5 @@
 package com.vadelma.vault.simulation;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.directory.Extent;
@@ -10,6 +7,9 @@ import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.Slots;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,30 +31,37 @@ class PadQuorumTest {
 
     load.runLoad(1500);
 
-    assertThat(streamShareExtents(streamUnreadPages(firstLaterExtent)).map(PadQuorumTest::countRunningNodes))
+    assertThat(
+            streamShareExtents(streamUnreadPages(firstLaterExtent))
+                .map(PadQuorumTest::countRunningNodes))
         .isNotEmpty()
         .allMatch(nodeCount -> nodeCount >= 5);
     assertThat(load.takeAnswers()).noneMatch(LoadedCluster.Answer::isFailure);
   }
 
-  /** The stalled node's puts time out only after 1.2 s, so its pieces are not yet known to be missing. */
-@Test
-void pieceOfAnUnansweredPutDoesNotCount() {
-long firstStalledExtent = pages.getNextExtentNumber();
-stoppedNodes.getFirst().stallWrites(TimeUnit.SECONDS.toNanos(10));
-load.runLoad(900);
-stoppedNodes.getLast().crash();
-load.runLoad(50);
-Set<Long> earlierPages = streamUnreadPages(0).boxed().collect(Collectors.toSet());
+  /**
+   * The stalled node's puts time out only after 1.2 s, so its pieces are not yet known to be
+   * missing.
+   */
+  @Test
+  void pieceOfAnUnansweredPutDoesNotCount() {
+    long firstStalledExtent = pages.getNextExtentNumber();
+    stoppedNodes.getFirst().stallWrites(TimeUnit.SECONDS.toNanos(10));
+    load.runLoad(900);
+    stoppedNodes.getLast().crash();
+    load.runLoad(50);
+    Set<Long> earlierPages = streamUnreadPages(0).boxed().collect(Collectors.toSet());
 
-load.runLoad(200);
+    load.runLoad(200);
 
-assertThat(streamShareExtents(streamUnreadPages(0).filter(slot -> !earlierPages.contains(slot))))
-  .filteredOn(extent -> extent.getNumber() >= firstStalledExtent)
-  .allMatch(extent -> countRunningNodes(extent) >= 5);
-}
+    assertThat(
+            streamShareExtents(streamUnreadPages(0).filter(slot -> !earlierPages.contains(slot))))
+        .filteredOn(extent -> extent.getNumber() >= firstStalledExtent)
+        .allMatch(extent -> countRunningNodes(extent) >= 5);
+  }
 
-@Test void suspendedPadsReturnWithTheirNodes() {
+  @Test
+  void suspendedPadsReturnWithTheirNodes() {
     long lastEarlierExtent =
         pages.getDataExtents().stream()
             .filter(extent -> extent.getState() == Extent.State.CLOSED)
@@ -73,13 +80,13 @@ assertThat(streamShareExtents(streamUnreadPages(0).filter(slot -> !earlierPages.
   }
 
   private LongStream streamUnreadPages(long firstExtent) {
-return LongStream.range(Slots.of(firstExtent, 0), Slots.of(pages.getNextExtentNumber(), 0)).filter(pages::isUnreadPage);
-}
+    return LongStream.range(Slots.of(firstExtent, 0), Slots.of(pages.getNextExtentNumber(), 0))
+        .filter(pages::isUnreadPage);
+  }
 
-/** Returns the extent of each page's share at {@link #PROVIDER}. */
-private Stream<Extent> streamShareExtents(LongStream pageSlots) {
-return pageSlots
-        .mapToObj(slot -> pages.getExtentOf(pages.getShareSlot(slot, PROVIDER)));
+  /** Returns the extent of each page's share at {@link #PROVIDER}. */
+  private Stream<Extent> streamShareExtents(LongStream pageSlots) {
+    return pageSlots.mapToObj(slot -> pages.getExtentOf(pages.getShareSlot(slot, PROVIDER)));
   }
 
   private static long countRunningNodes(Extent extent) {

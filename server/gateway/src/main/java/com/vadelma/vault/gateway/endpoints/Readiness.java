@@ -5,6 +5,7 @@ import com.vadelma.vault.gateway.audit.AuditLog;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.RouterStatus;
+import com.vadelma.vault.shard.api.ShardStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  *
  * @param routers one for each event loop
  * @param unreachableProviders those of which this gateway reaches too few nodes to lead a shard
+ * @param writeFaults those of the shards that this gateway leads
  */
 public record Readiness(
     int shardCount,
@@ -25,6 +27,7 @@ public record Readiness(
     ClusterDocuments documents,
     AuditLog auditLog,
     Supplier<List<Integer>> unreachableProviders,
+    Supplier<ShardStatus.WriteFaults> writeFaults,
     BooleanSupplier draining) {
 
   /**
@@ -65,6 +68,21 @@ public record Readiness(
           .findFirst()
           .ifPresent(problem -> problems.add("shard " + shard + ": " + problem));
     }
+    ShardStatus.WriteFaults faults = writeFaults.get();
+    faults
+        .providers()
+        .forEach(
+            provider ->
+                problems.add(
+                    "provider "
+                        + provider
+                        + " cannot take writes, so stores and deletes are refused"));
+    faults
+        .nodes()
+        .forEach(
+            node ->
+                problems.add(
+                    "node " + node + " cannot take writes, so check its disk and its release"));
     return problems;
   }
 

@@ -88,7 +88,8 @@ public record ClusterReport(
    *
    * @param version the release that it claims; null if it is unreachable or a PostgreSQL server
    * @param reachable whether it accepted a connection from the reporting gateway
-   * @param inService whether each shard leader reaches it and has checked its extents
+   * @param inService whether each shard leader reaches it, has checked its extents and can write to
+   *     it
    * @param drained whether it is draining and every shard has moved its extents to other nodes
    * @param usedBytes the space of its shares, as it claims; null as for {@code version}
    * @param spareBytes how much more they may take before it is low on space

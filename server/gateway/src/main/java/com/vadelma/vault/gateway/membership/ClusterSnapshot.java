@@ -238,6 +238,8 @@ final class ClusterSnapshot {
         probe.reachable(),
         probe.reachable()
             && !views.isEmpty()
+            && streamLeaders()
+                .noneMatch(leader -> leader.status().writeFaults().nodes().contains(member.name()))
             && views.stream().filter(NodeStatus::reachable).count() == streamLeaders().count(),
         member.draining(),
         member.draining()

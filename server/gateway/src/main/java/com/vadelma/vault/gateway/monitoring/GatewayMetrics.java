@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -53,11 +54,18 @@ public final class GatewayMetrics {
     addNodeGauge(
         "node_unreachable", "1 if a storage node does not reply", node -> !node.reachable());
     addNodeGauge("node_low_space", "1 if a storage node is nearly full", NodeStatus::lowSpace);
-    registerGauge(
+    addNodeGauge(
+        "node_unwritable",
+        "1 if a storage node replies but takes no writes",
+        node -> shards.findWriteFaults().nodes().contains(node.name()));
+    addProviderGauge(
         "provider_unreachable",
         "1 if no node of a provider replies",
-        this::reportUnreachableProviders,
-        "provider");
+        LeaderStatus::unreachableProviders);
+    addProviderGauge(
+        "provider_unwritable",
+        "1 if a provider replies but takes no writes",
+        leader -> leader.writeFaults().providers());
   }
 
   public PrometheusRegistry getRegistry() {
@@ -121,14 +129,21 @@ public final class GatewayMetrics {
         "node");
   }
 
-  private void reportUnreachableProviders(GaugeWithCallback.Callback gauge) {
-    List<Integer> unreachable =
-        listLedShards().stream()
-            .flatMap(status -> getLeader(status).unreachableProviders().stream())
-            .toList();
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      gauge.call(unreachable.contains(provider) ? 1 : 0, String.valueOf(provider));
-    }
+  private void addProviderGauge(
+      String name, String help, Function<LeaderStatus, List<Integer>> selector) {
+    registerGauge(
+        name,
+        help,
+        gauge -> {
+          List<Integer> selected =
+              listLedShards().stream()
+                  .flatMap(status -> selector.apply(getLeader(status)).stream())
+                  .toList();
+          for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+            gauge.call(selected.contains(provider) ? 1 : 0, String.valueOf(provider));
+          }
+        },
+        "provider");
   }
 
   /** Adds the gauge {@code vadelma_NAME}, whose samples {@code reporter} supplies. */

@@ -128,7 +128,7 @@ public final class HostedShard implements LogStateMachine {
     scheduler.schedule(STATUS_INTERVAL_NANOS, this::pollStatus);
   }
 
-  private ShardStatus.@Nullable LeaderStatus getLeaderStatus() {
+  ShardStatus.@Nullable LeaderStatus getLeaderStatus() {
     ShardStatus recent = status;
     return recent == null ? null : recent.leader();
   }

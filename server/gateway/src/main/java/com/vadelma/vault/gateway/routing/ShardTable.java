@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.shard.api.Shard;
+import com.vadelma.vault.shard.api.ShardStatus;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -68,5 +69,14 @@ public final class ShardTable {
 
   private void notifyListeners() {
     claimListeners.forEach(Runnable::run);
+  }
+
+  /** Returns the write faults that the shards led here reported last. */
+  public ShardStatus.WriteFaults findWriteFaults() {
+    return getShards().stream()
+        .map(HostedShard::getLeaderStatus)
+        .filter(Objects::nonNull)
+        .map(ShardStatus.LeaderStatus::writeFaults)
+        .reduce(ShardStatus.WriteFaults.NONE, ShardStatus.WriteFaults::merge);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.Health;
+import com.vadelma.vault.shard.api.ShardStatus;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,17 @@ class ClusterReportTest {
     assertThat(cluster.createReport().warnings())
         .containsExactly(
             "node p1-n2 runs release 0.1.0, not " + Release.VERSION + "; finish the upgrade");
+  }
+
+  @Test
+  void peerOfAnUnwritableNodeMayNotStop() {
+    cluster.writeFaults = new ShardStatus.WriteFaults(List.of(), List.of("p1-n2"));
+
+    ClusterReport report = cluster.createReport();
+
+    assertThat(report.health()).isEqualTo(Health.DEGRADED);
+    assertThat(report.problems()).anyMatch(problem -> problem.contains("p1-n2"));
+    assertThat(StopCheck.listObstacles(report, "p1-n0")).isNotEmpty();
   }
 
   @Test

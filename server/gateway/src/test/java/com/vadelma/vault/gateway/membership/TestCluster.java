@@ -34,6 +34,7 @@ final class TestCluster {
   long leaderMembershipVersion = 1;
   int repairBacklogExtents;
   int backupBacklogExtents;
+  ShardStatus.WriteFaults writeFaults = ShardStatus.WriteFaults.NONE;
   Instant now = Instant.parse("2029-01-01T00:00:00Z");
 
   TestCluster() {
@@ -112,7 +113,15 @@ final class TestCluster {
             .toList();
     var leader =
         new LeaderStatus(
-            null, List.of(), 0, 0, 0, repairBacklogExtents, backupBacklogExtents, views);
+            null,
+            List.of(),
+            0,
+            0,
+            0,
+            repairBacklogExtents,
+            backupBacklogExtents,
+            views,
+            writeFaults);
     long index = isLeader ? 10_000 : followerCommitIndex;
     Role role = isLeader ? Role.LEADER : Role.FOLLOWER;
     return new GatewayStatus(

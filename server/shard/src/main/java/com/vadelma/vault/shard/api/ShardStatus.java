@@ -3,6 +3,8 @@ package com.vadelma.vault.shard.api;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,10 +89,33 @@ public record ShardStatus(
       long sweepBacklogPages,
       int repairBacklogExtents,
       int backupBacklogExtents,
-      List<NodeStatus> nodes) {
+      List<NodeStatus> nodes,
+      WriteFaults writeFaults) {
+    /** A gateway of release 0.2.0 reports no {@code writeFaults}. */
+    public LeaderStatus {
+      writeFaults = Objects.requireNonNullElse(writeFaults, WriteFaults.NONE);
+    }
+
     /** Returns whether fetches are served. A shard whose disks are full refuses only stores. */
     public boolean servesFetches() {
       return refusalCause == null || refusalCause == Outcome.RefusalCause.DISK_FULL;
+    }
+  }
+
+  /**
+   * What replies but cannot take writes.
+   *
+   * @param providers those that make the shard refuse stores and deletes
+   * @param nodes the names of the nodes that reject or lose puts
+   */
+  public record WriteFaults(List<Integer> providers, List<String> nodes) {
+    public static final WriteFaults NONE = new WriteFaults(List.of(), List.of());
+
+    /** Returns the union of these faults and {@code other}. */
+    public WriteFaults merge(WriteFaults other) {
+      return new WriteFaults(
+          Stream.concat(providers.stream(), other.providers.stream()).distinct().toList(),
+          Stream.concat(nodes.stream(), other.nodes.stream()).distinct().toList());
     }
   }
 

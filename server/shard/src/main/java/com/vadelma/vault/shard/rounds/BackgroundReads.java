@@ -92,25 +92,26 @@ final class BackgroundReads {
    * window.
    */
   void sendSweepRequests(boolean isQuiet) {
-    if ((inheritance.isRefilling() && !sweeper.isSpaceLow()) || countFreePages() < requestPages) { return; }
-      long minBacklog = computeToleratedBacklog();
-      boolean isGrowing =
-          minBacklog != Long.MAX_VALUE
-              && sweeper.getBacklog() > sweeper.updateBacklogLimit(minBacklog);
-      if (!sweeper.prepareRequest(minBacklog, requestPages)
-          || !(isGrowing || isPacedRequestDue())) {
-        return;
-      }
-      long pagesPerRound =
-          Math.clamp(
-              sweeper.computeUrgentPagesPerRound(),
-              isQuiet ? RoundSizes.FULL_ROUND_PAGES : RoundSizes.GROUP_PAGES,
-              RoundSizes.MAX_ROUND_PAGES);
-      sweepPacer.restartInterval(context.roundDelay.getNanos() * requestPages / pagesPerRound);
-      sendSweepRequest();
-// Leaves the next request to another task, since reconstructions make each take milliseconds.
-context.execute(() -> {});
-}
+    if ((inheritance.isRefilling() && !sweeper.isSpaceLow()) || countFreePages() < requestPages) {
+      return;
+    }
+    long minBacklog = computeToleratedBacklog();
+    boolean isGrowing =
+        minBacklog != Long.MAX_VALUE
+            && sweeper.getBacklog() > sweeper.updateBacklogLimit(minBacklog);
+    if (!sweeper.prepareRequest(minBacklog, requestPages) || !(isGrowing || isPacedRequestDue())) {
+      return;
+    }
+    long pagesPerRound =
+        Math.clamp(
+            sweeper.computeUrgentPagesPerRound(),
+            isQuiet ? RoundSizes.FULL_ROUND_PAGES : RoundSizes.GROUP_PAGES,
+            RoundSizes.MAX_ROUND_PAGES);
+    sweepPacer.restartInterval(context.roundDelay.getNanos() * requestPages / pagesPerRound);
+    sendSweepRequest();
+    // Leaves the next request to another task, since reconstructions make each take milliseconds.
+    context.execute(() -> {});
+  }
 
   /** The limit on pages in flight keeps the pace within what the link carries. */
   private boolean isPacedRequestDue() {

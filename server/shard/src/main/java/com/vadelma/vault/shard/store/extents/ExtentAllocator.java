@@ -187,7 +187,9 @@ public final class ExtentAllocator {
       Layout layout = Layout.of(extent, provider);
       if (inventory.isDegraded(extent.getNumber(), provider)
           || !nodes.hasWriteQuorum(layout)
-          || (extent.getFormat().isLog() ? !inventory.hasReadableQuorum(extent, provider) : nodes.hasFasterLayout(provider, layout))) {
+          || (extent.getFormat().isLog()
+              ? !inventory.hasReadableQuorum(extent, provider)
+              : nodes.hasFasterLayout(provider, layout))) {
         return false;
       }
     }

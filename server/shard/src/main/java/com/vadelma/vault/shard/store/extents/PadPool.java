@@ -32,8 +32,8 @@ public class PadPool {
   /** The suspended extents per provider that one call of {@link #resumePads} tests. */
   private static final int MAX_RESUME_CHECKS = 64;
 
-/** After this many, the rest of a flush holds only pads, which replace the suspended ones. */
-private static final int MAX_SUSPENSIONS_PER_FLUSH = 128;
+  /** After this many, the rest of a flush holds only pads, which replace the suspended ones. */
+  private static final int MAX_SUSPENSIONS_PER_FLUSH = 128;
 
   /** The age, in slots per pad of the pool, beyond which a new leader leaves a pad unused. */
   private static final int MAX_PAD_AGE_IN_POOLS = 3;
@@ -48,7 +48,7 @@ private static final int MAX_SUSPENSIONS_PER_FLUSH = 128;
   private final ExtentScanner loader;
   private long slotCount;
   private int targetSize;
-private int flushSuspensionCount;
+  private int flushSuspensionCount;
 
   public PadPool(LeaderContext context, Inventory inventory) {
     this.context = context;
@@ -166,15 +166,19 @@ private int flushSuspensionCount;
     }
   }
 
-  public void onFlushStarted() { flushSuspensionCount = 0; }
+  public void onFlushStarted() {
+    flushSuspensionCount = 0;
+  }
 
-/** Skips the unusable pads that are due first, and returns whether one page can take pads. */
+  /** Skips the unusable pads that are due first, and returns whether one page can take pads. */
   public boolean preparePadsForPage() {
     for (int provider = 0; provider < pads.size(); provider++) {
       PadQueue queue = pads.get(provider);
       while (queue.size() > 0 && !hasUsablePads(queue.getFirstExtent(), provider)) {
-        if (++flushSuspensionCount > MAX_SUSPENSIONS_PER_FLUSH) { return false; }
-queue.suspendFirstExtent();
+        if (++flushSuspensionCount > MAX_SUSPENSIONS_PER_FLUSH) {
+          return false;
+        }
+        queue.suspendFirstExtent();
       }
     }
     return getAvailablePages() > 0;

@@ -1,10 +1,10 @@
 package com.vadelma.vault.shard.store.nodes;
 
-import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.shard.core.LeaderContext;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
@@ -38,10 +38,10 @@ public final class HedgedRead {
   private final Map<StorageNode, List<PieceRequest>> unsentRequests = new LinkedHashMap<>();
   private int unansweredCount;
 
-/** The answered gets that are still missing until {@link #sampleLatency} runs. */
-private int getsUntilSample;
+  /** The answered gets that are still missing until {@link #sampleLatency} runs. */
+  private int getsUntilSample;
 
-private Runnable latencySampler = () -> {};
+  private Runnable latencySampler = () -> {};
 
   private record PieceRequest(Label label, ShareRead share) {}
 
@@ -61,13 +61,15 @@ private Runnable latencySampler = () -> {};
     unansweredCount = shares.size();
   }
 
-  /** Sends the first gets, and hedges after {@code threshold} or {@code minHedgeNanos}.
- *
- * <p>The threshold learns when two thirds of these gets were answered. The time of the whole read would include the wait for its hedge, so each hedge would make the next one later.
- */
-public void sendRequests(LatencyThreshold threshold, long minHedgeNanos) {
-long hedgeDelayNanos = Math.max(minHedgeNanos, threshold.getNanos());
-long nowNanos = context.nanoTime();
+  /**
+   * Sends the first gets, and hedges after {@code threshold} or {@code minHedgeNanos}.
+   *
+   * <p>The threshold learns when two thirds of these gets were answered. The time of the whole read
+   * would include the wait for its hedge, so each hedge would make the next one later.
+   */
+  public void sendRequests(LatencyThreshold threshold, long minHedgeNanos) {
+    long hedgeDelayNanos = Math.max(minHedgeNanos, threshold.getNanos());
+    long nowNanos = context.nanoTime();
     var copyReadsByPieceCount = new TreeMap<Integer, List<CopyRead>>();
     for (ShareRead share : shares) {
       if (!share.isReadable()) {
@@ -90,15 +92,15 @@ long nowNanos = context.nanoTime();
         .values()
         .forEach(reads -> addCopyRequests(reads, nowNanos - hedgeDelayNanos / 2));
     getsUntilSample = Math.ceilDiv(2 * unsentRequests.size(), 3);
-latencySampler = () -> threshold.recordLatency(context.nanoTime() - nowNanos);
-sendGets();
-scheduleHedge(nowNanos, hedgeDelayNanos);
-}
+    latencySampler = () -> threshold.recordLatency(context.nanoTime() - nowNanos);
+    sendGets();
+    scheduleHedge(nowNanos, hedgeDelayNanos);
+  }
 
-private void sampleLatency() {
-latencySampler.run();
-latencySampler = () -> {};
-}
+  private void sampleLatency() {
+    latencySampler.run();
+    latencySampler = () -> {};
+  }
 
   private void addCopyRequests(List<CopyRead> reads, long silenceCutoffNanos) {
     ReplicaSelector.planReads(
@@ -190,7 +192,9 @@ latencySampler = () -> {};
       Object2IntMap<Label> indexes,
       Response response) {
     awaitedNodes.remove(node);
-if (--getsUntilSample == 0) { sampleLatency(); }
+    if (--getsUntilSample == 0) {
+      sampleLatency();
+    }
     var failedReads = new ArrayList<ShareRead>();
     for (PieceRequest request : requests) {
       ShareRead share = request.share();
@@ -249,7 +253,7 @@ if (--getsUntilSample == 0) { sampleLatency(); }
     share.listener.onAnswer(bytes, damaged);
     if (--unansweredCount == 0) {
       sampleLatency();
-onAllAnswered.run();
+      onAllAnswered.run();
     }
   }
 }

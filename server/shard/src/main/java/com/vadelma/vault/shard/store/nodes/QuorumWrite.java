@@ -18,15 +18,15 @@ public final class QuorumWrite {
 
   private final int quorum;
   private final List<StorageNode> unansweredNodes;
-  
-/** The nodes whose answer has not been counted, because it is missing or waits for a listing. */
-private final List<StorageNode> uncountedNodes;
 
-private final BooleanConsumer onComplete;
+  /** The nodes whose answer has not been counted, because it is missing or waits for a listing. */
+  private final List<StorageNode> uncountedNodes;
+
+  private final BooleanConsumer onComplete;
   private final Consumer<StorageNode> onNodeFailed;
   private int acknowledgementCount;
   private int toleratedFailures;
-private Consumer<StorageNode> onAnswerCounted = _ -> {};
+  private Consumer<StorageNode> onAnswerCounted = _ -> {};
   private @Nullable Consumer<StorageNode> onStalledNodeAnswered;
 
   private QuorumWrite(
@@ -39,7 +39,7 @@ private Consumer<StorageNode> onAnswerCounted = _ -> {};
     this.onNodeFailed = onNodeFailed;
     unansweredNodes = new ArrayList<>(replicas);
     uncountedNodes = new ArrayList<>(replicas);
-toleratedFailures = replicas.size() - quorum;
+    toleratedFailures = replicas.size() - quorum;
   }
 
   /**
@@ -99,13 +99,16 @@ toleratedFailures = replicas.size() - quorum;
     }
   }
 
-  /** Makes each node that has yet to confirm this durable write lack {@code extentNumber} until it answers. */
-public void markUnconfirmedNodes(long extentNumber) {
-uncountedNodes.forEach(node -> node.unconfirmedExtents.add(extentNumber));
-onAnswerCounted = node -> node.unconfirmedExtents.rem(extentNumber);
-}
+  /**
+   * Makes each node that has yet to confirm this durable write lack {@code extentNumber} until it
+   * answers.
+   */
+  public void markUnconfirmedNodes(long extentNumber) {
+    uncountedNodes.forEach(node -> node.unconfirmedExtents.add(extentNumber));
+    onAnswerCounted = node -> node.unconfirmedExtents.rem(extentNumber);
+  }
 
-private void handleResponse(StorageNode node, Response response) {
+  private void handleResponse(StorageNode node, Response response) {
     unansweredNodes.remove(node);
     if (onStalledNodeAnswered != null) {
       onStalledNodeAnswered.accept(node);
@@ -119,9 +122,9 @@ private void handleResponse(StorageNode node, Response response) {
   }
 
   private void countAnswer(StorageNode node, boolean durable) {
-uncountedNodes.remove(node);
-onAnswerCounted.accept(node);
-if (durable) {
+    uncountedNodes.remove(node);
+    onAnswerCounted.accept(node);
+    if (durable) {
       if (++acknowledgementCount == quorum) {
         onComplete.accept(true);
       }

@@ -1,12 +1,11 @@
 package com.vadelma.vault.shard.store.nodes;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -57,9 +56,9 @@ public final class StorageNode {
   final List<Label> extentsBeingWritten = new ArrayList<>();
 
   /** The extent number of each put that became durable without this node's answer, so far. */
-final LongList unconfirmedExtents = new LongArrayList();
+  final LongList unconfirmedExtents = new LongArrayList();
 
-StorageNode(StorageMember member, long nowNanos) {
+  StorageNode(StorageMember member, long nowNanos) {
     this.member = member;
     lastReplyNanos = nowNanos;
     lastProbeNanos = nowNanos;
@@ -94,10 +93,14 @@ StorageNode(StorageMember member, long nowNanos) {
     suspect = true;
   }
 
-  /** Returns whether the node replies, and has answered each durable put of {@code extentNumber}. */
-public boolean canServeExtent(long extentNumber) { return reachable && !unconfirmedExtents.contains(extentNumber); }
+  /**
+   * Returns whether the node replies, and has answered each durable put of {@code extentNumber}.
+   */
+  public boolean canServeExtent(long extentNumber) {
+    return reachable && !unconfirmedExtents.contains(extentNumber);
+  }
 
-/** Returns the extent of each unanswered put. */
+  /** Returns the extent of each unanswered put. */
   public List<Label> getExtentsBeingWritten() {
     return Collections.unmodifiableList(extentsBeingWritten);
   }
@@ -158,7 +161,7 @@ public boolean canServeExtent(long extentNumber) { return reachable && !unconfir
   }
 
   /** Returns whether the node replies, but rejects or loses its puts. */
-  public boolean isUnwritable() {
+  boolean isUnwritable() {
     return reachable && areWritesSuspended;
   }
 

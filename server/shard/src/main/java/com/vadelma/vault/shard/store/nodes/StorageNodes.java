@@ -10,6 +10,7 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.protocol.StorageTransport;
+import com.vadelma.vault.shard.api.ShardStatus.WriteFaults;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.ProviderHealth;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -204,9 +205,15 @@ public final class StorageNodes implements ProviderHealth {
     return isWritable() && !idleBudget.isSpent();
   }
 
-  /** Returns the providers that lack a write quorum, or have failed too many batches. */
-  public List<Integer> getUnwritableProviders() {
-    return unwritableProviders;
+  public WriteFaults findWriteFaults() {
+    return new WriteFaults(
+        unwritableProviders.stream()
+            .filter(provider -> !unreachableProviders.contains(provider))
+            .toList(),
+        nodes.values().stream()
+            .filter(StorageNode::isUnwritable)
+            .map(node -> node.member.name())
+            .toList());
   }
 
   public IdleWriteBudget getIdleBudget() {

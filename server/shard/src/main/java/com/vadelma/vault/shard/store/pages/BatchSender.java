@@ -215,7 +215,8 @@ final class BatchSender {
       context.metrics.recordProviderLatency(provider, true, context.nanoTime() - sentNanos);
       durableCount += isDurable ? 1 : 0;
       if (isDurable && batches.size() > 1) {
-Objects.requireNonNull(writesByProvider.get(provider)).markUnconfirmedNodes(extent.getNumber());
+        Objects.requireNonNull(writesByProvider.get(provider))
+            .markUnconfirmedNodes(extent.getNumber());
         // Caps the sample, so that the batches of one stall do not hide the next stall.
         LatencyThreshold threshold = stallThresholds.get(provider);
         threshold.recordLatency(Math.min(context.nanoTime() - sentNanos, threshold.getNanos()));

@@ -134,7 +134,7 @@ public final class FlushWriter {
     SlotRange range = target.beginBatch(slotCount);
     var placedPages = new ArrayList<PlacedPage>(pages.size());
     padPool.onFlushStarted();
-for (P page : pages) {
+    for (P page : pages) {
       if (padPool.preparePadsForPage()) {
         placedPages.add(
             takePads(page, closingProviders.applyAsInt(page), range.getSlot(placedPages.size())));

@@ -300,6 +300,7 @@ public final class PageStore {
         Math.max(0, sweeper.getBacklog()),
         inventory.countBacklog(),
         backup.countBacklog(),
-        nodeStatuses);
+        nodeStatuses,
+        nodes.findWriteFaults());
   }
 }

@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard.store.nodes;
 
-import com.vadelma.vault.shard.core.LatencyThreshold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership;
@@ -10,6 +9,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StripedBatch;
 import com.vadelma.vault.shard.ShardFixture;
+import com.vadelma.vault.shard.core.LatencyThreshold;
 import com.vadelma.vault.shard.core.LeaderContext;
 import java.time.Duration;
 import java.util.ArrayList;
