@@ -107,7 +107,8 @@ public final class ConsensusServer implements AutoCloseable {
   /**
    * Hands every leadership to another member, and stands for no election from now on.
    *
-   * @return whether this gateway led no group within {@code timeout}
+   * @return whether this gateway led no group within {@code timeout}, which starts once the
+   *     successors are warm
    */
   public boolean transferLeaderships(Duration timeout) throws InterruptedException {
     isDraining = true;
@@ -115,6 +116,9 @@ public final class ConsensusServer implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (getStatus().stream()
         .anyMatch(status -> status.role() == Role.LEADER || status.role() == Role.CANDIDATE)) {
+      if (groups.values().stream().anyMatch(GroupMember::awaitsSuccessor)) {
+        deadlineNanos = System.nanoTime() + timeout.toNanos();
+      }
       if (System.nanoTime() - deadlineNanos > 0) {
         return false;
       }
@@ -253,6 +257,7 @@ public final class ConsensusServer implements AutoCloseable {
         monitor.getStoppedPeers(),
         states,
         warmShards,
-        host.isWarmingUp());
+        host.isWarmingUp(),
+        host.getProviderRoundTripMillis());
   }
 }

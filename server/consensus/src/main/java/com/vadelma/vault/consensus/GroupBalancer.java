@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves a group towards its {@link Placement}: one member at a time, and then the leadership. It
  * also starts the election after a leader has died or become silent, and hands the leadership over
- * when this gateway is cut off from a provider that another member reaches. Used by the member's
- * thread only.
+ * when this gateway is cut off from a provider that another member reaches, or is much slower than
+ * its successor. Used by the member's thread only.
  *
  * <p>A planned transfer waits until its target is {@linkplain WarmState warm}. The warm member wins
  * an election among equal logs. If its log is shorter, the winner hands the leadership to it at
@@ -37,9 +37,6 @@ final class GroupBalancer {
    */
   private static final Duration MIN_READY_TIME = Duration.ofSeconds(3);
 
-  /** How long a gateway that was cut off alone gets no leadership back, since its link may flap. */
-  private static final Duration HOLD_DOWN_TIME = Duration.ofSeconds(20);
-
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   /** How long a leader that is leaving the group waits for a member to become warm. */
@@ -51,7 +48,7 @@ final class GroupBalancer {
   private final RatisMember member;
   private final ReplicaHost host;
   private final SuccessorSelector successors;
-  private final Map<String, Long> lastCutOffNanos = new HashMap<>();
+  private final HoldDowns holdDowns = new HoldDowns();
   private final Map<String, Long> readySinceNanos = new HashMap<>();
   private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
   private long nextChangeNanos = System.nanoTime();
@@ -76,7 +73,8 @@ final class GroupBalancer {
       Map<String, PeerReport> reports,
       Set<String> stoppedPeers,
       boolean isDraining) {
-    updateHoldDowns(reports);
+    holdDowns.updateHoldDowns(
+        host.getProviderAccess(), host.getProviderRoundTripMillis(), reports, System.nanoTime());
     try {
       if (state.role() != Role.LEADER) {
         readySinceNanos.clear();
@@ -90,6 +88,7 @@ final class GroupBalancer {
       successors.selectSuccessor(listSuccessorCandidates(reports));
       if (pendingChange.isDone()
           && member.isLeaderReady()
+          && !(isDraining && successors.delaysDrain())
           && state.isConfigurationStable()
           && System.nanoTime() - nextChangeNanos > 0) {
         member.removeFormerFollowers();
@@ -113,6 +112,7 @@ final class GroupBalancer {
                 () ->
                     !isDraining && isMembershipCurrent
                         ? findPreferredSuccessor(desired, reports)
+                            .or(() -> findFasterSuccessor(reports))
                         : Optional.empty());
     if (successor.isPresent()) {
       LOG.info("shard {}: transferring the leadership to {}", shard, successor.get());
@@ -154,16 +154,6 @@ final class GroupBalancer {
     ready.forEach(peer -> readySinceNanos.putIfAbsent(peer, System.nanoTime()));
   }
 
-  private void updateHoldDowns(Map<String, PeerReport> reports) {
-    long now = System.nanoTime();
-    lastCutOffNanos.values().removeIf(nanos -> now - nanos > HOLD_DOWN_TIME.toNanos());
-    if (host.getProviderAccess() == ProviderAccess.CONNECTED) {
-      reports.keySet().stream()
-          .filter(peer -> getAccess(reports, peer) == ProviderAccess.CUT_OFF)
-          .forEach(peer -> lastCutOffNanos.put(peer, now));
-    }
-  }
-
   /** Returns the member that takes over at once, if this one is draining or cut off. */
   private Optional<String> findEmergencySuccessor(
       MemberState state,
@@ -175,8 +165,8 @@ final class GroupBalancer {
         .filter(readySinceNanos::containsKey)
         .sorted(
             Comparator.<String, ProviderAccess>comparing(peer -> getAccess(reports, peer))
+                .thenComparing(peer -> successors.isCurrent(peer) && successors.isSelfWarm())
                 .thenComparing(peer -> isWarm(reports, peer))
-                .thenComparing(successors::isCurrent)
                 .reversed())
         .findFirst()
         .filter(
@@ -192,6 +182,18 @@ final class GroupBalancer {
             peer ->
                 canServeAtOnce(reports, peer)
                     || (!desired.contains(self) && isReadyFor(peer, MAX_WARMING_TIME)));
+  }
+
+  private Optional<String> findFasterSuccessor(Map<String, PeerReport> reports) {
+    Predicate<PeerReport> isFaster =
+        report ->
+            report.providerAccess() == ProviderAccess.CONNECTED
+                && HoldDowns.isMuchSlower(
+                    host.getProviderRoundTripMillis(), report.providerRoundTripMillis());
+    return readySinceNanos.keySet().stream()
+        .filter(peer -> hasReport(reports, peer, isFaster) && !holdDowns.isHeldDown(peer))
+        .filter(peer -> isReadyFor(peer, MIN_READY_TIME) && canServeAtOnce(reports, peer))
+        .findFirst();
   }
 
   private boolean isReadyFor(String peer, Duration duration) {
@@ -221,7 +223,7 @@ final class GroupBalancer {
     List<String> candidates =
         readySinceNanos.keySet().stream()
             .filter(peer -> hasReport(reports, peer, PeerReport::acceptsWarmUpdates))
-            .filter(peer -> !lastCutOffNanos.containsKey(peer))
+            .filter(peer -> !holdDowns.isHeldDown(peer))
             .sorted(compareMembers(reports))
             .toList();
     return findPreferredMember(config.getDesiredMembers(shard), reports)
@@ -236,7 +238,7 @@ final class GroupBalancer {
         .takeWhile(peer -> !peer.equals(self))
         .filter(readySinceNanos::containsKey)
         .filter(peer -> getAccess(reports, peer) == ProviderAccess.CONNECTED)
-        .filter(peer -> !lastCutOffNanos.containsKey(peer))
+        .filter(peer -> !holdDowns.isHeldDown(peer))
         .filter(
             peer ->
                 peer.equals(desired.getFirst())

@@ -149,7 +149,12 @@ final class GroupMember {
   }
 
   void startDraining() {
+    successors.startDraining();
     isDraining = true;
+  }
+
+  boolean awaitsSuccessor() {
+    return successors.delaysDrain();
   }
 
   /** Returns whether the group has removed this member, and its files and replica are gone. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups the hosted groups, by shard
  * @param warmShards the shards whose {@link WarmState} is warm; null from release 0.2.0
  * @param isWarmingUp see {@link ReplicaHost#isWarmingUp}
+ * @param providerRoundTripMillis see {@link ReplicaHost#getProviderRoundTripMillis}
  */
 record PeerReport(
     long membershipVersion,
@@ -20,7 +21,8 @@ record PeerReport(
     Set<String> stoppedPeers,
     Map<Integer, MemberState> groups,
     @Nullable Set<Integer> warmShards,
-    boolean isWarmingUp) {
+    boolean isWarmingUp,
+    long providerRoundTripMillis) {
   boolean acceptsWarmUpdates() {
     return warmShards != null;
   }

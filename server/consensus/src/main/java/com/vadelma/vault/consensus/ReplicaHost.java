@@ -18,6 +18,11 @@ public interface ReplicaHost {
     return false;
   }
 
+  /** Returns the lasting round trip time to the slowest provider, or 0 if it is not known yet. */
+  default long getProviderRoundTripMillis() {
+    return 0;
+  }
+
   /** An fsync failed or an invariant broke. The host must stop the process. */
   void onFatalError(Throwable cause);
 }

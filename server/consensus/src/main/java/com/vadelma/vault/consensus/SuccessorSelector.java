@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the follower that receives a leader's {@link WarmState}, and knows which members are
- * warm. Used by the member's thread only, except for {@link #flushUpdates}.
+ * warm. Used by the member's thread only, unless noted.
  */
 final class SuccessorSelector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SuccessorSelector.class);
@@ -20,10 +20,13 @@ final class SuccessorSelector implements AutoCloseable {
   /** A new successor costs a copy of the whole state, so a short lag does not replace one. */
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
 
+  private static final Duration MAX_DRAIN_DELAY = Duration.ofSeconds(10);
+
   private final int shard;
   private final StateMachineDriver driver;
   private final PeerNetwork network;
   private volatile @Nullable SuccessorStream stream;
+  private volatile long drainStartNanos;
   private long lastCandidateNanos;
 
   SuccessorSelector(int shard, StateMachineDriver driver, PeerNetwork network) {
@@ -52,6 +55,19 @@ final class SuccessorSelector implements AutoCloseable {
   boolean isCurrent(String peer) {
     SuccessorStream current = stream;
     return current != null && current.getSuccessor().equals(peer) && current.isCurrent();
+  }
+
+  /** Thread-safe. */
+  void startDraining() {
+    drainStartNanos = System.nanoTime();
+  }
+
+  /** Returns whether a draining leader should first finish its stream. Thread-safe. */
+  boolean delaysDrain() {
+    SuccessorStream current = stream;
+    return current != null
+        && current.isCatchingUp()
+        && System.nanoTime() - drainStartNanos < MAX_DRAIN_DELAY.toNanos();
   }
 
   boolean isSelfWarm() {

@@ -34,6 +34,7 @@ final class SuccessorStream implements AutoCloseable {
   private final BlockingQueue<CompletableFuture<Boolean>> flushes = new LinkedBlockingQueue<>();
   private final Thread thread;
   private volatile boolean isCurrent;
+  private volatile boolean isCatchingUp;
 
   SuccessorStream(String successor, int shard, WarmState state, PeerNetwork network) {
     this.successor = successor;
@@ -64,6 +65,11 @@ final class SuccessorStream implements AutoCloseable {
     return isCurrent;
   }
 
+  /** Returns whether the stream works, and has a backlog. */
+  boolean isCatchingUp() {
+    return isCatchingUp;
+  }
+
   /** Sends what is left without delay, and returns whether it was acknowledged in time. */
   CompletableFuture<Boolean> flushUpdates() {
     var flush = new CompletableFuture<Boolean>();
@@ -86,6 +92,7 @@ final class SuccessorStream implements AutoCloseable {
         LOG.debug("shard {}: the stream to {} starts again", shard, successor, e);
       }
       isCurrent = false;
+      isCatchingUp = false;
       Thread.sleep(RETRY_DELAY);
     }
   }
@@ -98,6 +105,7 @@ final class SuccessorStream implements AutoCloseable {
       connection.sendRequest(
           FrameType.WARM_UPDATE, shard, update.encoder().get(), PeerNetwork.REQUEST_TIMEOUT);
       isCurrent = !update.hasBacklog();
+      isCatchingUp = update.hasBacklog();
       if (isCurrent) {
         if (flush != null) {
           flush.complete(true);

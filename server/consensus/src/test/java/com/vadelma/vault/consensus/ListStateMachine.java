@@ -28,6 +28,7 @@ final class ListStateMachine implements LogStateMachine, WarmState {
   final AtomicInteger leadershipCount = new AtomicInteger();
   final AtomicInteger updateCount = new AtomicInteger();
   volatile BooleanSupplier warmCondition = () -> true;
+  volatile boolean hasBacklog;
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
   private final Map<Long, CompletableFuture<Boolean>> proposals = new ConcurrentHashMap<>();
@@ -93,6 +94,13 @@ final class ListStateMachine implements LogStateMachine, WarmState {
   @Override
   public boolean isWarm() {
     return warmCondition.getAsBoolean();
+  }
+
+  @Override
+  public CompletableFuture<Update> takeUpdate(long streamId, long index) {
+    return new CompletableFuture<Update>()
+        .completeOnTimeout(
+            new Update(true, hasBacklog, () -> new byte[0]), 5, TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -8,6 +8,8 @@ import com.vadelma.vault.consensus.TestCluster.Node;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,9 +30,7 @@ class SuccessorTest {
       getReplica(cold).warmCondition = () -> false;
       getReplica(preferred).warmCondition = getReplica(preferred)::isLeading;
       // Gives g1 the time to poll g2.
-      waitUntil(
-          "ten updates arrive",
-          () -> getReplica(cold).updateCount.get() + getReplica(warm).updateCount.get() >= 10);
+      waitForUpdates(cluster, 10);
 
       int leadershipCount = getReplica(cold).leadershipCount.get();
       long term = preferred.getStatus().term();
@@ -62,6 +62,41 @@ class SuccessorTest {
   }
 
   @Test
+  void slowLeaderHandsOverAndIsHeldDown() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node preferred = cluster.nodes.get(0);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> preferred.isLeading(0));
+      preferred.providerRoundTripMillis = 100;
+      waitUntil("g1 or g2 leads", () -> !preferred.isLeading(0) && cluster.findLeader(0) != null);
+
+      waitForUpdates(cluster, 10);
+      preferred.providerRoundTripMillis = 1;
+      Thread.sleep(OBSERVATION_TIME);
+      assertThat(preferred.isLeading(0)).isFalse();
+    }
+  }
+
+  @Test
+  void drainingLeaderFinishesItsStreamFirst() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node leader = cluster.nodes.get(0);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> leader.isLeading(0));
+      getReplica(leader).hasBacklog = true;
+      waitForUpdates(cluster, 10);
+
+      var drain = new FutureTask<>(() -> leader.server.transferLeaderships(Duration.ofSeconds(30)));
+      Thread.startVirtualThread(drain);
+      Thread.sleep(Duration.ofSeconds(1));
+      assertThat(leader.isLeading(0)).isTrue();
+
+      getReplica(leader).hasBacklog = false;
+      assertThat(drain.get()).isTrue();
+    }
+  }
+
+  @Test
   void gatewayOfTheLastReleaseGetsNoUpdates() throws Exception {
     String json =
         """
@@ -72,6 +107,13 @@ class SuccessorTest {
     PeerReport report = Json.MAPPER.readValue(json, PeerReport.class);
     assertThat(report.acceptsWarmUpdates()).isFalse();
     assertThat(report.isWarm(0)).isFalse();
+  }
+
+  private static void waitForUpdates(TestCluster cluster, int count) throws Exception {
+    IntSupplier total =
+        () -> cluster.nodes.stream().mapToInt(node -> getReplica(node).updateCount.get()).sum();
+    int expectedCount = total.getAsInt() + count;
+    waitUntil(count + " updates arrive", () -> total.getAsInt() >= expectedCount);
   }
 
   private static ListStateMachine getReplica(Node node) {

@@ -193,6 +193,7 @@ final class TestCluster implements AutoCloseable {
 
     volatile ConsensusServer server;
     volatile Duration loadDelay = Duration.ZERO;
+    volatile long providerRoundTripMillis = 1;
     private final int port = findFreePort();
     private final NodeTls tls;
     private volatile boolean isInMembership = true;
@@ -270,6 +271,11 @@ final class TestCluster implements AutoCloseable {
     public LogStateMachine openReplica(int shard) {
       replicas.put(shard, new ListStateMachine(loadDelay));
       return replicas.get(shard);
+    }
+
+    @Override
+    public long getProviderRoundTripMillis() {
+      return providerRoundTripMillis;
     }
 
     @Override

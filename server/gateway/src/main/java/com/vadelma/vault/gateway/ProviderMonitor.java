@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Probes the providers, whether or not this gateway leads a shard, to find its {@link
@@ -56,10 +58,13 @@ final class ProviderMonitor implements AutoCloseable {
   private final Supplier<Membership> membership;
 
   private final Map<Integer, NodeState> statesByNodeId = new HashMap<>();
+  private final List<RoundTripWindow> roundTrips =
+      Stream.generate(RoundTripWindow::new).limit(Membership.PROVIDER_COUNT).toList();
   private long tick;
   private long lastUnstableTick;
   private volatile ProviderAccess access = ProviderAccess.UNSTABLE;
   private volatile List<Integer> unreachableProviders = List.of();
+  private volatile long roundTripMillis;
   private volatile boolean isClosed;
 
   ProviderMonitor(
@@ -75,6 +80,11 @@ final class ProviderMonitor implements AutoCloseable {
 
   ProviderAccess getAccess() {
     return access;
+  }
+
+  /** Returns the lasting round trip to the slowest provider, or 0 while that of any is unknown. */
+  long getRoundTripMillis() {
+    return roundTripMillis;
   }
 
   /** Returns the providers that make the access {@link ProviderAccess#CUT_OFF}. */
@@ -103,6 +113,9 @@ final class ProviderMonitor implements AutoCloseable {
       }
     }
     unreachableProviders = List.copyOf(unreachable);
+    LongSummaryStatistics millis =
+        roundTrips.stream().mapToLong(RoundTripWindow::getRoundTripMillis).summaryStatistics();
+    roundTripMillis = millis.getMin() == 0 ? 0 : millis.getMax();
     if (!unreachable.isEmpty()) {
       access = ProviderAccess.CUT_OFF;
     } else {
@@ -149,6 +162,7 @@ final class ProviderMonitor implements AutoCloseable {
     NodeState state = getState(node);
     state.isProbing = true;
     state.lastProbeTick = tick;
+    long sentNanos = scheduler.nanoTime();
     transport.send(
         node,
         new Request.Probe(),
@@ -159,6 +173,11 @@ final class ProviderMonitor implements AutoCloseable {
                   state.isProbing = false;
                   if (response instanceof Response.Reply) {
                     state.lastReplyTick = tick;
+                    roundTrips
+                        .get(node.provider())
+                        .recordRoundTrip(
+                            TimeUnit.NANOSECONDS.toSeconds(tick * TICK_NANOS),
+                            scheduler.nanoTime() - sentNanos);
                   }
                 }));
   }

@@ -89,6 +89,11 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   }
 
   @Override
+  public long getProviderRoundTripMillis() {
+    return providerMonitor.getRoundTripMillis();
+  }
+
+  @Override
   public boolean isWarmingUp() {
     return !warmUp.isDone();
   }

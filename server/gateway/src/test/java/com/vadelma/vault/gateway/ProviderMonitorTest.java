@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +26,8 @@ class ProviderMonitorTest implements Scheduler {
   private final Set<Integer> probedIds = new HashSet<>();
   private final ProviderMonitor monitor;
   private IntPredicate isSilent = _ -> false;
+  private IntUnaryOperator roundTripMillis = _ -> 3;
+  private long nowNanos;
 
   ProviderMonitorTest() {
     List<StorageMember> nodes =
@@ -42,6 +46,7 @@ class ProviderMonitorTest implements Scheduler {
   private void answerProbe(
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
     probedIds.add(node.id());
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(roundTripMillis.applyAsInt(node.id()));
     if (!isSilent.test(node.id())) {
       callback.accept(new Response.Done(new Response.NodeState(1, false, 0, 0)));
     } else {
@@ -51,7 +56,7 @@ class ProviderMonitorTest implements Scheduler {
 
   @Override
   public long nanoTime() {
-    return 0;
+    return nowNanos;
   }
 
   @Override
@@ -80,6 +85,20 @@ class ProviderMonitorTest implements Scheduler {
   void healthyProviderIsProbedAtOneReplicaSet() {
     assertThat(runTicks(100)).containsOnly(ProviderAccess.CONNECTED);
     assertThat(probedIds).hasSize(4 * 3);
+  }
+
+  @Test
+  void roundTripRisesOnlyWhenAllNodesOfAProviderStaySlow() {
+    assertThat(monitor.getRoundTripMillis()).isZero();
+    roundTripMillis = id -> id == 20 ? 200 : 3;
+    runTicks(120);
+    assertThat(monitor.getRoundTripMillis()).isEqualTo(3);
+
+    roundTripMillis = id -> id / 10 == 2 ? 200 : 3;
+    runTicks(80);
+    assertThat(monitor.getRoundTripMillis()).isEqualTo(3);
+    runTicks(40);
+    assertThat(monitor.getRoundTripMillis()).isEqualTo(200);
   }
 
   @Test
