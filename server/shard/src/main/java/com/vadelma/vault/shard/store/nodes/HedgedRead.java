@@ -169,17 +169,21 @@ public final class HedgedRead {
         node,
         new Request.Get(List.copyOf(indexes.keySet())),
         StorageNodes.REQUEST_TIMEOUT_NANOS,
-        response -> verifyShares(requests, indexes, response),
+        response -> preparePieces(node, requests, indexes, response),
         response -> handleResponse(node, extentsBeingWritten, requests, indexes, response));
   }
 
-  /** Runs on the transport's thread, to spare the shard thread most MACs. */
-  private static void verifyShares(
-      List<PieceRequest> requests, Object2IntMap<Label> indexes, Response response) {
+  /** Runs on the transport's thread, to spare the shard thread MACs and decoding. */
+  private static void preparePieces(
+      StorageNode node,
+      List<PieceRequest> requests,
+      Object2IntMap<Label> indexes,
+      Response response) {
     if (response instanceof Response.Shares reply && reply.shares().size() == indexes.size()) {
       for (PieceRequest request : requests) {
-        if (request.share() instanceof StripeRead read && request.label().equals(read.label)) {
-          read.verifyShare(reply.shares().get(indexes.getInt(read.label)));
+        byte[] piece = reply.shares().get(indexes.getInt(request.label()));
+        if (piece != null) {
+          request.share().preparePiece(node, piece);
         }
       }
     }

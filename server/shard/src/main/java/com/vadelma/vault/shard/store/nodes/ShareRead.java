@@ -67,6 +67,9 @@ public abstract sealed class ShareRead permits CopyRead, StripeRead {
   /** Returns the label of the piece at {@code holder}, or null if it has none. */
   abstract @Nullable Label findPieceLabel(StorageNode holder);
 
+  /** Called on the transport's thread with each piece, before {@link #addPiece}. */
+  void preparePiece(StorageNode sender, byte[] piece) {}
+
   /**
    * Adds the untrusted {@code piece} of {@code sender}.
    *

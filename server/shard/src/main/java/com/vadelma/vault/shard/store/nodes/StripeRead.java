@@ -6,7 +6,6 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.StripeCode;
 import com.vadelma.vault.protocol.StripedBatch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Reads a share from the one node that holds it, or rebuilds it from the other pieces of its
  * stripe. Each share has a MAC, so a forged share is discarded on arrival, and forged parity when
  * the share that it gives is not authentic.
+ *
+ * <p>The transport's threads check and decode the pieces, under this object's lock. While two of
+ * six nodes are down, that work would add about half to the shard thread's load.
  */
 public final class StripeRead extends ShareRead {
   private final Layout layout;
@@ -31,9 +33,12 @@ public final class StripeRead extends ShareRead {
   /** The pieces that are not known to be forged, by column. */
   private final Map<Integer, Piece> pieces = new HashMap<>();
 
-  private @Nullable Stripe stripe;
+  private final List<StorageNode> unreportedForgers = new ArrayList<>();
   private int forgedCount;
-  private volatile byte @Nullable [] verifiedShare;
+  private byte @Nullable [] verifiedShare;
+
+  /** Set on the shard thread, before it asks for any piece other than the share. */
+  private @Nullable Stripe stripe;
 
   /**
    * Where a share is.
@@ -126,11 +131,33 @@ public final class StripeRead extends ShareRead {
   }
 
   @Override
-  byte @Nullable [] addPiece(StorageNode sender, byte[] piece, Consumer<StorageNode> onForgery) {
+  void preparePiece(StorageNode sender, byte[] piece) {
+    byte[] share = null;
+    synchronized (this) {
+      if (verifiedShare == null) {
+        share = decodePiece(sender, piece);
+        verifiedShare = share;
+      }
+    }
+    if (share != null) {
+      listener.onShareVerified(share);
+    }
+  }
+
+  @Override
+  synchronized byte @Nullable [] addPiece(
+      StorageNode sender, byte[] piece, Consumer<StorageNode> onForgery) {
+    unreportedForgers.forEach(onForgery);
+    unreportedForgers.clear();
+    return verifiedShare;
+  }
+
+  /** Adds the untrusted {@code piece}, and returns the share once it is authentic. */
+  private byte @Nullable [] decodePiece(StorageNode sender, byte[] piece) {
     int column = layout.findColumn(sender);
     if (piece.length != shareBytes || (column < width && !isAuthentic(column, piece))) {
       forgedCount++;
-      onForgery.accept(sender);
+      unreportedForgers.add(sender);
       return null;
     } else if (column == position.column()) {
       return piece;
@@ -142,8 +169,8 @@ public final class StripeRead extends ShareRead {
     } else if (surplusCount == 0 && pieces.containsKey(width) && pieces.containsKey(width + 1)) {
       return rebuildShare(_ -> true);
     }
-    byte[] share = rebuildFromOneParity(width, onForgery);
-    return share != null ? share : rebuildFromOneParity(width + 1, onForgery);
+    byte[] share = rebuildFromOneParity(width);
+    return share != null ? share : rebuildFromOneParity(width + 1);
   }
 
   /** Returns how many more pieces there are than decoding needs. Absent shares are known zeros. */
@@ -152,8 +179,7 @@ public final class StripeRead extends ShareRead {
   }
 
   /** Needs all other shares, which are authentic, so a failure proves that the parity is forged. */
-  private byte @Nullable [] rebuildFromOneParity(
-      int parityColumn, Consumer<StorageNode> onForgery) {
+  private byte @Nullable [] rebuildFromOneParity(int parityColumn) {
     Piece parity = pieces.get(parityColumn);
     if (parity == null) {
       return null;
@@ -162,7 +188,7 @@ public final class StripeRead extends ShareRead {
     if (share == null) {
       pieces.remove(parityColumn);
       forgedCount++;
-      onForgery.accept(parity.sender());
+      unreportedForgers.add(parity.sender());
     }
     return share;
   }
@@ -181,25 +207,14 @@ public final class StripeRead extends ShareRead {
     return isAuthentic(position.column(), share) ? share : null;
   }
 
-  /** Checks {@code share} ahead of {@link #addPiece}. Any thread may call it. */
-  void verifyShare(byte @Nullable [] share) {
-    if (share != null && authenticator.isAuthentic(position.slot(), share)) {
-      verifiedShare = share;
-      listener.onShareVerified(share);
-    }
-  }
-
   private boolean isAuthentic(int column, byte[] share) {
-    if (column == position.column() && Arrays.equals(share, verifiedShare)) {
-      return true;
-    }
     return authenticator.isAuthentic(
         column == position.column() ? position.slot() : getStripe().slots()[column], share);
   }
 
   /** If enough pieces remain for decoding, one of the two parity pieces is forged. */
   @Override
-  boolean canQuorumHold() {
+  synchronized boolean canQuorumHold() {
     int minForgedCount = forgedCount + (!pieces.isEmpty() && countSurplusPieces() >= 0 ? 1 : 0);
     return holders.size() - lackingNodeCount - minForgedCount
         >= new Redundancy(width, holders.size()).getWriteQuorum();
