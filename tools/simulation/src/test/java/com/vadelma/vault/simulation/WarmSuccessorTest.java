@@ -12,6 +12,7 @@ import com.vadelma.vault.shard.records.PoolReplicator;
 import com.vadelma.vault.simulation.FailoverFixture.Results;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ class WarmSuccessorTest {
   private static final int RECORD_COUNT = 4000;
   private static final int CHUNK_PAGES = PoolRefill.CHUNK_PAGES / 32;
   private static final long STREAM_ID = 7;
+  private static final int INDEX_OFFSET = 9;
 
   private final FailoverFixture shard = loadShard();
   private final Set<Long> readPages = new HashSet<>();
@@ -194,10 +196,9 @@ class WarmSuccessorTest {
     PoolReplicator next = shard.addSuccessor(ShardObserver.NONE);
     shard.closeStream();
     shard.runFor(3000);
-    takeUpdates(10);
-    CompletableFuture<WarmState.Update> update = shard.getLeaderState().takeUpdate(STREAM_ID, 0);
-    shard.runFor(1);
-    var _ = next.receiveUpdate(update.resultNow().encoder().get());
+    byte[] update = takeUpdates(10).getLast();
+    ByteBuffer.wrap(update).putLong(INDEX_OFFSET, 0);
+    var _ = next.receiveUpdate(update);
     shard.runFor(1);
     shard.promoteSuccessor();
     shard.runFor(1000);

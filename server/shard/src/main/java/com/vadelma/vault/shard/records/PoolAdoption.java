@@ -59,7 +59,7 @@ final class PoolAdoption {
     int endAge = Math.min(window.size(), firstAge + MAX_SLICE_PAGES);
     for (int entryCount = 0; nextAge < endAge && entryCount < MAX_SLICE_ENTRIES; nextAge++) {
       long slot = window.getSlot(nextAge);
-      List<PoolCopy.Entry> entries = copy.getEntries(slot);
+      List<PoolCopy.Entry> entries = copy.listEntries(slot);
       if (entries.size() != records.countLiveEntries(slot)) {
         abandonAdoption();
         return;

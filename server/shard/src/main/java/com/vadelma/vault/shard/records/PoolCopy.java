@@ -4,9 +4,12 @@ import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Slots;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +18,20 @@ import org.jspecify.annotations.Nullable;
  * their bodies with the shuffle pool; a successor receives them from its leader. Each is removed
  * when the applied state no longer names it. Used on the shard thread only.
  *
- * <p>The pages that the current stream has not sent are at the head of each partition, so the
- * stream needs no buffer, and a new stream id marks all pages as unsent in constant time.
+ * <p>A stream queues one partition at a time, and the entries that are added to partitions that it
+ * has passed. If the queue overflows, it starts again at the first partition.
  */
 public final class PoolCopy {
-  /** Bounds the time in which one hash table grows. */
-  private static final int PARTITION_COUNT = 64;
+  /**
+   * Bounds the time in which one hash table grows or is queued. A prime spreads small extents too.
+   */
+  private static final int PARTITION_COUNT = 251;
 
-  private List<Long2ObjectLinkedOpenHashMap<Page>> partitions = createPartitions();
+  static final int MAX_QUEUED_ENTRIES = 1 << 16;
+
+  private List<Long2ObjectMap<Node>> partitions = createPartitions();
+  private Queue<Node> unsentNodes = new ArrayDeque<>();
+  private int queuedPartitionCount;
   private long coveredSlot = Slots.NONE;
 
   /** An entry that is live in the page {@code sourceSlot}. */
@@ -32,33 +41,43 @@ public final class PoolCopy {
     }
   }
 
-  private static final class Page {
-    private final List<Entry> entries = new ArrayList<>(1);
+  /**
+   * One entry in the list of its page. A removal, which every relocation causes, reads only this
+   * object.
+   */
+  private static final class Node {
+    private final long version;
+    private final int fragmentIndex;
 
-    /** 0 until a stream has sent all of {@link #entries}. */
-    private long sentStreamId;
+    /** Null once it is removed. */
+    private @Nullable Entry entry;
+
+    private @Nullable Node next;
+
+    Node(Entry entry, @Nullable Node next) {
+      this.entry = entry;
+      this.next = next;
+      version = entry.body().version();
+      fragmentIndex = entry.body().fragmentIndex();
+    }
 
     /** A version is unique within a page. */
-    int findIndex(long version, int fragmentIndex) {
-      for (int index = 0; index < entries.size(); index++) {
-        PageEntry body = entries.get(index).body();
-        if (body.version() == version && body.fragmentIndex() == fragmentIndex) {
-          return index;
-        }
-      }
-      return -1;
+    boolean hasKey(long otherVersion, int otherFragmentIndex) {
+      return version == otherVersion && fragmentIndex == otherFragmentIndex;
     }
   }
 
-  private static List<Long2ObjectLinkedOpenHashMap<Page>> createPartitions() {
-    return Stream.generate(Long2ObjectLinkedOpenHashMap<Page>::new).limit(PARTITION_COUNT).toList();
+  private static List<Long2ObjectMap<Node>> createPartitions() {
+    return Stream.<Long2ObjectMap<Node>>generate(Long2ObjectOpenHashMap::new)
+        .limit(PARTITION_COUNT)
+        .toList();
   }
 
   /** Scans the whole copy, for checkers. */
   public Stream<Entry> streamEntries() {
     return partitions.stream()
-        .flatMap(partition -> partition.values().stream())
-        .flatMap(page -> page.entries.stream());
+        .flatMap(partition -> partition.keySet().longStream().mapToObj(this::listEntries))
+        .flatMap(List::stream);
   }
 
   /**
@@ -73,73 +92,112 @@ public final class PoolCopy {
     coveredSlot = slot;
   }
 
-  /** Do not modify the list. */
-  List<Entry> getEntries(long slot) {
-    Page page = getPartition(slot).get(slot);
-    return page == null ? List.of() : page.entries;
+  List<Entry> listEntries(long slot) {
+    var entries = new ArrayList<Entry>();
+    for (Node node = getPartition(slot).get(slot); node != null; node = node.next) {
+      entries.add(node.entry);
+    }
+    return entries;
   }
 
   @Nullable PageEntry findEntry(long slot, RecordTag tag, long version, int fragmentIndex) {
-    Page page = getPartition(slot).get(slot);
-    int index = page == null ? -1 : page.findIndex(version, fragmentIndex);
-    return page != null && index >= 0 && page.entries.get(index).tag().equals(tag)
-        ? page.entries.get(index).body()
-        : null;
+    Node node = findNode(getPartition(slot).get(slot), version, fragmentIndex);
+    Entry entry = node == null ? null : node.entry;
+    return entry != null && entry.tag().equals(tag) ? entry.body() : null;
+  }
+
+  private static @Nullable Node findNode(@Nullable Node head, long version, int fragmentIndex) {
+    Node node = head;
+    while (node != null && !node.hasKey(version, fragmentIndex)) {
+      node = node.next;
+    }
+    return node;
   }
 
   /** Adds an entry that is live in the applied state, unless it is present. */
   void addEntry(Entry entry) {
-    Long2ObjectLinkedOpenHashMap<Page> partition = getPartition(entry.sourceSlot());
-    Page page = partition.computeIfAbsent(entry.sourceSlot(), _ -> new Page());
-    if (page.findIndex(entry.body().version(), entry.body().fragmentIndex()) < 0) {
-      page.entries.add(entry);
-      page.sentStreamId = 0;
-      partition.getAndMoveToFirst(entry.sourceSlot());
+    long slot = entry.sourceSlot();
+    var node = new Node(entry, getPartition(slot).get(slot));
+    if (findNode(node.next, node.version, node.fragmentIndex) != null) {
+      return;
+    }
+    getPartition(slot).put(slot, node);
+    if (unsentNodes.size() >= MAX_QUEUED_ENTRIES) {
+      restartStream();
+    } else if (getPartitionIndex(slot) < queuedPartitionCount) {
+      unsentNodes.add(node);
     }
   }
 
   @Nullable Entry removeEntry(long slot, long version, int fragmentIndex) {
-    Page page = getPartition(slot).get(slot);
-    int index = page == null ? -1 : page.findIndex(version, fragmentIndex);
-    if (page == null || index < 0) {
+    Long2ObjectMap<Node> partition = getPartition(slot);
+    Node previous = null;
+    Node node = partition.get(slot);
+    while (node != null && !node.hasKey(version, fragmentIndex)) {
+      previous = node;
+      node = node.next;
+    }
+    if (node == null) {
       return null;
     }
-    if (page.entries.size() == 1) {
-      getPartition(slot).remove(slot);
+    if (previous != null) {
+      previous.next = node.next;
+    } else if (node.next != null) {
+      partition.put(slot, node.next);
+    } else {
+      partition.remove(slot);
     }
-    return page.entries.remove(index);
+    Entry removed = node.entry;
+    node.entry = null;
+    return removed;
+  }
+
+  /** Marks all entries as unsent, in constant time. */
+  void restartStream() {
+    unsentNodes = new ArrayDeque<>();
+    queuedPartitionCount = 0;
   }
 
   /**
-   * Adds the pages that {@code streamId} has not sent to {@code output}, until it has {@code
-   * maxEntries} or {@code maxBytes}. Returns whether any are left.
+   * Adds unsent entries to {@code output}, until it has {@code maxEntries} or {@code maxBytes}.
+   * Returns whether any may be left.
    */
-  boolean takeUnsentEntries(long streamId, int maxEntries, int maxBytes, List<Entry> output) {
-    int byteCount = 0;
-    for (Long2ObjectLinkedOpenHashMap<Page> partition : partitions) {
-      while (!partition.isEmpty()
-          && partition.get(partition.firstLongKey()).sentStreamId != streamId) {
-        if (output.size() >= maxEntries || byteCount >= maxBytes) {
-          return true;
-        }
-        Page page = partition.getAndMoveToLast(partition.firstLongKey());
-        page.sentStreamId = streamId;
-        for (Entry entry : page.entries) {
-          output.add(entry);
-          byteCount += entry.body().getEncodedSize();
-        }
+  boolean takeUnsentEntries(int maxEntries, int maxBytes, List<Entry> output) {
+    for (int byteCount = 0; output.size() < maxEntries && byteCount < maxBytes; ) {
+      Node node = unsentNodes.poll();
+      if (node == null && queuedPartitionCount == PARTITION_COUNT) {
+        return false;
+      }
+      if (node == null) {
+        queueNextPartition();
+      } else if (node.entry != null) {
+        output.add(node.entry);
+        byteCount += node.entry.body().getEncodedSize();
       }
     }
-    return false;
+    return true;
+  }
+
+  private void queueNextPartition() {
+    for (Node head : partitions.get(queuedPartitionCount++).values()) {
+      for (Node node = head; node != null; node = node.next) {
+        unsentNodes.add(node);
+      }
+    }
   }
 
   /** Removes everything, in constant time. */
   void clear() {
     partitions = createPartitions();
     coveredSlot = Slots.NONE;
+    restartStream();
   }
 
-  private Long2ObjectLinkedOpenHashMap<Page> getPartition(long slot) {
-    return partitions.get(Math.floorMod(slot, PARTITION_COUNT));
+  private static int getPartitionIndex(long slot) {
+    return Math.floorMod(slot, PARTITION_COUNT);
+  }
+
+  private Long2ObjectMap<Node> getPartition(long slot) {
+    return partitions.get(getPartitionIndex(slot));
   }
 }

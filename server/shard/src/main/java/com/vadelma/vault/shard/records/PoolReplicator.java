@@ -123,8 +123,11 @@ public final class PoolReplicator implements WarmState {
   private Update createUpdate(long id, long index) {
     checkStream(isLeading, "this replica does not lead");
     advanceStream(id, index);
+    if (index == 0) {
+      copy.restartStream();
+    }
     var entries = new ArrayList<PoolCopy.Entry>();
-    boolean hasBacklog = copy.takeUnsentEntries(id, MAX_UPDATE_ENTRIES, MAX_UPDATE_BYTES, entries);
+    boolean hasBacklog = copy.takeUnsentEntries(MAX_UPDATE_ENTRIES, MAX_UPDATE_BYTES, entries);
     long coveredSlot = hasBacklog ? Slots.NONE : copy.getCoveredSlot();
     var update = new PoolUpdate(id, index, appliedEpoch, appliedSequence, coveredSlot, entries);
     return new Update(entries.isEmpty(), hasBacklog, update::encodeUpdate);
