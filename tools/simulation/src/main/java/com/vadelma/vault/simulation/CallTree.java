@@ -1,5 +1,6 @@
 package com.vadelma.vault.simulation;
 
+import com.vadelma.vault.shard.core.LeaderContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,8 +13,6 @@ import java.util.stream.Collectors;
 
 /** Divides the cost of tasks among the product's methods, in proportion to stack samples. */
 final class CallTree {
-  private static final List<String> DISPATCHING_CLASSES = List.of("LeaderContext");
-
   /** Each task's cost in this method and its callees. */
   private final DoubleSummaryStatistics costs = new DoubleSummaryStatistics();
 
@@ -40,15 +39,20 @@ final class CallTree {
     var path = new ArrayList<String>();
     for (StackTraceElement frame : Arrays.asList(stack).reversed()) {
       String className = frame.getClassName();
-      String simpleName = className.substring(className.lastIndexOf('.') + 1);
       if (className.startsWith("com.vadelma.")
           && !className.startsWith(CallTree.class.getPackageName())
-          && !DISPATCHING_CLASSES.contains(simpleName)
+          && !className.equals(LeaderContext.class.getName())
           && !frame.getMethodName().startsWith("lambda$")) {
-        path.add(simpleName + "." + frame.getMethodName());
+        path.add(formatMethod(frame));
       }
     }
     return path;
+  }
+
+  /** Returns the names of the class, without its package, and of the method. */
+  static String formatMethod(StackTraceElement frame) {
+    String className = frame.getClassName();
+    return className.substring(className.lastIndexOf('.') + 1) + "." + frame.getMethodName();
   }
 
   /** Returns the cost of the most expensive task, or 0 if there is none. */

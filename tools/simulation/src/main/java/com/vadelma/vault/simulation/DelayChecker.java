@@ -29,6 +29,7 @@ final class DelayChecker implements ShardObserver {
         () ->
             cluster.events.getNowNanos()
                     > SECONDS.toNanos(cluster.scenario.settings().erasureDeadlineSeconds()) / 2
+                || cluster.hasOldExtents
                 || cluster.getKeyring().getGenerations().size() > 1
                 || cluster.getMembership().nodes().stream().anyMatch(StorageMember::draining));
   }

@@ -28,6 +28,7 @@ final class DirectoryChecker {
   private final ItemNames names;
   private final RecoveryChecker recovery;
   private final LogChecker log;
+  private final PadChecker pads;
   private final Set<RecordTag> storedTags = new LinkedHashSet<>();
   private final Set<Long> fencedExtents = new HashSet<>();
 
@@ -41,7 +42,9 @@ final class DirectoryChecker {
       TrafficChecker traffic,
       ItemNames names,
       RecoveryChecker recovery,
-      LogChecker log) {
+      LogChecker log,
+      PadChecker pads) {
+    this.pads = pads;
     this.log = log;
     this.recovery = recovery;
     this.committed = committed;
@@ -73,6 +76,7 @@ final class DirectoryChecker {
         }
       }
     }
+    pads.onLogEntryProposed(gateway, logEntry);
   }
 
   private void addStripes(Command.AddBatch batch, int provider) {

@@ -6,9 +6,9 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.history.HistoryRecorder;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +31,7 @@ final class FaultInjector {
     FAIL_PROPOSALS,
     BLOCK_DIRECTIONS,
     DELAY_MESSAGES,
+    CRASH_MACHINE,
     CRASH_PROVIDER,
     CRASH_EVERYTHING,
     WIPE_DISK,
@@ -39,6 +40,7 @@ final class FaultInjector {
     FORGE_SHARES,
     FORGE_REPLIES,
     FILL_DISKS,
+    REJECT_WRITES,
     ROTATE_KEY,
     DRAIN_NODE,
     ADD_NODE
@@ -99,6 +101,7 @@ final class FaultInjector {
         cluster.network.setStragglerProbability(cluster.random.nextDouble(0.2));
         scheduleUndo(() -> cluster.network.setStragglerProbability(0));
       }
+      case CRASH_MACHINE -> crashNodes(LastingFault.drawMachines(cluster, drawProviderNodes(), 1));
       case CRASH_PROVIDER -> crashNodes(drawProviderNodes());
       case CRASH_EVERYTHING -> crashNodes(cluster.listAllNodes());
       case WIPE_DISK -> crashUnreliableNode().wipeDisk();
@@ -113,7 +116,8 @@ final class FaultInjector {
         SimulatedStorageNode node = startLyingNode();
         scheduleUndo(() -> node.setLies(Set.of()));
       }
-      case FILL_DISKS -> fillDisks();
+      case FILL_DISKS -> failMostNodes(SimulatedStorageNode::setDiskFull);
+      case REJECT_WRITES -> failMostNodes(SimulatedStorageNode::setRejectingWrites);
       case ROTATE_KEY -> cluster.rotateKey();
       case DRAIN_NODE -> {
         List<SimulatedStorageNode> nodes = drawProviderNodes();
@@ -128,8 +132,7 @@ final class FaultInjector {
   /** Makes one of the nodes that may lose data tell a random subset of the lies, and returns it. */
   SimulatedStorageNode startLyingNode() {
     SimulatedStorageNode node = cluster.drawElement(unreliableNodes);
-    Set<ReplyForger.Lie> lies = EnumSet.allOf(ReplyForger.Lie.class);
-    lies.removeIf(_ -> cluster.random.nextBoolean());
+    Set<ReplyForger.Lie> lies = ReplyForger.drawLies(cluster.random);
     recorder.recordEvent(node.getName() + " lies: " + lies);
     node.setLies(lies);
     return node;
@@ -202,11 +205,12 @@ final class FaultInjector {
     scheduleUndo(cluster.network::unblockAllDirections);
   }
 
-  private void fillDisks() {
+  /** Switches a fault on, and later off, at three in four nodes of one provider. */
+  private void failMostNodes(BiConsumer<SimulatedStorageNode, Boolean> setFault) {
     for (SimulatedStorageNode node : drawProviderNodes()) {
       if (cluster.random.nextInt(4) > 0) {
-        node.setDiskFull(true);
-        scheduleUndo(() -> node.setDiskFull(false));
+        setFault.accept(node, true);
+        scheduleUndo(() -> setFault.accept(node, false));
       }
     }
   }
@@ -232,6 +236,7 @@ final class FaultInjector {
     cluster.network.unblockAllDirections();
     for (SimulatedStorageNode node : cluster.storageNodes) {
       node.setDiskFull(false);
+      node.setRejectingWrites(false);
       node.setForgingShares(false);
       node.setLies(Set.of());
     }

@@ -9,6 +9,8 @@ enum Invariant {
    * pieces of its stripe.
    */
   SHARES_DURABLE_BEFORE_PROPOSAL,
+  /** 1: the pads of a new page have such a quorum among the nodes that its leader reaches. */
+  PADS_SURVIVE_A_LOSS,
   /** 2: each entry that the directory names lies in a page whose four shares are stored. */
   LIVE_ENTRIES_ARE_STORED,
   /** 3: between a request and its answer, a log entry commits and each provider replies. */
@@ -67,8 +69,20 @@ enum Invariant {
   MAKES_PROGRESS,
   /** After faults end, every share of a live page returns to three copies or a whole stripe. */
   REDUNDANCY_RETURNS,
-  /** Without requests, no page is written, except for the erasure deadline. */
+  /**
+   * 14: the leader reports each extent that would not survive the loss of two machines, or of all
+   * but one of fewer than three.
+   */
+  REDUNDANCY_COUNTS_MACHINES,
+  /**
+   * 12: without requests, writes stop, whatever one provider does. Only the erasure deadline starts
+   * them again.
+   */
   WRITES_STOP,
+  /** After a key rotation, no byte of an earlier share stays on the disk of a healthy node. */
+  OLD_SHARES_ARE_ERASED,
+  /** The sweep replaces every extent of release 0.1.0. */
+  OLD_EXTENTS_ARE_CONVERTED,
   /** The sweep keeps the stored slots bounded. */
   SPACE_IS_BOUNDED;
 

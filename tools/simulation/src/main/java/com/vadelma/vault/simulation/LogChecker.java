@@ -169,6 +169,10 @@ final class LogChecker {
     }
   }
 
+  boolean isLogOfCurrentLeader(Extent extent) {
+    return extent.getFormat().isLog() && extent.getEpoch() == refillEpoch;
+  }
+
   boolean isRefillComplete() {
     return refillSlots.values().stream().allMatch(this::wasUnreachableUntilRelease);
   }

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
 /** A disk with injectable faults, for simulations and tests. For use by one thread. */
@@ -67,6 +69,19 @@ public final class MemoryDisk implements Disk {
       file.cached[position] ^= (byte) (1 << random.nextInt(Byte.SIZE));
       file.durable[position] = file.cached[position];
     }
+  }
+
+  /** Returns the first big-endian long that matches {@code filter}, at any offset of any file. */
+  OptionalLong findLong(LongPredicate filter) {
+    for (MemoryFile file : files.values()) {
+      var bytes = ByteBuffer.wrap(file.durable);
+      for (int offset = 0; offset <= file.durableSize - Long.BYTES; offset++) {
+        if (filter.test(bytes.getLong(offset))) {
+          return OptionalLong.of(bytes.getLong(offset));
+        }
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** Returns a disk that holds what is durable on this one, to roll a node back to. */

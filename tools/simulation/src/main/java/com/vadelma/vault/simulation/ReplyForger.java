@@ -8,6 +8,7 @@ import com.vadelma.vault.protocol.Response.ExtentSummary;
 import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.protocol.Response.Reply;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -51,6 +52,12 @@ final class ReplyForger {
     random = cluster.random.split();
     this.provider = provider;
     this.lies = lies;
+  }
+
+  static Set<Lie> drawLies(RandomGenerator random) {
+    Set<Lie> lies = EnumSet.allOf(Lie.class);
+    lies.removeIf(_ -> random.nextBoolean());
+    return lies;
   }
 
   Reply forgeReply(Request request, Reply reply) {

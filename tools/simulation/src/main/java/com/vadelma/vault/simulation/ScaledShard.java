@@ -98,12 +98,7 @@ final class ScaledShard {
                 new SeededSecureRandom(random.split()),
                 () -> keyring,
                 () -> membership,
-                (node, request, timeoutNanos, callback) ->
-                    providers.send(
-                        node,
-                        request,
-                        timeoutNanos,
-                        response -> taskRunner.execute(() -> callback.accept(response))),
+                providers,
                 new SegmentedLruCache((long) (CACHE_PAGES_PER_RECORD * recordCount * PAGE_BYTES)),
                 metrics,
                 ShardObserver.NONE,

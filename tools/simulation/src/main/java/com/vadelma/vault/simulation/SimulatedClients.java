@@ -16,6 +16,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,6 +48,10 @@ final class SimulatedClients {
             scenario.recordCount(),
             scenario.settings().pageBytes());
     locator = new RecordLocator(cluster.getKeyring());
+  }
+
+  List<String> getRecordIds() {
+    return workload.getRecordIds();
   }
 
   void startClients() {

@@ -34,6 +34,7 @@ final class SimulatedCluster {
   final CountingMetrics metrics = new CountingMetrics();
   final TrafficChecker traffic;
   final LogChecker logChecker;
+  final PadChecker padChecker = new PadChecker(this);
   final DirectoryChecker directoryChecker;
   final SimulatedNetwork network;
   final SimulatedLog log;
@@ -48,6 +49,9 @@ final class SimulatedCluster {
 
   /** Wraps the transport of each gateway that starts afterwards. */
   UnaryOperator<StorageTransport> transportDecorator = UnaryOperator.identity();
+
+  /** Whether the run began with {@link OldExtents}. */
+  boolean hasOldExtents;
 
   private Directory committed;
   private Keyring keyring;
@@ -73,12 +77,11 @@ final class SimulatedCluster {
     scenario = drawScenario.apply(random);
     keyring = Keyring.generate(secureRandom);
     committed = new Directory(PageCodec.getCapacity(scenario.settings().pageBytes()));
-    traffic =
-        new TrafficChecker(this::getCommittedDirectory, names, scenario, events::getEventNumber);
+    traffic = new TrafficChecker(this::getCommittedDirectory, names, scenario, events);
     logChecker = new LogChecker(this::getCommittedDirectory, names, traffic);
     directoryChecker =
         new DirectoryChecker(
-            this::getCommittedDirectory, traffic, names, recoveryChecker, logChecker);
+            this::getCommittedDirectory, traffic, names, recoveryChecker, logChecker, padChecker);
     network = new SimulatedNetwork(events, random, traffic, scenario.meanLatencyNanos());
     log = new SimulatedLog(events, random, network, directoryChecker);
     membership = createMembership(scenario.nodesPerProvider());
@@ -88,34 +91,35 @@ final class SimulatedCluster {
     List<StorageMember> members = new ArrayList<>();
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       for (int index = 0; index < nodesPerProvider; index++) {
-        members.add(
-            createMember(members.size() + 1, provider, "p" + provider + "-n" + index, false));
+        members.add(createMember(members.size() + 1, provider, "p" + provider + "-n" + index));
       }
     }
     return new Membership(1, List.of(), members);
   }
 
-  private static StorageMember createMember(int id, int provider, String name, boolean draining) {
+  private static StorageMember createMember(int id, int provider, String name) {
     return new StorageMember(
-        id, name, provider, "operator" + provider, StorageKind.NATIVE, name, name, id, draining);
+        id, name, provider, "operator" + provider, StorageKind.NATIVE, name, name, id, false);
+  }
+
+  private static StorageMember copyMember(StorageMember node, String machine, boolean draining) {
+    return new StorageMember(
+        node.id(),
+        node.name(),
+        node.provider(),
+        node.operator(),
+        node.kind(),
+        machine,
+        node.host(),
+        node.port(),
+        draining);
   }
 
   /** Puts each provider's nodes on {@code machineCount} machines. Call it before they start. */
   void limitMachineCount(int machineCount) {
     List<StorageMember> members =
         membership.nodes().stream()
-            .map(
-                node ->
-                    new StorageMember(
-                        node.id(),
-                        node.name(),
-                        node.provider(),
-                        node.operator(),
-                        node.kind(),
-                        "machine" + node.id() % machineCount,
-                        node.host(),
-                        node.port(),
-                        false))
+            .map(node -> copyMember(node, "machine" + node.id() % machineCount, false))
             .toList();
     membership = new Membership(membership.version(), List.of(), members);
   }
@@ -140,8 +144,7 @@ final class SimulatedCluster {
     if (id < Long.SIZE) {
       var members = new ArrayList<>(membership.nodes());
       members.add(
-          createMember(
-              id, provider, "p" + provider + "-n" + getProviderNodes(provider).size(), false));
+          createMember(id, provider, "p" + provider + "-n" + getProviderNodes(provider).size()));
       startStorageNode(members.getLast());
       membership = new Membership(membership.version() + 1, List.of(), members);
     }
@@ -197,13 +200,7 @@ final class SimulatedCluster {
   void drainNode(SimulatedStorageNode drained) {
     List<StorageMember> members =
         membership.nodes().stream()
-            .map(
-                node ->
-                    createMember(
-                        node.id(),
-                        node.provider(),
-                        node.name(),
-                        node.name().equals(drained.getName())))
+            .map(node -> copyMember(node, node.machine(), node.name().equals(drained.getName())))
             .toList();
     membership = new Membership(membership.version() + 1, List.of(), members);
   }

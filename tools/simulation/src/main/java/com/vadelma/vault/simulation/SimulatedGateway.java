@@ -73,12 +73,14 @@ final class SimulatedGateway implements SimulatedNode {
     StorageTransport transport =
         (node, request, timeoutNanos, callback) -> {
           cluster.logChecker.onRequestSent(name, node, request);
+          long sentNanos = cluster.events.getNowNanos();
           network.send(
               node,
               request,
               timeoutNanos,
               response -> {
                 cluster.logChecker.onResponseReceived(name, node, response);
+                cluster.padChecker.onResponseReceived(name, node, sentNanos, response);
                 callback.accept(response);
               });
         };

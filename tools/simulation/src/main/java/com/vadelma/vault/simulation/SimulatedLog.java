@@ -36,6 +36,7 @@ final class SimulatedLog {
   private @Nullable Member leader;
   private @Nullable StoredCheckpoint latestCheckpoint;
   private @Nullable StoredCheckpoint initialCheckpoint;
+  private boolean opensOldExtents;
   private double proposalFailureProbability;
 
   private record Proposal(long term, byte[] bytes, Member proposer, long proposedEventNumber) {}
@@ -57,6 +58,11 @@ final class SimulatedLog {
   /** Makes each proposal, with {@code probability}, report a failure, lost or not. */
   void setProposalFailureProbability(double probability) {
     proposalFailureProbability = probability;
+  }
+
+  /** See {@link OldExtents}. */
+  void setOpensOldExtents(boolean enabled) {
+    opensOldExtents = enabled;
   }
 
   /** Joins a gateway's new process, in place of its previous one if {@code name} is known. */
@@ -183,7 +189,8 @@ final class SimulatedLog {
         events.schedule(network.drawLatency(), onFailure);
       }
       if (proposalTerm == term && !(fails && random.nextBoolean())) {
-        logEntries.add(new Proposal(term, logEntry, this, events.getEventNumber()));
+        byte[] bytes = opensOldExtents ? OldExtents.rewriteLogEntry(logEntry) : logEntry;
+        logEntries.add(new Proposal(term, bytes, this, events.getEventNumber()));
         int count = logEntries.size();
         events.schedule(2 * network.drawLatency(), () -> commitLogEntries(proposalTerm, count));
       }

@@ -1,5 +1,6 @@
 package com.vadelma.vault.simulation;
 
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -29,6 +30,7 @@ final class SimulatedNetwork {
   private final Map<String, SimulatedStorageNode> nodesByName = new HashMap<>();
   private final Set<Direction> blockedDirections = new HashSet<>();
   private final List<Runnable> heldMessages = new ArrayList<>();
+  private final long[] providerDelayNanos = new long[Membership.PROVIDER_COUNT];
   private double stragglerProbability;
 
   private record Direction(String sender, String receiver) {}
@@ -48,6 +50,11 @@ final class SimulatedNetwork {
   /** Makes each message, with {@code probability}, up to two seconds late. */
   void setStragglerProbability(double probability) {
     stragglerProbability = probability;
+  }
+
+  /** Adds {@code delayNanos} to each round trip between a gateway and {@code provider}. */
+  void setProviderDelay(int provider, long delayNanos) {
+    providerDelayNanos[provider] = delayNanos;
   }
 
   long drawLatency() {
@@ -83,7 +90,7 @@ final class SimulatedNetwork {
       }
       process.schedule(
           timeoutNanos, () -> exchange.completeExchange(new Response.Unreachable("timeout")));
-      sendMessage(sender, member.name(), exchange::deliverRequest);
+      sendMessage(sender, member.name(), exchange.getOneWayDelay(), exchange::deliverRequest);
     };
   }
 
@@ -92,11 +99,11 @@ final class SimulatedNetwork {
         && blockedDirections.contains(new Direction(sender, receiver));
   }
 
-  private void sendMessage(String sender, String receiver, Runnable delivery) {
+  private void sendMessage(String sender, String receiver, long delayNanos, Runnable delivery) {
     if (isBlocked(sender, receiver)) {
       heldMessages.add(delivery);
     } else {
-      events.schedule(drawLatency(), delivery);
+      events.schedule(delayNanos + drawLatency(), delivery);
     }
   }
 
@@ -122,6 +129,10 @@ final class SimulatedNetwork {
       this.callback = callback;
     }
 
+    long getOneWayDelay() {
+      return nodesByName.containsKey(sender) ? 0 : providerDelayNanos[member.provider()] / 2;
+    }
+
     void deliverRequest() {
       SimulatedStorageNode node = Objects.requireNonNull(nodesByName.get(member.name()));
       boolean isFromGateway = !nodesByName.containsKey(sender);
@@ -137,7 +148,11 @@ final class SimulatedNetwork {
     }
 
     private void sendResponse(Response response) {
-      sendMessage(member.name(), sender, () -> process.runTask(() -> completeExchange(response)));
+      sendMessage(
+          member.name(),
+          sender,
+          getOneWayDelay(),
+          () -> process.runTask(() -> completeExchange(response)));
     }
 
     void completeExchange(Response response) {

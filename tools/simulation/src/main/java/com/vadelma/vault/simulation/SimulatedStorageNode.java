@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A node that runs the production storage engine on a disk in memory. */
@@ -40,6 +42,8 @@ final class SimulatedStorageNode implements SimulatedNode {
   private @Nullable StorageService service;
   private long stallEndNanos;
   private boolean failsNextSync;
+  private boolean rejectsWrites;
+  private long putBytes;
   private boolean forgesShares;
   private boolean forgesToPeers;
   private @Nullable ReplyForger replyForger;
@@ -54,6 +58,11 @@ final class SimulatedStorageNode implements SimulatedNode {
   @Override
   public String getName() {
     return member.name();
+  }
+
+  /** Returns the member as it was at the node's creation. */
+  StorageMember getMember() {
+    return member;
   }
 
   @Override
@@ -123,6 +132,20 @@ final class SimulatedStorageNode implements SimulatedNode {
     return disk.getUsedBytes();
   }
 
+  /** Returns the share bytes of all puts that have arrived. */
+  long getPutBytes() {
+    return putBytes;
+  }
+
+  OptionalLong searchDisk(LongPredicate filter) {
+    return disk.findLong(filter);
+  }
+
+  /** Makes the node reject puts and repairs, although it reports free space. */
+  void setRejectingWrites(boolean enabled) {
+    rejectsWrites = enabled;
+  }
+
   /** Sets the settings of the next start. */
   void setSettings(StorageSettings settings) {
     this.settings = settings;
@@ -181,6 +204,15 @@ final class SimulatedStorageNode implements SimulatedNode {
       return;
     }
     StorageService current = Objects.requireNonNull(service);
+    putBytes += request instanceof Request.Put put ? put.shares().length : 0;
+    if (rejectsWrites
+        && (request instanceof Request.Put
+            || request instanceof Request.Repair
+            || request instanceof Request.RepairStripes)) {
+      Response.NodeState state = getImmediateReply(new Request.Probe()).state();
+      process.runTask(() -> callback.accept(new Response.Rejected(state, "Input/output error")));
+      return;
+    }
     process.runTask(
         () ->
             current.handleRequest(

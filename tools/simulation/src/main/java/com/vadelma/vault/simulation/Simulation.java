@@ -2,17 +2,14 @@ package com.vadelma.vault.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
-import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.history.Call;
 import com.vadelma.vault.history.History;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
 import com.vadelma.vault.history.Rule;
 import com.vadelma.vault.history.Violation;
-import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,27 +17,27 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /**
  * One deterministic run: load the records, then twice inject faults under load, end them, read
  * everything back and wait for repair. Then grow the store, shrink it and wait for writes to stop.
+ * Last, inject a fault that never ends.
  */
 final class Simulation {
   private static final int EPISODE_COUNT = 2;
   private static final long EPISODE_NANOS = SECONDS.toNanos(4);
   private static final long SERVICE_TIMEOUT_NANOS = SECONDS.toNanos(20);
 
-  /** A repair request to a node that then crashes is retried after its timeout of 120 s. */
-  private static final int REPAIR_TIMEOUT_SECONDS = 180;
+  /** A run that writes more has a livelock, and its checkers would exhaust the heap. */
+  private static final long MAX_PUT_BYTES = 600_000_000;
 
   private static final int GROWTH_RECORD_COUNT = 400;
   private static final int CONVERGENCE_TIMEOUT_SECONDS = 120;
   private static final int IDLE_SECONDS = 3;
 
-  /** A lost get keeps its page in the window until it has timed out and been repeated. */
-  private static final long READ_RETRY_NANOS = SECONDS.toNanos(2);
+  /** The time in which a get that a fault has lost times out, and its page is read and flushed. */
+  private static final long READ_RETRY_NANOS = SECONDS.toNanos(3);
 
   /** The pages that may be retired while the window's oldest entry waits for a flush to commit. */
   private static final int WINDOW_SLACK_PAGES = 512;
@@ -50,8 +47,13 @@ final class Simulation {
 
   private final SimulatedCluster cluster;
   private final HistoryRecorder recorder;
+  private final RedundancyChecker redundancy;
   private SimulatedClients clients;
   private long recoveryNanos;
+  private long readRetryEndNanos;
+
+  /** The records that were written during a lasting fault that stops the shard. */
+  private List<String> unreadableIds = List.of();
 
   /** The outcome of a seed, with counts that show how much of the engine it exercised. */
   record Report(
@@ -65,6 +67,7 @@ final class Simulation {
   private Simulation(long seed) {
     cluster = new SimulatedCluster(seed, Scenario::drawScenario);
     recorder = new HistoryRecorder(seed, cluster.events::getNowNanos);
+    redundancy = new RedundancyChecker(cluster);
     clients = new SimulatedClients(cluster, recorder, "r");
   }
 
@@ -74,7 +77,7 @@ final class Simulation {
     try {
       simulation.runEpisodes();
       violations.addAll(HistoryChecker.findViolations(simulation.recorder.getHistory()));
-      violations.removeIf(simulation::isReadBackBeforeRecovery);
+      violations.removeIf(simulation::isImpossibleReadBack);
     } catch (Invariant.ViolatedException e) {
       violations.add(simulation.toViolation(e.invariant.name(), e));
     } catch (IOException | RuntimeException e) {
@@ -93,12 +96,20 @@ final class Simulation {
   private Violation toViolation(String rule, Exception cause) {
     var trace = new StringWriter();
     cause.printStackTrace(new PrintWriter(trace));
-    return new Violation(rule, "at " + recorder.getElapsedNanos() + " ns: " + trace, List.of());
+    return new Violation(
+        rule,
+        "at %d ns, after '%s': %s"
+            .formatted(
+                recorder.getElapsedNanos(),
+                recorder.getHistory().events().getLast().description(),
+                trace),
+        List.of());
   }
 
-  private boolean isReadBackBeforeRecovery(Violation violation) {
+  private boolean isImpossibleReadBack(Violation violation) {
     return violation.rule().equals(Rule.FINAL_READ_BACK.name())
-        && violation.calls().getFirst().endNanos() <= recoveryNanos;
+        && (violation.calls().getFirst().endNanos() <= recoveryNanos
+            || unreadableIds.contains(violation.calls().getFirst().invocation().recordId()));
   }
 
   private void runFaults(boolean isFirstEpisode) throws IOException {
@@ -109,6 +120,7 @@ final class Simulation {
       injector.loseProviderData();
     }
     injector.endAllFaults();
+    readRetryEndNanos = cluster.events.getNowNanos() + READ_RETRY_NANOS;
     if (kind == Scenario.Kind.GATEWAY_DATA_LOSS && isFirstEpisode) {
       recorder.recordEvent("lose all gateways");
       cluster.gateways.forEach(SimulatedGateway::crash);
@@ -125,9 +137,14 @@ final class Simulation {
 
   private void runEpisodes() throws IOException {
     SimulatedSuccessors.enableSuccessors(cluster);
+    Deployment deployment = Deployment.drawDeployment(cluster.scenario, cluster.random);
+    recorder.recordEvent(deployment.toString());
+    deployment.configureCluster(cluster);
     cluster.startNodes();
+    checkPutBytesPeriodically();
     cluster.events.runFor(SECONDS.toNanos(1));
     checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "the first stores");
+    cluster.log.setOpensOldExtents(false);
     for (int episode = 0; episode < EPISODE_COUNT; episode++) {
       clients.startClients();
       if (cluster.scenario.hasFaults()) {
@@ -142,7 +159,7 @@ final class Simulation {
         checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "overwriting lost records");
       }
       checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "the read-back");
-      waitForRedundancy();
+      redundancy.waitForRedundancy();
       cluster.events.runUntil(SERVICE_TIMEOUT_NANOS, cluster.logChecker::isRefillComplete);
       cluster.logChecker.checkRefill();
     }
@@ -150,11 +167,65 @@ final class Simulation {
       cluster.directoryChecker.checkReplica(gateway.getName(), gateway.catchUpDirectory());
     }
     checkSpace();
+    waitForConversion();
     growAndShrinkStore();
-    if (!cluster.scenario.hasFaults()) {
+    if (cluster.scenario.hasFaults()) {
+      runLastingFault();
+    } else {
       checkService(
           recorder.getHistory().calls().stream().allMatch(Call::hasDefiniteAnswer),
           "a call in a run without faults");
+    }
+  }
+
+  private void checkPutBytesPeriodically() {
+    long putBytes =
+        cluster.storageNodes.stream().mapToLong(SimulatedStorageNode::getPutBytes).sum();
+    Invariant.MAKES_PROGRESS.check(putBytes < MAX_PUT_BYTES, () -> putBytes + " bytes were put");
+    cluster.events.schedule(SECONDS.toNanos(1), this::checkPutBytesPeriodically);
+  }
+
+  private void waitForConversion() {
+    PageTable pages = cluster.getCommittedDirectory().getPages();
+    Invariant.OLD_EXTENTS_ARE_CONVERTED.check(
+        cluster.events.runUntil(
+            SECONDS.toNanos(CONVERGENCE_TIMEOUT_SECONDS),
+            () -> OldExtents.listNumbers(pages).isEmpty()),
+        () -> "the extents " + OldExtents.listNumbers(pages) + " still have the first format");
+  }
+
+  /**
+   * Writes must stop under any lasting fault. If enough nodes are left, the shard must also serve,
+   * erase what it stored before a key rotation, and survive the loss of all gateways' memory.
+   */
+  private void runLastingFault() {
+    clients = new SimulatedClients(cluster, recorder, "last-r");
+    checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "storing before the last fault");
+    clients.startClients();
+    cluster.events.runFor(cluster.random.nextLong(SECONDS.toNanos(1)));
+    LastingFault fault = LastingFault.drawFault(cluster);
+    recorder.recordEvent(fault.toString());
+    fault.injectFault(cluster);
+    cluster.events.runFor(EPISODE_NANOS);
+    clients.stopClients();
+    var healthyNodes = new ArrayList<>(cluster.storageNodes);
+    healthyNodes.removeAll(fault.nodes());
+    new IdleChecker(cluster, healthyNodes).waitUntilWritesStop();
+    redundancy.checkStatus(
+        fault.nodes().stream().filter(node -> !node.getProcess().isRunning()).toList());
+    if (fault.allowsService(cluster.getMembership())) {
+      checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "fetching during " + fault);
+      checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "storing during " + fault);
+      var erasure = new ErasureChecker(cluster);
+      recorder.recordEvent("rotate the key");
+      cluster.rotateKey();
+      erasure.waitForErasure(healthyNodes);
+      recorder.recordEvent("restart all gateways");
+      cluster.gateways.forEach(SimulatedGateway::crash);
+      cluster.gateways.forEach(SimulatedGateway::start);
+      checkService(clients.fetchAllRecords(SERVICE_TIMEOUT_NANOS), "restarting during " + fault);
+    } else {
+      unreadableIds = clients.getRecordIds();
     }
   }
 
@@ -204,72 +275,50 @@ final class Simulation {
                     .findFirst());
   }
 
-  private void waitForRedundancy() {
-    for (int seconds = 0; seconds < REPAIR_TIMEOUT_SECONDS; seconds++) {
-      if (findMissingCopy().isEmpty()) {
-        return;
-      }
-      cluster.events.runFor(SECONDS.toNanos(1));
-    }
-    Optional<String> missingCopy = findMissingCopy();
-    Invariant.REDUNDANCY_RETURNS.check(missingCopy.isEmpty(), missingCopy::orElseThrow);
-  }
-
-  /** Looks at the nodes' disks for the shares of live pages and for the unused pads. */
-  private Optional<String> findMissingCopy() {
-    PageTable pages = cluster.getCommittedDirectory().getPages();
-    List<Long> livePages = cluster.directoryChecker.listLivePages(cluster.getCommittedDirectory());
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      List<Long> slots = new ArrayList<>();
-      for (long page : livePages) {
-        slots.add(pages.getShareSlot(page, provider));
-      }
-      for (Extent extent : pages.getExtents()) {
-        for (int offset = 0; offset < extent.getCapacity(); offset++) {
-          if (extent.hasUnusedPad(offset, provider)) {
-            slots.add(Slots.of(extent.getNumber(), offset));
-          }
-        }
-      }
-      for (long slot : slots) {
-        Extent extent = pages.getExtentOf(slot);
-        Label label = cluster.names.computeShareLabel(provider, extent, slot);
-        int[] nodeIds = extent.getReplicas(provider);
-        for (int column = 0; column < nodeIds.length; column++) {
-          SimulatedStorageNode node = cluster.storageNodes.get(nodeIds[column] - 1);
-          Label pieceLabel = cluster.traffic.findPieceLabel(label, column);
-          if (pieceLabel != null && !node.holdsShare(pieceLabel)) {
-            return Optional.of(
-                "%s lacks slot %d of %s extent %d with replicas %s"
-                    .formatted(
-                        node.getName(),
-                        slot,
-                        extent.getState(),
-                        extent.getNumber(),
-                        Arrays.toString(extent.getReplicas(provider))));
-          }
-        }
-      }
-    }
-    return Optional.empty();
-  }
-
   /** Allows twice the sweep's target, for the pools and for extents that wait for their release. */
-  private void checkSpace() {
-    long livePages = cluster.getCommittedDirectory().getRecords().estimateLivePages();
+  private long computeMaxStoredPages() {
     var settings = cluster.scenario.settings();
-    long limit = (long) (2 * settings.spaceFactor() * livePages) + 16L * settings.minPadPoolSize();
+    return (long) (2 * settings.spaceFactor() * estimateLivePages())
+        + 16L * settings.minPadPoolSize();
+  }
+
+  private int computeMaxWindowPages() {
+    return 2 * cluster.scenario.settings().computeMaxPoolDelay(estimateLivePages())
+        + WINDOW_SLACK_PAGES;
+  }
+
+  private long estimateLivePages() {
+    return cluster.getCommittedDirectory().getRecords().estimateLivePages();
+  }
+
+  private void checkSpace() {
     long pageCount = cluster.getCommittedDirectory().getPages().getPageCount();
     Invariant.SPACE_IS_BOUNDED.check(
-        pageCount <= limit, () -> pageCount + " stored pages for " + livePages + " live pages");
-    checkLogSpace(2 * settings.computeMaxPoolDelay(livePages) + WINDOW_SLACK_PAGES);
+        pageCount <= computeMaxStoredPages(),
+        () -> pageCount + " stored pages for " + estimateLivePages() + " live pages");
+    checkLogSpace(computeMaxWindowPages() + countPagesBehindFailedReads());
+  }
+
+  /**
+   * No leader can flush a page that it has failed to read. So directly after faults, the window is
+   * measured from the oldest live page that the leader wrote to the log and need not read.
+   */
+  private int countPagesBehindFailedReads() {
+    if (cluster.events.getNowNanos() >= readRetryEndNanos) {
+      return 0;
+    }
+    PageTable pages = cluster.getCommittedDirectory().getPages();
+    return (int)
+        Arrays.stream(pages.getRecentlyRetiredPages())
+            .takeWhile(
+                slot ->
+                    !pages.hasLiveEntry(slot)
+                        || !cluster.logChecker.isLogOfCurrentLeader(pages.getExtentOf(slot)))
+            .count();
   }
 
   private void checkLogSpace(int maxWindowPages) {
     PageTable pages = cluster.getCommittedDirectory().getPages();
-    if (cluster.scenario.hasFaults()) {
-      cluster.events.runFor(READ_RETRY_NANOS);
-    }
     int windowPages = pages.getRecentlyRetiredCount();
     int slotCount = pages.getLogExtents().stream().mapToInt(Extent::getWrittenSlotCount).sum();
     Invariant.LOG_IS_BOUNDED.check(

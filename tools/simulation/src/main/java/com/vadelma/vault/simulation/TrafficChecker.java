@@ -10,6 +10,8 @@ import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
@@ -19,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ final class TrafficChecker {
   private final int itemBytes;
   private long sentShareBytes;
   private long sentShareCount;
-  private final LongSupplier eventNumber;
+  private final EventQueue events;
 
   /** The labels of stripes that the event {@link #readEventNumber} has requested. */
   private final List<Label> stripedReads = new ArrayList<>();
@@ -41,7 +42,11 @@ final class TrafficChecker {
   private long readEventNumber;
   private final Map<Label, Share> shares = new HashMap<>();
   private final Long2IntMap providersByIdentifier = new Long2IntOpenHashMap();
-  private final LongSet sharePrefixes = new LongOpenHashSet();
+  private final LongSet shareFingerprints = new LongOpenHashSet();
+
+  /** A fingerprint is the last 8 bytes of a share or parity piece. */
+  private final Long2ObjectOpenHashMap<ItemId> extentsByFingerprint =
+      new Long2ObjectOpenHashMap<>();
 
   /** Per gateway and provider, the event that sent the latest request to have been answered. */
   private final Map<String, long[]> contactEventNumbers = new HashMap<>();
@@ -49,6 +54,7 @@ final class TrafficChecker {
   /** A share that was sent. The two node sets are bit masks of node ids. */
   private static final class Share {
     final Request.Put put;
+    final long sentNanos;
     long acknowledgingNodes;
     long readNodes;
 
@@ -57,14 +63,15 @@ final class TrafficChecker {
 
     int readCount;
 
-    Share(Request.Put put) {
+    Share(Request.Put put, long sentNanos) {
+      this.sentNanos = sentNanos;
       this.put = put;
     }
   }
 
   TrafficChecker(
-      Supplier<Directory> committed, ItemNames names, Scenario scenario, LongSupplier eventNumber) {
-    this.eventNumber = eventNumber;
+      Supplier<Directory> committed, ItemNames names, Scenario scenario, EventQueue events) {
+    this.events = events;
     this.committed = committed;
     this.names = names;
     this.scenario = scenario;
@@ -91,10 +98,19 @@ final class TrafficChecker {
     return (double) sentShareBytes / sentShareCount / scenario.settings().pageBytes();
   }
 
+  /** Returns the extent of each piece that has been sent so far, by the piece's last 8 bytes. */
+  Long2ObjectMap<ItemId> copyExtentsByFingerprint() {
+    return extentsByFingerprint.clone();
+  }
+
+  long getSentNanos(Label label) {
+    return getShare(label).sentNanos;
+  }
+
   void onRequestSent(StorageMember node, Request request) {
-    if (readEventNumber != eventNumber.getAsLong()) {
+    if (readEventNumber != events.getEventNumber()) {
       checkStripedReads();
-      readEventNumber = eventNumber.getAsLong();
+      readEventNumber = events.getEventNumber();
     }
     switch (request) {
       case Request.Put put -> checkPut(node, put);
@@ -173,17 +189,20 @@ final class TrafficChecker {
     for (int index = 0; index < put.labels().size(); index++) {
       Label label = put.labels().get(index);
       checkIdentifier(node, label.high());
-      Share earlier = shares.putIfAbsent(label, new Share(put));
+      Share earlier = shares.putIfAbsent(label, new Share(put, events.getNowNanos()));
       Invariant.LABEL_WRITTEN_ONCE.check(
           earlier == null || isSameRound(earlier.put, put), label::toString);
       // The parity of a stripe with a single share equals that share.
       boolean isNewShare = earlier == null && !names.isParityLabel(node.provider(), id, label);
       sentShareCount += isDataExtent && isNewShare ? 1 : 0;
+      long fingerprint =
+          ByteBuffer.wrap(put.shares()).getLong((index + 1) * itemBytes - Long.BYTES);
+      // Leaves out the random bytes with which a leader probes a node's writes.
+      if (id.isExtentOf(SimulatedGateway.SHARD)) {
+        extentsByFingerprint.put(fingerprint, id);
+      }
       Invariant.SHARES_ARE_DISTINCT.check(
-          !isNewShare
-              || sharePrefixes.add(
-                  ByteBuffer.wrap(put.shares()).getLong((index + 1) * itemBytes - Long.BYTES)),
-          label::toString);
+          !isNewShare || shareFingerprints.add(fingerprint), label::toString);
     }
   }
 

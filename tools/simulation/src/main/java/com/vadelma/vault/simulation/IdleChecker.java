@@ -1,0 +1,48 @@
+package com.vadelma.vault.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+
+/**
+ * Checks invariant 12: whatever some nodes do, a shard without requests stops writing to the
+ * others.
+ */
+final class IdleChecker {
+  /** A leader's budget is in bytes, and a lying node can make it spend a few KB a second. */
+  private static final int TIMEOUT_SECONDS = 3600;
+
+  private static final int QUIET_SECONDS = 30;
+
+  private final SimulatedCluster cluster;
+  private final List<SimulatedStorageNode> healthyNodes;
+
+  IdleChecker(SimulatedCluster cluster, List<SimulatedStorageNode> healthyNodes) {
+    this.cluster = cluster;
+    this.healthyNodes = healthyNodes;
+  }
+
+  /** Runs until no healthy node has received a put for {@link #QUIET_SECONDS}. */
+  void waitUntilWritesStop() {
+    // With a short erasure deadline, the sweep never stops for long.
+    boolean mustStop = cluster.scenario.settings().erasureDeadlineSeconds() > TIMEOUT_SECONDS;
+    int quietSeconds = 0;
+    for (int seconds = 0; quietSeconds < QUIET_SECONDS; seconds++) {
+      long previousBytes = sumPutBytes();
+      cluster.events.runFor(SECONDS.toNanos(1));
+      long putBytes = sumPutBytes() - previousBytes;
+      quietSeconds = putBytes == 0 || !mustStop ? quietSeconds + 1 : 0;
+      Invariant.WRITES_STOP.check(
+          quietSeconds > 0 || seconds < TIMEOUT_SECONDS,
+          () ->
+              putBytes
+                  + " bytes are put in one second, "
+                  + TIMEOUT_SECONDS
+                  + " s after the last request");
+    }
+  }
+
+  private long sumPutBytes() {
+    return healthyNodes.stream().mapToLong(SimulatedStorageNode::getPutBytes).sum();
+  }
+}
