@@ -35,9 +35,9 @@ public final class Json {
     }
   }
 
-  /** Returns {@code value} as one line. */
+  /** Returns {@code value} as one line that is safe to print on a terminal. */
   public static String toText(Object value) {
-    return MAPPER.valueToTree(value).toString();
+    return ControlCharacters.escapeText(MAPPER.valueToTree(value).toString());
   }
 
   /** Parses a message; throws IllegalArgumentException if it is malformed or lacks a key. */

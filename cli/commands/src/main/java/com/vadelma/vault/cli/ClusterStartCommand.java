@@ -134,7 +134,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
     long runningCount =
         cluster.getNodes().stream().filter(node -> cluster.isRunning(node.name())).count();
-    if (runningCount > 0) {
+    if (runningCount > 0 && outdatedNodes.isEmpty()) {
       System.err.printf(
           "%d nodes already run; they take changed options at their next start.%n", runningCount);
     }

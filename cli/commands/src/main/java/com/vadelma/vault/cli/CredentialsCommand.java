@@ -4,7 +4,6 @@ import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.VaultException;
-import com.vadelma.vault.common.ControlCharacters;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
@@ -127,7 +126,7 @@ final class CredentialsCommand {
   void listCredentials(@Mixin ClusterOption cluster) throws IOException {
     Json.fromBytes(cluster.callApi(ApiRequest.of("GET", PATH)).getBody(), Listing.class)
         .credentials()
-        .forEach(grant -> System.out.println(ControlCharacters.escapeText(Json.toText(grant))));
+        .forEach(grant -> System.out.println(Json.toText(grant)));
   }
 
   @Command(name = "revoke", description = "Make a token invalid at every gateway.")

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.ProviderConfig;
 import com.vadelma.vault.common.Release;
@@ -132,6 +133,16 @@ class DeploymentTest {
     deployment.recordMembership(addNode("first"));
     assertThatThrownBy(() -> deployment.replaceTopology(topology))
         .hasMessageContaining("[first] must be drained");
+  }
+
+  @Test
+  void bundlesFollowTheCommittedMembership() throws IOException {
+    Membership target = addNode("first");
+    Path file = GatewayConfig.load(deployment.getBundleDirectory("g0")).membershipFile();
+    assertThat(MembershipFile.read(file).findNode("first")).isEmpty();
+    var committed = new Membership(2, target.gateways(), target.nodes());
+    deployment.recordMembership(committed);
+    assertThat(MembershipFile.read(file)).isEqualTo(committed);
   }
 
   @Test

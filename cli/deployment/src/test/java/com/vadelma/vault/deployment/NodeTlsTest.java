@@ -99,6 +99,20 @@ class NodeTlsTest {
   }
 
   @Test
+  void expiredCertificateIsNamed() throws IOException {
+    Path file = getTlsFile("g0", NodeTls.CERTIFICATE_FILE);
+    new CertificateAuthority(deployment.getAuthorityFile(NodeTls.GATEWAY_AUTHORITY_FILE))
+        .issueCertificate(
+            file,
+            new NodeCertificate(GATEWAY, 0),
+            PemFiles.readCertificate(file).getPublicKey(),
+            List.of("127.0.0.1"),
+            Duration.ofSeconds(-1));
+    assertThatThrownBy(loadTls("g0")::checkOwnCertificate)
+        .hasMessageContainingAll("expired at", "certificates renew");
+  }
+
+  @Test
   void httpsClientAcceptsAGatewayButNoProviderNode() throws Exception {
     for (String protocol : List.of("TLSv1.2", "TLSv1.3")) {
       SslContext client =

@@ -138,6 +138,7 @@ final class FakeShard implements Shard {
             0,
             store.oldestKeyGeneration,
             ShardStatus.ExtentCounts.NONE,
+            null,
             leading ? leader : null));
   }
 

@@ -150,11 +150,15 @@ public final class ShardFixture implements Scheduler {
   }
 
   public RestoredShard restoreShard() throws IOException {
+    return restoreShard(getMembership());
+  }
+
+  public RestoredShard restoreShard(Membership membership) throws IOException {
     return BackupRestorer.restoreShard(
         0,
         SETTINGS,
         keyring,
-        getMembership(),
+        membership,
         (node, request, _, callback) -> callback.accept(handleRequest(node, request)));
   }
 

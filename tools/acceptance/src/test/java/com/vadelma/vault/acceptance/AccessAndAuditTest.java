@@ -107,11 +107,25 @@ class AccessAndAuditTest {
   }
 
   @Test
-  void controlCharactersInMessagesAreEscaped() throws IOException {
+  void controlCharactersInMessagesAreEscaped(@TempDir Path directory) throws IOException {
     assertThat(cluster.runCli("safe-to-stop", "g\033[31m\n0").errorText())
         .contains("[31m")
         .doesNotContain("\033")
-        .hasLineCount(1);
+        .doesNotContain("\n0");
+    Path file = Files.writeString(directory.resolve("name\033[31m"), "invalid");
+    assertThat(cluster.runCli("import", file.toString()).errorText())
+        .contains("[31m")
+        .doesNotContain("\033");
+    cluster.client.put("escape/\233", BODY);
+    Path token =
+        Files.write(
+            directory.resolve("token"),
+            cluster
+                .runCli("credentials", "issue", "escape", "--rights=export", "--id-prefix=escape/")
+                .output());
+    String line = cluster.runCli("export", "--token-file=" + token).assertSuccess().getText();
+    assertThat(line).doesNotContain("\233");
+    assertThat(Json.MAPPER.readTree(line).get("id").asText()).isEqualTo("escape/\233");
     assertThat(cluster.runCli("status", "\033[31m").errorText())
         .contains("[31m")
         .doesNotContain("\033");

@@ -185,7 +185,7 @@ class PackageTest {
     try {
       runScript(
               """
-              export VADELMA_GATEWAY_OPTS='-Xms1g -Xmx1g'
+              export VADELMA_GATEWAY_OPTS=-Xmx1g
               "$1" cluster start --dir "$2" --cache-mib 1
               "$1" cluster stop-node --dir "$2" p0-n0
               "$1" cluster start-node --dir "$2" p0-n0

@@ -44,7 +44,9 @@ class PostgresqlLifecycleTest {
       }
       cluster.assertRecords(records);
 
-      assertThat(countOwners(server)).as("one shard and the credentials").isEqualTo(2);
+      assertThat(countOwners(server))
+          .as("one shard, the credentials and the membership")
+          .isEqualTo(3);
       assertSharesLeaveTableFiles(server);
 
       try (var _ = new BackgroundLoad(cluster.client, "leave")) {

@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli.transfer;
 
+import com.vadelma.vault.common.ControlCharacters;
 import java.io.PrintStream;
 
 /** Prints the messages about an import's lines and files, up to a limit. Not thread-safe. */
@@ -16,7 +17,7 @@ final class ImportReport {
   void printMessage(String location, String message) {
     messageCount++;
     if (messageCount <= maxMessageCount) {
-      output.println(location + ": " + message);
+      output.println(ControlCharacters.escapeText(location + ": " + message));
     } else if (messageCount == maxMessageCount + 1L) {
       output.println("further messages of this kind are omitted; raise --max-messages to see them");
     }

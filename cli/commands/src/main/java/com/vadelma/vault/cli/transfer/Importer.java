@@ -2,6 +2,7 @@ package com.vadelma.vault.cli.transfer;
 
 import com.vadelma.vault.client.RefusedException;
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.ControlCharacters;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -157,7 +158,9 @@ public final class Importer {
     }
     ResumePosition start = position;
     if (start.lineNumber() > 0) {
-      messages.println("resuming after " + files.get(start.fileIndex()) + ":" + start.lineNumber());
+      messages.println(
+          ControlCharacters.escapeText(
+              "resuming after " + files.get(start.fileIndex()) + ":" + start.lineNumber()));
     }
     for (int index = start.fileIndex(); index < files.size(); index++) {
       importFile(

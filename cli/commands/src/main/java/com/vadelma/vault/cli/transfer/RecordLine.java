@@ -1,6 +1,7 @@
 package com.vadelma.vault.cli.transfer;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -42,7 +43,10 @@ public record RecordLine(
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Envelope(
-      String id, @Nullable String etag, @Nullable String mediaType, byte[] bodyBase64) {}
+      @JsonRawValue String id,
+      @Nullable String etag,
+      @Nullable String mediaType,
+      byte[] bodyBase64) {}
 
   static RecordLine parseLine(byte[] line) throws BadLineException {
     Map<String, String> values = readValues(line, KEYS);
@@ -108,7 +112,7 @@ public record RecordLine(
 
   /** Returns a line, without a line ending, that holds any record and its ETag. */
   byte[] formatEnvelope() {
-    return Json.toBytes(new Envelope(id, etag, mediaType, body));
+    return Json.toBytes(new Envelope(Json.toText(id), etag, mediaType, body));
   }
 
   @Override

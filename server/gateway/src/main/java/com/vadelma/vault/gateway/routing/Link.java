@@ -372,8 +372,13 @@ abstract class Link extends ByteToMessageDecoder {
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (WARNING_LIMIT.tryConsume(1)) {
-      LOG.warn(
-          "Closing the gateway connection with {}: {}", channel.remoteAddress(), cause.toString());
+      String reason =
+          cause.toString().contains("ALERT_BAD_CERTIFICATE")
+              ? "it refuses this gateway's certificate, which may be revoked or expired, or not yet"
+                  + " a member's; copy the tls directory from DIR/bundles again, or run 'vadelma"
+                  + " membership apply'"
+              : cause.toString();
+      LOG.warn("Closing the gateway connection with {}: {}", channel.remoteAddress(), reason);
     }
     context.close();
   }

@@ -138,7 +138,7 @@ final class TestCluster {
         "",
         List.of(
             new ShardStatus(
-                0, 0, 0, 0, 0, 1, ShardStatus.ExtentCounts.NONE, isLeader ? leader : null)),
+                0, 0, 0, 0, 0, 1, ShardStatus.ExtentCounts.NONE, null, isLeader ? leader : null)),
         List.of(new GroupStatus(0, role, 1, index, index, "g0", raftMembers, "")));
   }
 }

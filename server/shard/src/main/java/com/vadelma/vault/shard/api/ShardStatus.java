@@ -25,28 +25,6 @@ public record ShardStatus(
     @Nullable ExtentRange extentRange,
     @Nullable LeaderStatus leader) {
 
-  /** Creates a status without an extent range. */
-  public ShardStatus(
-      int shard,
-      long recordCount,
-      long liveBytes,
-      long storedSlots,
-      int quarantinedPages,
-      int oldestKeyGeneration,
-      ExtentCounts extents,
-      @Nullable LeaderStatus leader) {
-    this(
-        shard,
-        recordCount,
-        liveBytes,
-        storedSlots,
-        quarantinedPages,
-        oldestKeyGeneration,
-        extents,
-        null,
-        leader);
-  }
-
   /**
    * Counts of the shard's extents by format, and the age of the oldest.
    *

@@ -3,6 +3,7 @@ package com.vadelma.vault.shard.store.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Precondition;
@@ -232,6 +233,15 @@ class BackupTest {
       shard.runFor(Duration.ofSeconds(1));
       assertThat(shard.storeRecord(0, "accepted damage")).isInstanceOf(Outcome.Stored.class);
     }
+  }
+
+  @Test
+  void membershipThatLacksANodeWithExtentsIsRefused() throws Exception {
+    ShardFixture shard = createLoadedShard();
+    var outdated = new Membership(1, List.of(), shard.members.subList(0, shard.members.size() - 1));
+    assertThatIOException()
+        .isThrownBy(() -> shard.restoreShard(outdated))
+        .withMessageContaining("node of provider 3 that membership.json (version 1) lacks");
   }
 
   @Test
