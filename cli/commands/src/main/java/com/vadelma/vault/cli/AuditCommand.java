@@ -4,7 +4,6 @@ import com.vadelma.vault.cli.transfer.AuditSearch;
 import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.ConfigException;
-import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.audit.AuditEntry;
 import com.vadelma.vault.gateway.audit.AuditQuery;
 import com.vadelma.vault.gateway.audit.AuditReader;
@@ -111,7 +110,7 @@ final class AuditCommand {
 
   private static void printLine(AuditEntry line) {
     try {
-      StandardStreams.printLine(Json.toText(line));
+      StandardStreams.printJsonLine(line);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -5,12 +5,12 @@ import com.vadelma.vault.cli.transfer.RestoreStep;
 import com.vadelma.vault.cli.transfer.Restorer;
 import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.common.ConfigException;
-import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.audit.AuditQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,7 +56,7 @@ final class RestoreCommand implements Callable<Integer> {
       List<RestoreStep> steps = restorer.planSteps(selection);
       var counts = new EnumMap<RestoreStep.Action, Integer>(RestoreStep.Action.class);
       for (RestoreStep step : steps) {
-        StandardStreams.printLine(Json.toText(step));
+        StandardStreams.printJsonLine(step);
         counts.merge(step.action(), 1, Integer::sum);
       }
       System.err.println(
@@ -80,15 +80,21 @@ final class RestoreCommand implements Callable<Integer> {
           "nothing is changed, because an edit or erasure within an audit gap would be reverted;"
               + " restore the missing logs, or check the plan and add --accept-audit-gaps");
     }
+    Set<String> acceptedGaps = Set.copyOf(restorer.getAuditGaps());
     List<RestoreStep> skippedSteps = restorer.applySteps(steps);
     for (RestoreStep step : skippedSteps) {
-      StandardStreams.printLine(
-          Json.toText(
-              new RestoreStep(
-                  RestoreStep.Action.KEEP, step.id(), step.etag(), "it changed after the plan")));
+      StandardStreams.printJsonLine(
+          new RestoreStep(
+              RestoreStep.Action.KEEP, step.id(), step.etag(), "it changed after the plan"));
     }
     System.err.println(
         "the plan is applied; records that changed meanwhile and were kept: "
             + skippedSteps.size());
+    if (!acceptedGaps.containsAll(restorer.getAuditGaps())) {
+      throw new IOException(
+          "erasures during the restore could not be checked: "
+              + restorer.getAuditGaps()
+              + "; repeat any that were made");
+    }
   }
 }

@@ -4,7 +4,6 @@ import com.vadelma.vault.cli.transfer.AuditSearch;
 import com.vadelma.vault.cli.transfer.Exporter;
 import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.VaultClient;
-import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.audit.AuditEntry;
 import com.vadelma.vault.gateway.audit.AuditQuery;
 import java.io.IOException;
@@ -63,7 +62,7 @@ final class UnreadableCommand implements Callable<Integer> {
         .errors()
         .forEach(text -> System.err.println("error: " + text));
     for (String idHash : idHashes) {
-      StandardStreams.printLine(Json.toText(new Line(idHash, idsByHash.get(idHash))));
+      StandardStreams.printJsonLine(new Line(idHash, idsByHash.get(idHash)));
     }
   }
 }

@@ -44,6 +44,10 @@ class AuditSearchTest extends FakeClusterTestBase {
     assertThat(searchAudit("{'credential_id':" + lines.getFirst().get("credential_id") + "}"))
         .hasSize(2)
         .startsWith(lines.getFirst());
+    assertThat(
+            searchAudit("{'caller':'ward','id_hashes':[" + lines.getFirst().get("id_hash") + "]}"))
+        .hasSize(4)
+        .containsAll(lines);
     assertThat(searchAudit("{'caller':'ward','to':'2020-01-01T00:00Z'}")).hasSize(1);
   }
 

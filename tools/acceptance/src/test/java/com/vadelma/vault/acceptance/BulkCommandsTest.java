@@ -4,10 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.cli.transfer.BackupEncryption;
+import com.vadelma.vault.cli.transfer.BulkClient;
+import com.vadelma.vault.cli.transfer.RestoreStep;
+import com.vadelma.vault.cli.transfer.Restorer;
+import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.gateway.audit.AuditQuery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +24,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,6 +92,7 @@ class BulkCommandsTest {
             "created",
             "outside-range");
     storeText(cluster.client, "original", names.subList(0, 6).toArray(String[]::new));
+    storeText(cluster.client, "original", "erased-meanwhile");
     Path backup = createEncryptedBackup();
     String token = ClientConfig.readToken(issueCredential("stolen --rights=write,delete"));
     storeText(cluster.client, "edit", "edited-before");
@@ -148,10 +156,35 @@ class BulkCommandsTest {
                 "bad",
                 "outside-range",
                 "valid"));
+    checkErasureAfterThePlanIsKept(backup, token);
+    checkOpenSslDecrypts(backup);
+  }
+
+  private void checkOpenSslDecrypts(Path backup) throws IOException {
     assertThat(
             runOpenSsl("cms -decrypt -inform DER -inkey key.pem -in " + findLargestPart(backup))
                 .getText())
         .startsWith("{\"id\":\"undo/");
+  }
+
+  private void checkErasureAfterThePlanIsKept(Path backup, String token) throws IOException {
+    String id = "undo/erased-meanwhile";
+    cluster.client.call(
+        ApiRequest.forRecord("DELETE", id).withHeader("Authorization", "Bearer " + token));
+    try (var client =
+        new BulkClient(ClientConfig.readClusterFile(cluster.nodes.getClusterFile()))) {
+      var restorer =
+          new Restorer(
+              client, backup, BackupEncryption.readPrivateKey(directory.resolve("key.pem")));
+      List<RestoreStep> steps =
+          restorer.planSteps(
+              new AuditQuery(Set.of(id), null, "stolen", null, null, null, null, true));
+      assertThat(steps).extracting(RestoreStep::action).containsExactly(RestoreStep.Action.RESTORE);
+      cluster.client.delete(id);
+
+      assertThat(restorer.applySteps(steps)).isEqualTo(steps);
+    }
+    assertThat(cluster.client.get(id)).isEmpty();
   }
 
   private Path createEncryptedBackup() throws IOException {

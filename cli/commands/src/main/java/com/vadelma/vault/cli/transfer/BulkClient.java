@@ -3,6 +3,7 @@ package com.vadelma.vault.cli.transfer;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.RefusedException;
+import com.vadelma.vault.client.StoreResult;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.gateway.access.Caller;
@@ -66,12 +67,13 @@ public final class BulkClient implements AutoCloseable {
 
   /** Stores {@code record}, or deletes it if it is a deletion. */
   public CompletableFuture<?> writeRecord(RecordLine record, WriteOptions options) {
-    return record.isDeletion()
-        ? deleteRecord(record.id(), options)
-        : submitOperation(
-            vault ->
-                vault.putAsync(
-                    record.id(), record.body(), options.withMediaType(record.mediaType())));
+    return record.isDeletion() ? deleteRecord(record.id(), options) : storeRecord(record, options);
+  }
+
+  CompletableFuture<StoreResult> storeRecord(RecordLine record, WriteOptions options) {
+    return submitOperation(
+        vault ->
+            vault.putAsync(record.id(), record.body(), options.withMediaType(record.mediaType())));
   }
 
   public CompletableFuture<?> deleteRecord(String id, WriteOptions options) {

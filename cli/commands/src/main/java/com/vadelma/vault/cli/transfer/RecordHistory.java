@@ -48,6 +48,15 @@ final class RecordHistory {
     }
   }
 
+  /** Returns the number of deletes that {@link #addWrite} has added. */
+  long countOtherDeletes() {
+    return otherWrites.stream().filter(RecordHistory::isDelete).count();
+  }
+
+  void clearOtherWrites() {
+    otherWrites.clear();
+  }
+
   RestoreStep planStep(Instant backupStart) {
     AuditEntry lastOther = findLastOtherWrite();
     boolean isDeletedByOther = lastOther != null && isDelete(lastOther);

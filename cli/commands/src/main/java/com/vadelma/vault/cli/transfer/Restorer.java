@@ -1,5 +1,7 @@
 package com.vadelma.vault.cli.transfer;
 
+import com.vadelma.vault.client.StoreResult;
+import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.audit.AuditEntry;
@@ -19,13 +21,12 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +91,7 @@ public final class Restorer {
                 0));
     window.awaitAll();
     // Reads the log last, so that it has the writer of each version that was just seen.
-    readAllWrites();
+    readAllWrites(histories.keySet());
     return histories.values().stream().map(history -> history.planStep(backupStart)).toList();
   }
 
@@ -127,11 +128,12 @@ public final class Restorer {
     parts.retainAll(neededParts);
   }
 
-  private void readAllWrites() throws IOException {
+  private void readAllWrites(Set<String> allIds) throws IOException {
     var ids = new HashSet<String>();
     int queryBytes = 0;
-    for (Iterator<String> remaining = histories.keySet().iterator(); remaining.hasNext(); ) {
+    for (Iterator<String> remaining = allIds.iterator(); remaining.hasNext(); ) {
       String id = remaining.next();
+      getHistory(id).clearOtherWrites();
       ids.add(id);
       queryBytes += Json.toBytes(id).length + 1;
       if (queryBytes > MAX_QUERY_BYTES || !remaining.hasNext()) {
@@ -152,6 +154,10 @@ public final class Restorer {
     }
   }
 
+  private RecordHistory getHistory(String id) {
+    return Objects.requireNonNull(histories.get(id));
+  }
+
   private void searchAudit(AuditQuery query, Set<String> warnings, Consumer<AuditEntry> consumer)
       throws IOException {
     AuditRoutes.Summary summary = AuditSearch.searchLogs(client.getClient(), query, consumer);
@@ -167,7 +173,7 @@ public final class Restorer {
    * Executes {@code steps}, and returns those that were skipped because their record has changed.
    */
   public List<RestoreStep> applySteps(List<RestoreStep> steps) throws IOException {
-    var skippedSteps = new ConcurrentLinkedQueue<RestoreStep>();
+    Set<RestoreStep> skippedSteps = ConcurrentHashMap.newKeySet();
     var window = new OperationWindow();
     var restorations = new HashMap<String, RestoreStep>();
     for (RestoreStep step : steps) {
@@ -179,21 +185,47 @@ public final class Restorer {
         restorations.put(step.id(), step);
       }
     }
+    var recreatedEtags = new ConcurrentHashMap<String, String>();
     readParts(
         (_, record) -> {
           RestoreStep step = restorations.get(record.id());
           if (step != null) {
-            window.addOperation(
-                collectConflict(client.writeRecord(record, step.toCondition()), step, skippedSteps),
-                record.body().length);
+            CompletableFuture<?> store = storeRecord(record, step, recreatedEtags);
+            window.addOperation(collectConflict(store, step, skippedSteps), record.body().length);
           }
         });
+    window.awaitAll();
+    for (String id : findErasedSincePlan(recreatedEtags.keySet())) {
+      RestoreStep step = Objects.requireNonNull(restorations.get(id));
+      WriteOptions condition = WriteOptions.ifMatch(Objects.requireNonNull(recreatedEtags.get(id)));
+      skippedSteps.add(step);
+      window.addOperation(
+          collectConflict(client.deleteRecord(id, condition), step, skippedSteps), 0);
+    }
     window.awaitAll();
     return List.copyOf(skippedSteps);
   }
 
+  private CompletableFuture<?> storeRecord(
+      RecordLine record, RestoreStep step, Map<String, String> recreatedEtags) {
+    CompletableFuture<StoreResult> store = client.storeRecord(record, step.toCondition());
+    return step.etag() == null
+        ? store.thenAccept(result -> recreatedEtags.put(step.id(), result.etag()))
+        : store;
+  }
+
+  /** A delete of an absent record fails no condition, so only the audit log shows it. */
+  private List<String> findErasedSincePlan(Set<String> ids) throws IOException {
+    var plannedCounts = new HashMap<String, Long>();
+    ids.forEach(id -> plannedCounts.put(id, getHistory(id).countOtherDeletes()));
+    readAllWrites(ids);
+    return ids.stream()
+        .filter(id -> getHistory(id).countOtherDeletes() > plannedCounts.getOrDefault(id, 0L))
+        .toList();
+  }
+
   private static CompletableFuture<?> collectConflict(
-      CompletableFuture<?> write, RestoreStep step, Queue<RestoreStep> skippedSteps) {
+      CompletableFuture<?> write, RestoreStep step, Set<RestoreStep> skippedSteps) {
     return write
         .thenApply(_ -> false)
         .exceptionallyCompose(

@@ -1,7 +1,9 @@
 package com.vadelma.vault.cli.transfer;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.ControlCharacters;
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Json;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -51,6 +53,13 @@ public final class StandardStreams {
   /** Prints one line on standard output, and throws if that fails. */
   public static void printLine(String line) throws IOException {
     LINE_OUTPUT.write((line + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Prints {@code value} as one line of JSON that holds no character which a terminal interprets.
+   */
+  public static void printJsonLine(Object value) throws IOException {
+    printLine(ControlCharacters.escapeText(Json.toText(value)));
   }
 
   /** Syncs standard output if it is a file. Some file systems report a full disk only then. */
