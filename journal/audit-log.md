@@ -47,7 +47,8 @@ erases the bundle. The key is the same at all gateways, so `--gateway` with any 
 "What did this credential touch" needs ids, and an entry with the id, credential id and address has about 100 bytes instead of 42.
 A table of actors in each block would have left about 70. Instead the audit thread compresses each 100 ms block with zlib level 1 and
 encrypts it once, so request threads only copy strings. Importing 5,628 FHIR resources, mostly with UUIDs, wrote 198,337 bytes: 35 an entry,
-with one credential and address. Small blocks compress less. The tag is no longer stored, since the id gives it.
+with one credential and address. Small blocks compress less. The audit thread took 1.5 µs of CPU time for each of 300,000 batched
+fetches of random UUIDs at 16,000 a second, syncs included. The tag is no longer stored, since the id gives it.
 
 The key derives from the index secret, like the chain's. A generation's key would make archives unreadable after `keys retire`.
 

@@ -53,7 +53,14 @@ class RecordHistoryTest {
         case RESTORE -> assertion.isEqualTo(history.backupEtag);
         case DELETE -> assertion.isNull();
         case KEEP -> assertion.isEqualTo(current);
-        case UNRESTORABLE -> assertion.isNotEqualTo(String.valueOf(history.backupEtag));
+        case UNRESTORABLE -> {
+          // A delete's entry does not show whether the record existed.
+          boolean isAbsenceUnknown =
+              selected.size() == writes.size() && selected.getFirst().etag() == null;
+          assertThat(expected == null ? isAbsenceUnknown : !expected.equals(history.backupEtag))
+              .as("trial %d: %s", trial, step)
+              .isTrue();
+        }
       }
     }
     assertThat(seenActions).containsOnly(RestoreStep.Action.values());
