@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.records;
 
+import org.jspecify.annotations.Nullable;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.RecordLocation;
@@ -27,7 +28,12 @@ final class PooledEntry {
 
   final RecordTag tag;
   final PageEntry entry;
+
+  // Copied from the entry, which saves a cache miss in each lookup.
+  final long version;
+  final int fragmentIndex;
   final int size;
+
   final double dueTime;
   long dueTick;
   State state = State.WAITING;
@@ -39,29 +45,39 @@ final class PooledEntry {
   /** The log page to which an unapplied command moves that copy, if there is one. */
   long rewrittenSlot = Slots.NONE;
 
+  /** Belongs to {@link EntryIndex}. */
+  @Nullable PooledEntry nextInChain;
+
+  // These belong to SourceIndex. The first entry of an extent has no previous one.
+  boolean isInSourceIndex;
+  @Nullable PooledEntry previousOfExtent;
+  @Nullable PooledEntry nextOfExtent;
+
   PooledEntry(RecordTag tag, PageEntry entry, long sourceSlot, double dueTime) {
     this.tag = tag;
     this.entry = entry;
     this.sourceSlot = sourceSlot;
     this.dueTime = dueTime;
+    version = entry.version();
+    fragmentIndex = entry.fragmentIndex();
     size = entry.getEncodedSize();
   }
 
   /** The directory applies a whole log entry before any command's callback runs. */
   boolean isLive(RecordTable records) {
-    long slot = records.findEntrySlot(tag, entry.version(), entry.fragmentIndex());
+    long slot = records.findEntrySlot(tag, version, fragmentIndex);
     return slot != Slots.NONE && (slot == sourceSlot || slot == rewrittenSlot);
   }
 
   int countFragments(RecordTable records) {
     RecordLocation location = records.findRecord(tag);
     // A staged record has no location yet, so the observer gets a lower bound.
-    return location != null && location.version() == entry.version()
+    return location != null && location.version() == version
         ? location.getEntryCount()
-        : entry.fragmentIndex() + 2;
+        : fragmentIndex + 2;
   }
 
   Command createRelocation(long slot) {
-    return new Command.Relocate(tag, entry.version(), entry.fragmentIndex(), slot);
+    return new Command.Relocate(tag, version, fragmentIndex, slot);
   }
 }

@@ -1,47 +1,61 @@
 package com.vadelma.vault.shard.records;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Reference2IntLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The entries that may be packed into a page, indexed by age and by size. */
 final class ReadyEntries<T> {
-  /** The size of each entry, in order of insertion. */
-  private final Reference2IntLinkedOpenHashMap<T> sizes = new Reference2IntLinkedOpenHashMap<>();
+  /** Oldest first. A node that best fit has taken stays until it is the first. */
+  private final ArrayDeque<Node<T>> nodesByAge = new ArrayDeque<>();
 
-  /** The entries of each size. Empty queues are kept; the page size bounds their number. */
-  private final Int2ObjectMap<ArrayDeque<T>> queuesBySize = new Int2ObjectOpenHashMap<>();
+  /** For each size, the newest node of a ring in which the oldest follows it. */
+  private final List<@Nullable Node<T>> ringsBySize = new ArrayList<>();
 
   private final BitSet presentSizes = new BitSet();
   private long totalBytes;
+
+  private static final class Node<T> {
+    final int size;
+    Node<T> nextOfSize = this;
+
+    /** Null once it has been taken. */
+    @Nullable T entry;
+
+    Node(T entry, int size) {
+      this.entry = entry;
+      this.size = size;
+    }
+  }
 
   long getTotalBytes() {
     return totalBytes;
   }
 
-  /** Returns the entries, oldest first. Do not modify the set. */
-  Set<T> getEntries() {
-    return sizes.keySet();
-  }
-
   @Nullable T findOldest() {
-    return sizes.isEmpty() ? null : sizes.firstKey();
+    return nodesByAge.isEmpty() ? null : nodesByAge.element().entry;
   }
 
   void addEntry(T entry, int size) {
-    sizes.put(entry, size);
-    queuesBySize.computeIfAbsent(size, _ -> new ArrayDeque<>(2)).add(entry);
+    var node = new Node<>(entry, size);
+    while (ringsBySize.size() <= size) {
+      ringsBySize.add(null);
+    }
+    Node<T> previous = ringsBySize.set(size, node);
+    if (previous != null) {
+      node.nextOfSize = previous.nextOfSize;
+      previous.nextOfSize = node;
+    }
+    nodesByAge.add(node);
     presentSizes.set(size);
     totalBytes += size;
   }
 
   @Nullable T pollOldest() {
-    return sizes.isEmpty() ? null : removeOldestOfSize(sizes.getInt(sizes.firstKey()));
+    return nodesByAge.isEmpty() ? null : removeOldestOfSize(nodesByAge.element().size);
   }
 
   /** Removes the oldest of the largest entries of at most {@code maxSize} bytes. */
@@ -51,10 +65,18 @@ final class ReadyEntries<T> {
   }
 
   private T removeOldestOfSize(int size) {
-    ArrayDeque<T> queue = Objects.requireNonNull(queuesBySize.get(size));
-    T entry = queue.remove();
-    presentSizes.set(size, !queue.isEmpty());
-    sizes.removeInt(entry);
+    Node<T> newest = Objects.requireNonNull(ringsBySize.get(size));
+    Node<T> oldest = newest.nextOfSize;
+    newest.nextOfSize = oldest.nextOfSize;
+    if (oldest.equals(newest)) {
+      ringsBySize.set(size, null);
+      presentSizes.clear(size);
+    }
+    T entry = Objects.requireNonNull(oldest.entry);
+    oldest.entry = null;
+    while (!nodesByAge.isEmpty() && nodesByAge.element().entry == null) {
+      nodesByAge.remove();
+    }
     totalBytes -= size;
     return entry;
   }

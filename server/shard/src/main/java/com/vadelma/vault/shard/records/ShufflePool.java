@@ -179,7 +179,7 @@ public class ShufflePool {
 
   /** Frees the waiting entries that a store or delete of {@code tag} has replaced. */
   void removeDeadEntries(RecordTag tag) {
-    for (PooledEntry pooled : entries.listEntries(tag).reversed()) {
+    for (PooledEntry pooled : entries.listEntries(tag)) {
       if (pooled.state == State.WAITING && !pooled.isLive(records)) {
         endWait(pooled);
         removeEntry(pooled);

@@ -1,5 +1,10 @@
 package com.vadelma.vault.shard.records;
 
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.stream.Stream;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.Slots;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
@@ -11,36 +16,62 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Groups the shuffle pool's entries by the extent that holds their durable copy. */
+/** Links the shuffle pool's entries by the extent that holds their durable copy. */
 final class SourceIndex {
   private final PageTable pages;
-  private final Long2ObjectSortedMap<Set<PooledEntry>> dataExtents = new Long2ObjectRBTreeMap<>();
-  private final Long2ObjectSortedMap<Set<PooledEntry>> logExtents = new Long2ObjectRBTreeMap<>();
+  private final Long2ObjectMap<PooledEntry> headsByExtent = new Long2ObjectOpenHashMap<>();
+
+  // The keys of headsByExtent, by kind.
+  private final LongSortedSet dataExtents = new LongRBTreeSet();
+  private final LongSortedSet logExtents = new LongRBTreeSet();
 
   SourceIndex(PageTable pages) {
     this.pages = pages;
   }
 
   void addEntry(PooledEntry pooled) {
-    (pages.getExtentOf(pooled.sourceSlot).getFormat().isLog() ? logExtents : dataExtents)
-        .computeIfAbsent(
-            Slots.getExtentNumber(pooled.sourceSlot), _ -> new ReferenceLinkedOpenHashSet<>(4))
-        .add(pooled);
+    long number = Slots.getExtentNumber(pooled.sourceSlot);
+    PooledEntry next = headsByExtent.put(number, pooled);
+    pooled.isInSourceIndex = true;
+    pooled.nextOfExtent = next;
+    if (next != null) {
+      next.previousOfExtent = pooled;
+    } else {
+      (pages.getExtentOf(pooled.sourceSlot).getFormat().isLog() ? logExtents : dataExtents).add(number);
+    }
   }
 
   /** Has no effect if {@code pooled} is absent. Its extent may have been released. */
   void removeEntry(PooledEntry pooled) {
+    if (!pooled.isInSourceIndex) {
+      return;
+    }
     long number = Slots.getExtentNumber(pooled.sourceSlot);
-    Set<PooledEntry> entries = getEntries(number);
-    if (!entries.isEmpty() && entries.remove(pooled) && entries.isEmpty()) {
+    PooledEntry previous = pooled.previousOfExtent;
+    PooledEntry next = pooled.nextOfExtent;
+    if (next != null) {
+      next.previousOfExtent = previous;
+    }
+    if (previous != null) {
+      previous.nextOfExtent = next;
+    } else if (next != null) {
+      headsByExtent.put(number, next);
+    } else {
+      headsByExtent.remove(number);
       dataExtents.remove(number);
       logExtents.remove(number);
     }
+    pooled.isInSourceIndex = false;
+    pooled.previousOfExtent = null;
+    pooled.nextOfExtent = null;
   }
 
-  private Set<PooledEntry> getEntries(long extentNumber) {
-    Set<PooledEntry> entries = dataExtents.get(extentNumber);
-    return entries != null ? entries : logExtents.getOrDefault(extentNumber, Set.of());
+  private Stream<PooledEntry> streamEntries(long extentNumber) {
+    Stream.Builder<PooledEntry> entries = Stream.builder();
+    for (var pooled = headsByExtent.get(extentNumber); pooled != null; pooled = pooled.nextOfExtent) {
+      entries.add(pooled);
+    }
+    return entries.build();
   }
 
   /** Returns an entry of an extent of either kind up to {@code lastNumber}, if there is one. */
@@ -49,11 +80,8 @@ final class SourceIndex {
     return pooled != null ? pooled : findFirstEntry(logExtents, lastNumber);
   }
 
-  private static @Nullable PooledEntry findFirstEntry(
-      Long2ObjectSortedMap<Set<PooledEntry>> extents, long lastNumber) {
-    return extents.isEmpty() || extents.firstLongKey() > lastNumber
-        ? null
-        : extents.values().iterator().next().iterator().next();
+  private @Nullable PooledEntry findFirstEntry(LongSortedSet extents, long lastNumber) {
+    return extents.isEmpty() || extents.firstLong() > lastNumber ? null : headsByExtent.get(extents.firstLong());
   }
 
   /**
@@ -62,11 +90,11 @@ final class SourceIndex {
    */
   List<PooledEntry> listDataEntries(long lastNumber, int maxCount) {
     var entries = new ArrayList<PooledEntry>();
-    for (var extent : dataExtents.long2ObjectEntrySet()) {
-      if (extent.getLongKey() > lastNumber || entries.size() >= maxCount) {
+    for (long number : dataExtents) {
+      if (number > lastNumber || entries.size() >= maxCount) {
         break;
       }
-      entries.addAll(extent.getValue());
+      streamEntries(number).forEach(entries::add);
     }
     return entries;
   }
@@ -75,10 +103,9 @@ final class SourceIndex {
     return slots
         .longStream()
         .filter(pages::hasLiveEntry)
-        .map(Slots::getExtentNumber)
+        .mapToObj(Slots::getExtentNumber)
         .distinct()
-        .mapToObj(this::getEntries)
-        .flatMap(Set::stream)
+        .flatMap(this::streamEntries)
         .filter(pooled -> slots.contains(pooled.sourceSlot))
         .toList();
   }

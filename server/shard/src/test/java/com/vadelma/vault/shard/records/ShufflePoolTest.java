@@ -197,7 +197,7 @@ class ShufflePoolTest {
     assertThat(pool.copyPages(pool.getRewrites().takePages(64)))
         .flatMap(page -> PageCodec.decodeEntries(page.encodePlaintext(PAGE_BYTES)))
         .extracting(PageEntry::version)
-        .containsExactly(1L, 2L, 3L);
+        .containsExactlyInAnyOrder(1L, 2L, 3L);
   }
 
   @Test
