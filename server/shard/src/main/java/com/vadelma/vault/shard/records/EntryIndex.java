@@ -68,7 +68,8 @@ final class EntryIndex {
     int chain = pooled.fragmentIndex / FRAGMENTS_PER_CHAIN;
     pooled.nextInChain = getSegment(pooled.tag).put(pooled.tag.high() + chain, pooled);
     if (chain > 0) {
-      LaterChains later = laterChainsByTag.computeIfAbsent(pooled.tag.high(), _ -> new LaterChains());
+      LaterChains later =
+          laterChainsByTag.computeIfAbsent(pooled.tag.high(), _ -> new LaterChains());
       later.entryCount++;
       later.lastChain = Math.max(later.lastChain, chain);
     }
@@ -90,7 +91,8 @@ final class EntryIndex {
     } else {
       getSegment(pooled.tag).remove(pooled.tag.high() + chain);
     }
-    if (chain > 0 && --Objects.requireNonNull(laterChainsByTag.get(pooled.tag.high())).entryCount == 0) {
+    if (chain > 0
+        && --Objects.requireNonNull(laterChainsByTag.get(pooled.tag.high())).entryCount == 0) {
       laterChainsByTag.remove(pooled.tag.high());
     }
     size--;

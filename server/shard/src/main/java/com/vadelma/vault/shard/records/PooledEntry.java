@@ -1,12 +1,12 @@
 package com.vadelma.vault.shard.records;
 
-import org.jspecify.annotations.Nullable;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Slots;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry in the shuffle pool.

@@ -1,19 +1,15 @@
 package com.vadelma.vault.shard.records;
 
-import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.stream.Stream;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.Slots;
-import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Links the shuffle pool's entries by the extent that holds their durable copy. */
@@ -37,7 +33,8 @@ final class SourceIndex {
     if (next != null) {
       next.previousOfExtent = pooled;
     } else {
-      (pages.getExtentOf(pooled.sourceSlot).getFormat().isLog() ? logExtents : dataExtents).add(number);
+      (pages.getExtentOf(pooled.sourceSlot).getFormat().isLog() ? logExtents : dataExtents)
+          .add(number);
     }
   }
 
@@ -68,7 +65,9 @@ final class SourceIndex {
 
   private Stream<PooledEntry> streamEntries(long extentNumber) {
     Stream.Builder<PooledEntry> entries = Stream.builder();
-    for (var pooled = headsByExtent.get(extentNumber); pooled != null; pooled = pooled.nextOfExtent) {
+    for (var pooled = headsByExtent.get(extentNumber);
+        pooled != null;
+        pooled = pooled.nextOfExtent) {
       entries.add(pooled);
     }
     return entries.build();
@@ -81,7 +80,9 @@ final class SourceIndex {
   }
 
   private @Nullable PooledEntry findFirstEntry(LongSortedSet extents, long lastNumber) {
-    return extents.isEmpty() || extents.firstLong() > lastNumber ? null : headsByExtent.get(extents.firstLong());
+    return extents.isEmpty() || extents.firstLong() > lastNumber
+        ? null
+        : headsByExtent.get(extents.firstLong());
   }
 
   /**

@@ -27,13 +27,16 @@ class EntryIndexTest {
       if (model.containsKey(key) && random.nextInt(4) > 0) {
         index.removeEntry(model.remove(key));
       } else {
-        var pooled = new PooledEntry(tag, new PageEntry(new byte[1], version, fragmentIndex, new byte[1]), 0, 0);
+        var pooled =
+            new PooledEntry(
+                tag, new PageEntry(new byte[1], version, fragmentIndex, new byte[1]), 0, 0);
         assertThat(index.tryAddEntry(pooled)).isEqualTo(model.putIfAbsent(key, pooled) == null);
       }
 
       assertThat(index.size()).isEqualTo(model.size());
       assertThat(index.listEntries(tag))
-          .containsExactlyInAnyOrderElementsOf(model.values().stream().filter(pooled -> pooled.tag.equals(tag)).toList());
+          .containsExactlyInAnyOrderElementsOf(
+              model.values().stream().filter(pooled -> pooled.tag.equals(tag)).toList());
     }
   }
 }

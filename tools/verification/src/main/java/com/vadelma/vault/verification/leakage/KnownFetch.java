@@ -21,6 +21,8 @@ final class KnownFetch {
   /** Misses of one chart's records that are at most this far apart belong to one fetch. */
   private static final int MAX_GAP_ROUNDS = 8;
 
+  final int firstRound;
+
   /** The rounds since the previous store or miss. */
   final int interval;
 
@@ -34,7 +36,7 @@ final class KnownFetch {
 
   /** Takes the {@code misses} in order of rounds. Each must have a previous access. */
   private KnownFetch(ProviderView view, List<Access> misses) {
-    int firstRound = misses.getFirst().round();
+    firstRound = misses.getFirst().round();
     Access previous =
         misses.stream()
             .map(miss -> requireNonNull(miss.previous()))

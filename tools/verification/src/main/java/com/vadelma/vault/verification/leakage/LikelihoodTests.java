@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 final class LikelihoodTests {
   static final double FALSE_POSITIVE_RATE = 0.001;
 
+  private static final Comparator<KnownFetch> ROUND_ORDER =
+      Comparator.comparingInt(fetch -> fetch.firstRound);
   private static final int FOLD_COUNT = 2;
   private static final int MIN_GUESS_COUNT = 100;
   private static final int NULL_SAMPLE_COUNT = 200_000;
@@ -36,6 +38,11 @@ final class LikelihoodTests {
 
   private static final double RECORD_QUERY_FRACTION = 0.2;
   private static final double CHART_QUERY_FRACTION = 0.5;
+
+  /** A null sample is at most this fraction of all fetches before or after its query. */
+  private static final double NEIGHBOR_FRACTION = 0.01;
+
+  private static final int MIN_NEIGHBOR_COUNT = 16;
   private static final double PERIOD_QUANTILE = 0.95;
   private static final int AGE_BUCKETS_PER_PERIOD = 40;
 
@@ -47,7 +54,7 @@ final class LikelihoodTests {
 
   private record Guess(double confidence, double successRate, double chance) {}
 
-  private final List<KnownFetch> fetches;
+  private final List<KnownFetch> fetchesByRound;
   private final List<KnownFetch> queries;
   private final Random random;
 
@@ -56,7 +63,7 @@ final class LikelihoodTests {
 
   /** The queries are the {@code fraction} of {@code fetches} with the shortest intervals. */
   private LikelihoodTests(List<KnownFetch> fetches, double fraction, Random random) {
-    this.fetches = fetches;
+    fetchesByRound = fetches.stream().sorted(ROUND_ORDER).toList();
     this.random = random;
     queries = new ArrayList<>(fetches.subList(0, (int) (fraction * fetches.size())));
     Collections.shuffle(queries, random);
@@ -194,8 +201,18 @@ final class LikelihoodTests {
     return new Score((double) confirmedCount / queries.size(), FALSE_POSITIVE_RATE, queries.size());
   }
 
+  /**
+   * Draws a fetch of about the same time, which the provider knows. After a bulk load, the ages of
+   * any round's cover give away that time, and would tell a query from a fetch of another time
+   * whatever its record.
+   */
   private KnownFetch drawOtherFetch(KnownFetch query) {
-    return Stream.generate(() -> fetches.get(random.nextInt(fetches.size())))
+    int index = Collections.binarySearch(fetchesByRound, query, ROUND_ORDER);
+    int neighborCount =
+        Math.max(MIN_NEIGHBOR_COUNT, (int) (NEIGHBOR_FRACTION * fetchesByRound.size()));
+    int start = Math.max(0, index - neighborCount);
+    int end = Math.min(fetchesByRound.size(), index + neighborCount + 1);
+    return Stream.generate(() -> fetchesByRound.get(random.nextInt(start, end)))
         .filter(other -> !other.equals(query))
         .findFirst()
         .orElseThrow();
