@@ -35,3 +35,18 @@ The whole CI took 23 min 45 s on ca9d25e, on 32 cores and partly beside other bu
 for the acceptance tests. An earlier run at a load average of 300 to 350 took 40 minutes, and failed four tests with
 timeouts or refusals (`ImportRoundTripTest`, `DrainTest` and two of `DescriptorLimitTest`). Lack of CPU time is the likely
 cause, but no trace shows it.
+
+## Testing the modules at once
+
+CI had grown to 28 minutes. Maven starts a module only when its dependencies' tests have ended, and those of `consensus`,
+`client` and `gateway` mostly sleep. `./vadelma test` now builds once, and then runs one Maven process for each slow module.
+Installing the modules for that would have changed the user's local repository, so each process runs a skipped `compile`
+phase instead, which resolves the others' class directories. Surefire refuses a negative lookahead in an exclusion, so the
+last process lists the packages to exclude; a new module lands there.
+
+At a load average of 60 to 90, and with each JVM limited to 10 cores, `--quick` took 6 min 46 s and 32 minutes of CPU time. The
+build took 94 s, and every module but the simulation ended within about two more minutes.
+
+All fault scenarios now run on six nodes per provider. every-disk-in-turn and mixed then took about three minutes together,
+so they have a third cluster. The scenarios still do not overlap with the acceptance tests: at a load average of 90,
+gateway-provider-cut missed its 3 s by one second.
