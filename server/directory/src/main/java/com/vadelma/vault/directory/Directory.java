@@ -139,6 +139,7 @@ public final class Directory {
     List<Command> commands = logEntry.commands();
     var results = new ArrayList<Result>(commands.size());
     prefetchRows(commands);
+    prefetchPages(commands);
     int successorIndex = 0;
     for (int index = 0; index < commands.size(); index++) {
       while (successorIndex < index
@@ -150,6 +151,19 @@ public final class Directory {
     }
     pages.endLogEntry();
     return results;
+  }
+
+  /** Follows {@link #prefetchRows}, because the rows name the pages that lose an entry. */
+  private void prefetchPages(List<Command> commands) {
+    for (Command command : commands) {
+      if (command instanceof Relocate relocate) {
+        pages.prefetchPage(records.findEntrySlot(relocate.tag(), relocate.version(), relocate.fragmentIndex()));
+      } else if (command instanceof AddSlot(_, long[] shareSlots) && shareSlots != null) {
+        for (long shareSlot : shareSlots) {
+          pages.prefetchPads(shareSlot);
+        }
+      }
+    }
   }
 
   private void prefetchRows(List<Command> commands) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A run of slots that one leader wrote to one replica set per provider, with its part of the page
- * table at 19 bytes a slot. Only the directory changes it.
+ * table at 21 bytes a slot. Only the directory changes it.
  */
 public final class Extent {
   /** The states of an extent, in the only order in which it passes them. Stored by ordinal. */
@@ -48,6 +48,10 @@ public final class Extent {
   final int[] shareDistances;
 
   final char[] liveEntryCounts;
+
+  /** For each page in the window, the result of {@link SlotQueue#add}. */
+  final char[] windowBlockIds;
+
   State state = State.OPEN;
   byte @Nullable [] wrappedSeed;
 
@@ -78,6 +82,7 @@ public final class Extent {
     flags = new byte[capacity];
     shareDistances = new int[capacity * Slots.SHARE_COUNT];
     liveEntryCounts = new char[capacity];
+    windowBlockIds = new char[capacity];
     lastReferencingExtent = number;
   }
 
@@ -221,6 +226,11 @@ public final class Extent {
         && Integer.bitCount(flags[offset] & PAD_FLAGS) == Slots.SHARE_COUNT - 1;
   }
 
+  /** Returns the flags of the slot at {@code offset}, which must be below the capacity. */
+  int getFlags(int offset) {
+    return flags[offset];
+  }
+
   boolean hasFlag(int offset, int flag) {
     return offset < flags.length && (flags[offset] & flag) != 0;
   }
@@ -324,7 +334,7 @@ public final class Extent {
     };
   }
 
-  static Extent readFrom(DataInputStream input, int snapshotVersion) throws IOException {
+  static Extent readFrom(DataInputStream input, int snapshotVersion, LayoutInterner interner) throws IOException {
     var extent =
         new Extent(
             input.readLong(),
@@ -332,10 +342,10 @@ public final class Extent {
             input.readInt(),
             input.readLong(),
             input.readInt(),
-            readReplicas(input),
-            snapshotVersion == 1
+            interner.internReplicas(readReplicas(input)),
+            interner.internFormat(snapshotVersion == 1
                 ? ExtentFormat.FIRST
-                : ExtentFormat.readFrom(ByteBuffer.wrap(input.readNBytes(ExtentFormat.BYTES))));
+                : ExtentFormat.readFrom(ByteBuffer.wrap(input.readNBytes(ExtentFormat.BYTES)))));
     extent.state = State.values()[input.readByte()];
     byte[] seed = input.readNBytes(input.readByte());
     extent.wrappedSeed = seed.length == 0 ? null : seed;

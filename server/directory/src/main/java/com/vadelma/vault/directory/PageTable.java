@@ -45,6 +45,11 @@ public final class PageTable {
   private final LongList newLogPages = new LongArrayList();
 
   private final ExtentTotals totals = new ExtentTotals();
+  private final LayoutInterner interner = new LayoutInterner();
+
+  /** Keeps the compiler from removing the loads that only prefetch. */
+  long prefetchSum;
+
   private long nextExtentNumber;
   private long pageCount;
 
@@ -165,6 +170,26 @@ public final class PageTable {
         - getExtentOf(slot).shareDistances[Slots.getOffset(slot) * Slots.SHARE_COUNT + provider];
   }
 
+  /**
+   * Loads the state of {@code slot}'s page, if it exists, into the processor's cache. No branch
+   * depends on it, so the cache misses of consecutive calls overlap.
+   */
+  public void prefetchPage(long slot) {
+    Extent extent = findExtent(Slots.getExtentNumber(slot));
+    int offset = Slots.getOffset(slot);
+    if (extent != null && offset < extent.getCapacity()) {
+      prefetchSum += extent.getFlags(offset) + extent.liveEntryCounts[offset] + extent.shareDistances[offset * Slots.SHARE_COUNT];
+    }
+  }
+
+  /** Like {@link #prefetchPage}, for the pads of {@code slot}. */
+  void prefetchPads(long slot) {
+    Extent extent = findExtent(Slots.getExtentNumber(slot));
+    if (extent != null && Slots.getOffset(slot) < extent.getCapacity()) {
+      prefetchSum += extent.getFlags(Slots.getOffset(slot));
+    }
+  }
+
   /** Keeps future extents from reusing numbers below {@code number}, for recovery. */
   public void skipExtentNumbersBelow(long number) {
     nextExtentNumber = Math.max(nextExtentNumber, number);
@@ -181,8 +206,7 @@ public final class PageTable {
             open.keyGeneration(),
             clockMillis,
             open.capacity(),
-            open.replicas(),
-            open.format());
+            interner.internReplicas(open.replicas()), interner.internFormat(open.format()));
     extent.wrappedSeed = open.wrappedSeed();
     addExtent(extent);
     nextExtentNumber = open.number() + 1;
@@ -255,7 +279,7 @@ public final class PageTable {
   boolean setReplicas(long number, int provider, int[] replicas) {
     Extent extent = findExtent(number);
     if (extent != null) {
-      extent.replicas[provider] = replicas;
+      extent.replicas[provider] = interner.internNodeIds(replicas);
     }
     return extent != null;
   }
@@ -381,11 +405,19 @@ public final class PageTable {
     } else if (!endQuarantine(slot)) {
       return false;
     }
-    if (recentlyRetired.add(slot)) {
-      countRecentlyRetired(slot, 1);
-      newRetiredCount++;
-    }
+    addToWindow(slot);
+    newRetiredCount++;
     return true;
+  }
+
+  /** Neither an unread nor a quarantined page is in the window, so none is added twice. */
+  private void addToWindow(long slot) {
+    char blockId = recentlyRetired.add(slot);
+    Extent extent = findExtent(Slots.getExtentNumber(slot));
+    if (extent != null) {
+      extent.windowBlockIds[Slots.getOffset(slot)] = blockId;
+      extent.recentlyRetiredCount++;
+    }
   }
 
   boolean quarantinePage(long slot) {
@@ -395,8 +427,8 @@ public final class PageTable {
     if (quarantined.add(slot)) {
       addPins(slot, 1);
     }
-    if (recentlyRetired.remove(slot)) {
-      countRecentlyRetired(slot, -1);
+    if (recentlyRetired.remove(slot, getExtentOf(slot).windowBlockIds[Slots.getOffset(slot)])) {
+      countWindowRemoval(slot);
     }
     return true;
   }
@@ -432,22 +464,21 @@ public final class PageTable {
   private void trimRetiredPages(int maxCount) {
     int minSize = Math.max(0, recentlyRetired.size() - maxCount);
     while (recentlyRetired.size() > minSize && !hasLiveEntry(recentlyRetired.getFirst())) {
-      long slot = recentlyRetired.getFirst();
-      recentlyRetired.remove(slot);
-      countRecentlyRetired(slot, -1);
+countWindowRemoval(recentlyRetired.removeFirst());
     }
   }
 
-  private void countRecentlyRetired(long slot, int change) {
+  private void countWindowRemoval(long slot) {
     Extent extent = findExtent(Slots.getExtentNumber(slot));
     if (extent != null) {
-      extent.recentlyRetiredCount += change;
+      extent.recentlyRetiredCount--;
     }
   }
 
   private void addReferences(long slot, int change) {
+    int[] distances = getExtentOf(slot).shareDistances;
     for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
-      Extent extent = getExtentOf(getShareSlot(slot, provider));
+      Extent extent = getExtentOf(slot - distances[Slots.getOffset(slot) * Slots.SHARE_COUNT + provider]);
       extent.referenceCount += change;
       extent.lastReferencingExtent =
           Math.max(extent.lastReferencingExtent, Slots.getExtentNumber(slot));
@@ -485,11 +516,10 @@ public final class PageTable {
     var table = new PageTable();
     table.nextExtentNumber = input.readLong();
     for (int count = input.readInt(); count > 0; count--) {
-      table.addExtent(Extent.readFrom(input, snapshotVersion));
+      table.addExtent(Extent.readFrom(input, snapshotVersion, table.interner));
     }
     for (long slot : SlotQueue.readSlots(input)) {
-      table.recentlyRetired.add(slot);
-      table.countRecentlyRetired(slot, 1);
+table.addToWindow(slot);
     }
     table.quarantined.addAll(LongList.of(SlotQueue.readSlots(input)));
     table.quarantined.forEach(slot -> table.addPins(slot, 1));

@@ -13,8 +13,9 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A set of slots in insertion order. A change costs at most one block or one partition of the
- * index, and a snapshot copies one reference for 1,024 slots.
+ * Distinct slots in insertion order. A change costs at most one block, and a snapshot copies one
+ * reference for 1,024 slots. It has no index, which would cost two cache misses for each slot: the
+ * caller keeps the block id with which a slot can be removed early.
  *
  * <pre>
  * snapshot: count (4) | count x slot (8)
@@ -28,14 +29,12 @@ final class SlotQueue {
    */
   private final List<long[]> blocks = new ArrayList<>();
 
-  /** Maps the bijective hash of a slot to its position, which is the second value of the row. */
-  private final CompactTable positions = new CompactTable();
-
+  private int size;
   private long startPosition;
   private long endPosition;
 
   int size() {
-    return (int) positions.size();
+    return size;
   }
 
   boolean isEmpty() {
@@ -46,37 +45,47 @@ final class SlotQueue {
     return blocks.getFirst()[toOffset(startPosition)];
   }
 
-  /** Appends {@code slot}, or returns false if it is present. */
-  boolean add(long slot) {
-    if (positions.get(HashCommon.murmurHash3(slot), 0) != null) {
-      return false;
-    }
-    positions.put(new Row(HashCommon.murmurHash3(slot), 0, 0, 1, endPosition));
+  /** Appends {@code slot}, which must be absent, and returns the low 16 bits of its block number. */
+  char add(long slot) {
     if (toOffset(endPosition) == 0) {
       blocks.add(new long[BLOCK_SLOTS]);
     }
-    blocks.getLast()[toOffset(endPosition++)] = slot;
-    return true;
+    blocks.getLast()[toOffset(endPosition)] = slot;
+    size++;
+    return (char) (endPosition++ / BLOCK_SLOTS);
   }
 
-  /** Removes {@code slot}, or returns false if it is absent. */
-  boolean remove(long slot) {
-    Row row = positions.remove(HashCommon.murmurHash3(slot), 0);
-    if (row == null) {
-      return false;
+  long removeFirst() {
+    long slot = getFirst();
+    size--;
+    do {
+      if (toOffset(++startPosition) == 0) {
+        blocks.removeFirst();
+      }
+    } while (startPosition < endPosition && getFirst() == Slots.NONE);
+    return slot;
+  }
+
+  /** Removes {@code slot}, for which {@link #add} returned {@code blockId}, if it is present. */
+  boolean remove(long slot, char blockId) {
+    if (!isEmpty() && getFirst() == slot) {
+      removeFirst();
+      return true;
     }
-    if (row.second() == startPosition) {
-      do {
-        if (toOffset(++startPosition) == 0) {
-          blocks.removeFirst();
+    long firstBlock = startPosition / BLOCK_SLOTS;
+    for (int index = (char) (blockId - firstBlock); index < blocks.size(); index += 1 << Character.SIZE) {
+      long blockStart = (firstBlock + index) * BLOCK_SLOTS;
+      long blockEnd = Math.min(endPosition, blockStart + BLOCK_SLOTS);
+      for (long position = Math.max(startPosition, blockStart); position < blockEnd; position++) {
+        if (blocks.get(index)[toOffset(position)] == slot) {
+          blocks.set(index, blocks.get(index).clone());
+          blocks.get(index)[toOffset(position)] = Slots.NONE;
+          size--;
+          return true;
         }
-      } while (startPosition < endPosition && getFirst() == Slots.NONE);
-    } else {
-      int blockIndex = (int) (row.second() / BLOCK_SLOTS - startPosition / BLOCK_SLOTS);
-      blocks.set(blockIndex, blocks.get(blockIndex).clone());
-      blocks.get(blockIndex)[toOffset(row.second())] = Slots.NONE;
+      }
     }
-    return true;
+    return false;
   }
 
   /** Returns the first {@code count} slots, where {@code count} is at most the size. */

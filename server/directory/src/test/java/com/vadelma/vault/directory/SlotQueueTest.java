@@ -18,6 +18,7 @@ class SlotQueueTest {
   void matchesLinkedHashSetAndSnapshotIgnoresLaterChanges(int slotCount) throws IOException {
     var random = new Random(slotCount);
     var queue = new SlotQueue();
+    char[] blockIds = new char[slotCount];
     var expected = new LongLinkedOpenHashSet();
     for (int round = 0; round < 10; round++) {
       Snapshot snapshot = queue.createSnapshot();
@@ -28,9 +29,9 @@ class SlotQueueTest {
                 ? queue.getFirst()
                 : random.nextInt(slotCount);
         if (random.nextBoolean()) {
-          assertThat(queue.add(slot)).isEqualTo(expected.add(slot));
+if (expected.add(slot)) { blockIds[(int) slot] = queue.add(slot); }
         } else {
-          assertThat(queue.remove(slot)).isEqualTo(expected.remove(slot));
+          assertThat(queue.remove(slot, blockIds[(int) slot])).isEqualTo(expected.remove(slot));
         }
       }
       var bytes = new ByteArrayOutputStream();
