@@ -157,7 +157,8 @@ public final class Directory {
   private void prefetchPages(List<Command> commands) {
     for (Command command : commands) {
       if (command instanceof Relocate relocate) {
-        pages.prefetchPage(records.findEntrySlot(relocate.tag(), relocate.version(), relocate.fragmentIndex()));
+        pages.prefetchPage(
+            records.findEntrySlot(relocate.tag(), relocate.version(), relocate.fragmentIndex()));
       } else if (command instanceof AddSlot(_, long[] shareSlots) && shareSlots != null) {
         for (long shareSlot : shareSlots) {
           pages.prefetchPads(shareSlot);

@@ -334,7 +334,8 @@ public final class Extent {
     };
   }
 
-  static Extent readFrom(DataInputStream input, int snapshotVersion, LayoutInterner interner) throws IOException {
+  static Extent readFrom(DataInputStream input, int snapshotVersion, LayoutInterner interner)
+      throws IOException {
     var extent =
         new Extent(
             input.readLong(),
@@ -343,9 +344,11 @@ public final class Extent {
             input.readLong(),
             input.readInt(),
             interner.internReplicas(readReplicas(input)),
-            interner.internFormat(snapshotVersion == 1
-                ? ExtentFormat.FIRST
-                : ExtentFormat.readFrom(ByteBuffer.wrap(input.readNBytes(ExtentFormat.BYTES)))));
+            interner.internFormat(
+                snapshotVersion == 1
+                    ? ExtentFormat.FIRST
+                    : ExtentFormat.readFrom(
+                        ByteBuffer.wrap(input.readNBytes(ExtentFormat.BYTES)))));
     extent.state = State.values()[input.readByte()];
     byte[] seed = input.readNBytes(input.readByte());
     extent.wrappedSeed = seed.length == 0 ? null : seed;

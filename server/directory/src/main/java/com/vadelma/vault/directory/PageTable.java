@@ -178,7 +178,10 @@ public final class PageTable {
     Extent extent = findExtent(Slots.getExtentNumber(slot));
     int offset = Slots.getOffset(slot);
     if (extent != null && offset < extent.getCapacity()) {
-      prefetchSum += extent.getFlags(offset) + extent.liveEntryCounts[offset] + extent.shareDistances[offset * Slots.SHARE_COUNT];
+      prefetchSum +=
+          extent.getFlags(offset)
+              + extent.liveEntryCounts[offset]
+              + extent.shareDistances[offset * Slots.SHARE_COUNT];
     }
   }
 
@@ -206,7 +209,8 @@ public final class PageTable {
             open.keyGeneration(),
             clockMillis,
             open.capacity(),
-            interner.internReplicas(open.replicas()), interner.internFormat(open.format()));
+            interner.internReplicas(open.replicas()),
+            interner.internFormat(open.format()));
     extent.wrappedSeed = open.wrappedSeed();
     addExtent(extent);
     nextExtentNumber = open.number() + 1;
@@ -464,7 +468,7 @@ public final class PageTable {
   private void trimRetiredPages(int maxCount) {
     int minSize = Math.max(0, recentlyRetired.size() - maxCount);
     while (recentlyRetired.size() > minSize && !hasLiveEntry(recentlyRetired.getFirst())) {
-countWindowRemoval(recentlyRetired.removeFirst());
+      countWindowRemoval(recentlyRetired.removeFirst());
     }
   }
 
@@ -478,7 +482,8 @@ countWindowRemoval(recentlyRetired.removeFirst());
   private void addReferences(long slot, int change) {
     int[] distances = getExtentOf(slot).shareDistances;
     for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {
-      Extent extent = getExtentOf(slot - distances[Slots.getOffset(slot) * Slots.SHARE_COUNT + provider]);
+      Extent extent =
+          getExtentOf(slot - distances[Slots.getOffset(slot) * Slots.SHARE_COUNT + provider]);
       extent.referenceCount += change;
       extent.lastReferencingExtent =
           Math.max(extent.lastReferencingExtent, Slots.getExtentNumber(slot));
@@ -519,7 +524,7 @@ countWindowRemoval(recentlyRetired.removeFirst());
       table.addExtent(Extent.readFrom(input, snapshotVersion, table.interner));
     }
     for (long slot : SlotQueue.readSlots(input)) {
-table.addToWindow(slot);
+      table.addToWindow(slot);
     }
     table.quarantined.addAll(LongList.of(SlotQueue.readSlots(input)));
     table.quarantined.forEach(slot -> table.addPins(slot, 1));

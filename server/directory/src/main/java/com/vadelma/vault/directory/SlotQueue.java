@@ -1,7 +1,5 @@
 package com.vadelma.vault.directory;
 
-import com.vadelma.vault.directory.CompactTable.Row;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.AbstractLongList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -45,7 +43,9 @@ final class SlotQueue {
     return blocks.getFirst()[toOffset(startPosition)];
   }
 
-  /** Appends {@code slot}, which must be absent, and returns the low 16 bits of its block number. */
+  /**
+   * Appends {@code slot}, which must be absent, and returns the low 16 bits of its block number.
+   */
   char add(long slot) {
     if (toOffset(endPosition) == 0) {
       blocks.add(new long[BLOCK_SLOTS]);
@@ -73,7 +73,9 @@ final class SlotQueue {
       return true;
     }
     long firstBlock = startPosition / BLOCK_SLOTS;
-    for (int index = (char) (blockId - firstBlock); index < blocks.size(); index += 1 << Character.SIZE) {
+    for (int index = (char) (blockId - firstBlock);
+        index < blocks.size();
+        index += 1 << Character.SIZE) {
       long blockStart = (firstBlock + index) * BLOCK_SLOTS;
       long blockEnd = Math.min(endPosition, blockStart + BLOCK_SLOTS);
       for (long position = Math.max(startPosition, blockStart); position < blockEnd; position++) {

@@ -29,7 +29,9 @@ class SlotQueueTest {
                 ? queue.getFirst()
                 : random.nextInt(slotCount);
         if (random.nextBoolean()) {
-if (expected.add(slot)) { blockIds[(int) slot] = queue.add(slot); }
+          if (expected.add(slot)) {
+            blockIds[(int) slot] = queue.add(slot);
+          }
         } else {
           assertThat(queue.remove(slot, blockIds[(int) slot])).isEqualTo(expected.remove(slot));
         }

@@ -42,6 +42,9 @@ public final class ShardTaskMetrics {
     private final Scheduler thread;
     private long lastCpuNanos;
 
+    /** The wall-clock time of the tasks since the last reading of the CPU clock. */
+    private long unmeasuredNanos;
+
     TimedScheduler(Scheduler thread) {
       this.thread = thread;
     }
@@ -61,11 +64,22 @@ public final class ShardTaskMetrics {
       thread.schedule(delayNanos, () -> runTask(task));
     }
 
-    /** Measures from the end of the previous task, because each reading is a system call. */
+    /**
+     * Reads the CPU clock once for each millisecond of tasks, because that is a system call. A task
+     * that was descheduled may therefore be charged for the short tasks just before it.
+     */
     private void runTask(Runnable task) {
+      long startNanos = nanoTime();
       task.run();
-      long taskNanos = threadCpuNanos.getAsLong() - lastCpuNanos;
-      lastCpuNanos += taskNanos;
+      long wallNanos = nanoTime() - startNanos;
+      unmeasuredNanos += wallNanos;
+      if (unmeasuredNanos < MIN_RECORDED_NANOS) {
+        return;
+      }
+      unmeasuredNanos = 0;
+      long cpuNanos = threadCpuNanos.getAsLong();
+      long taskNanos = Math.min(wallNanos, cpuNanos - lastCpuNanos);
+      lastCpuNanos = cpuNanos;
       if (taskNanos > MIN_RECORDED_NANOS) {
         longTasks.observe(Unit.nanosToSeconds(taskNanos));
       }

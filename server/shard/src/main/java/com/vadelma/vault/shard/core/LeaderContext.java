@@ -10,11 +10,20 @@ import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
 import java.security.SecureRandom;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** What all parts of one leader share. Everything that uses it runs on the shard thread. */
 public final class LeaderContext {
+  /** A task of {@link #executeInBatch} starts no event after this count or time. */
+  private static final int MAX_EVENTS_PER_BATCH = 16;
+
+  private static final long MAX_BATCH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   public final int shard;
   public final ShardSettings settings;
   public final PageTable pages;
@@ -27,6 +36,8 @@ public final class LeaderContext {
   public final ShardObserver observer;
   private final Scheduler scheduler;
   private final Directory directory;
+  private final Queue<Runnable> batchedEvents = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isBatchScheduled = new AtomicBoolean();
   private Runnable afterEvent = () -> {};
   private boolean active = true;
 
@@ -95,6 +106,51 @@ public final class LeaderContext {
   /** Runs {@code event} on the shard thread while this leader is active. Any thread may call it. */
   public void execute(Runnable event) {
     scheduler.execute(() -> runEvent(event));
+  }
+
+  /**
+   * Like {@link #execute}, for short and frequent events. Those that arrive while the shard thread
+   * is busy share one task, and one search for the work that they have made possible.
+   */
+  public void executeInBatch(Runnable event) {
+    batchedEvents.add(event);
+    scheduleBatch();
+  }
+
+  private void scheduleBatch() {
+    if (isBatchScheduled.compareAndSet(false, true)) {
+      scheduler.execute(this::runBatch);
+    }
+  }
+
+  private void runBatch() {
+    long startNanos = nanoTime();
+    for (int count = 0;
+        count < MAX_EVENTS_PER_BATCH
+            && !batchedEvents.isEmpty()
+            && nanoTime() - startNanos < MAX_BATCH_NANOS;
+        count++) {
+      Runnable event = batchedEvents.remove();
+      if (active) {
+        event.run();
+      }
+    }
+    isBatchScheduled.set(false);
+    if (!batchedEvents.isEmpty()) {
+      scheduleBatch();
+    }
+    runEvent(() -> {});
+  }
+
+  /** Like {@link #schedule}, for a timeout that causes no event unless it {@code isPending}. */
+  public void scheduleTimeout(long delayNanos, BooleanSupplier isPending, Runnable event) {
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (isPending.getAsBoolean()) {
+            runEvent(event);
+          }
+        });
   }
 
   /** Runs {@code event} after {@code delayNanos} if this leader is still active. */

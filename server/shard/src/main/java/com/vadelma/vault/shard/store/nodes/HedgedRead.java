@@ -54,8 +54,8 @@ public final class HedgedRead {
     this.context = context;
     this.nodes = nodes;
     // The order of the shares decides that of the gets, which must not show what a client needs.
-    this.shares =
-        shares.stream().sorted(Comparator.comparing(share -> share.label, labelOrder)).toList();
+    this.shares = new ArrayList<>(shares);
+    this.shares.sort((first, second) -> labelOrder.compare(first.label, second.label));
     this.labelOrder = labelOrder;
     this.onAllAnswered = onAllAnswered;
     unansweredCount = shares.size();
@@ -118,8 +118,9 @@ public final class HedgedRead {
    * all providers are, the gateway's link is congested, and a hedge would add to that.
    */
   private void scheduleHedge(long sentNanos, long delayNanos) {
-    context.schedule(
+    context.scheduleTimeout(
         delayNanos,
+        () -> unansweredCount > 0,
         () -> {
           List<ShareRead> due = shares.stream().filter(share -> !share.answered).toList();
           List<ShareRead> hedged =
@@ -160,7 +161,7 @@ public final class HedgedRead {
 
   /** Asks once for each label, although two shares of one stripe need the same pieces. */
   private void sendGet(StorageNode node, List<PieceRequest> requests) {
-    requests.sort(Comparator.comparing(PieceRequest::label, labelOrder));
+    requests.sort((first, second) -> labelOrder.compare(first.label(), second.label()));
     var indexes = new Object2IntLinkedOpenHashMap<Label>(requests.size());
     requests.forEach(request -> indexes.putIfAbsent(request.label(), indexes.size()));
     awaitedNodes.add(node);

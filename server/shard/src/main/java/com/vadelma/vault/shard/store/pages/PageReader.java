@@ -130,6 +130,7 @@ public final class PageReader {
 
   private List<ShareRead> requestDeferredShares(
       int provider, LongCollection slots, Listener listener, boolean isInherited) {
+    slots.forEach(context.pages::prefetchPage);
     var shares = new ArrayList<ShareRead>(slots.size());
     for (long slot : slots) {
       if (isInherited && !context.pages.isStoredPage(slot)) {
