@@ -84,6 +84,33 @@ class RejectedWritesTest {
   }
 
   @Test
+  void padsThatAProviderKeepsLosingDoNotAccumulate() {
+    startCluster(3);
+
+    cluster
+        .getProviderNodes(FAULTY_PROVIDER)
+        .forEach(
+            node ->
+                node.setLies(
+                    Set.of(ReplyForger.Lie.WRONG_CONTENTS, ReplyForger.Lie.FALSE_RESTARTS)));
+
+    fetchOncePerSecond(3);
+    long initialBytes = cluster.storageNodes.getFirst().getUsedBytes();
+
+    fetchOncePerSecond(5);
+
+    // Without a budget, the node grows by 5 MB per second.
+    assertThat(cluster.storageNodes.getFirst().getUsedBytes() - initialBytes).isLessThan(4 << 20);
+  }
+
+  private void fetchOncePerSecond(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      load.submitOperation(load.createFetch(-1));
+      cluster.events.runFor(SECONDS.toNanos(1));
+    }
+  }
+
+  @Test
   void spareTakesOverFromARejectingNode() {
     startCluster(7);
     int nodeId = cluster.getMembership().listActiveNodes(FAULTY_PROVIDER).getFirst().id();

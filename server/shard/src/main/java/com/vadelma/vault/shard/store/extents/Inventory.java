@@ -249,6 +249,13 @@ public final class Inventory {
     return part != null && hasCompleteQuorum(part, node -> node.canServeExtent(extent.getNumber()));
   }
 
+  /** Returns whether no extent lacks a copy. The backlog alone lags a node's failure by a tick. */
+  boolean isEveryCopyInService() {
+    return nodes.getNodes().stream()
+            .allMatch(node -> node.isReachable() || countExtentsOn(node) == 0)
+        && countBacklog() == 0;
+  }
+
   /** Returns whether a quorum of nodes meets {@code condition} and is not known to lack shares. */
   private boolean hasCompleteQuorum(ExtentPart part, Predicate<StorageNode> condition) {
     int completeCount = 0;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PadGroup {
   private final SlotRange range;
+  private final long firstSlot;
   private final int provider;
   private final double maxDueTime;
   private double dueTime;
@@ -32,6 +33,7 @@ final class PadGroup {
       long maxDueTime,
       RandomGenerator random) {
     this.range = range;
+    firstSlot = range.getSlot(0);
     this.provider = provider;
     this.padCount = padCount;
     this.maxDueTime = (double) maxDueTime;
@@ -67,11 +69,11 @@ final class PadGroup {
     if (--padCount > 0) {
       drawDueTime(random);
     }
-    return range.getSlot(wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bit));
+    return firstSlot + (long) wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bit);
   }
 
   /** The least of n uniform draws from [0, 1] is distributed as 1 - U^(1/n). */
   private void drawDueTime(RandomGenerator random) {
-    dueTime += (maxDueTime - dueTime) * (1 - StrictMath.pow(random.nextDouble(), 1.0 / padCount));
+    dueTime += (maxDueTime - dueTime) * (1 - Math.pow(random.nextDouble(), 1.0 / padCount));
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -49,12 +50,16 @@ public class PadPool {
   private long slotCount;
   private int targetSize;
   private int flushSuspensionCount;
+  private boolean isFlushOnHealthyExtents;
+
+  /** How often the pads of an extent were dropped while a flush had one of them. */
+  private long dropCountInFlight;
 
   public PadPool(LeaderContext context, Inventory inventory) {
     this.context = context;
     this.inventory = inventory;
     loader = new ExtentScanner(context, context.pages.getDataExtents());
-    inventory.setDegradationListener((extent, provider) -> pads.get(provider).removeExtent(extent));
+    inventory.setDegradationListener(this::dropPads);
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       pads.add(new PadQueue());
     }
@@ -166,15 +171,27 @@ public class PadPool {
     }
   }
 
-  public void onFlushStarted() {
+  private void dropPads(Extent extent, int provider) {
+    pads.get(provider).removeExtent(extent);
+    dropCountInFlight += padCountsInFlight.containsKey(extent.getNumber()) ? 1 : 0;
+  }
+
+  /**
+   * Starts a flush. The result later tells whether all its pads are certainly still usable, which
+   * spares a call of {@link #isUsable} for each.
+   */
+  public BooleanSupplier beginFlush() {
     flushSuspensionCount = 0;
+    isFlushOnHealthyExtents = inventory.isEveryCopyInService();
+    long initialDropCount = dropCountInFlight;
+    return () -> dropCountInFlight == initialDropCount && inventory.isEveryCopyInService();
   }
 
   /** Skips the unusable pads that are due first, and returns whether one page can take pads. */
   public boolean preparePadsForPage() {
     for (int provider = 0; provider < pads.size(); provider++) {
       PadQueue queue = pads.get(provider);
-      while (queue.size() > 0 && !hasUsablePads(queue.getFirstExtent(), provider)) {
+      while (queue.size() > 0 && !isFirstPadUsable(queue, provider)) {
         if (++flushSuspensionCount > MAX_SUSPENSIONS_PER_FLUSH) {
           return false;
         }
@@ -182,6 +199,16 @@ public class PadPool {
       }
     }
     return getAvailablePages() > 0;
+  }
+
+  private boolean isFirstPadUsable(PadQueue queue, int provider) {
+    return isFlushOnHealthyExtents
+        ? !isTooDistant(queue.getFirstExtentNumber())
+        : hasUsablePads(queue.getFirstExtent(), provider);
+  }
+
+  private boolean isTooDistant(long extentNumber) {
+    return Slots.of(context.pages.getNextExtentNumber() - extentNumber, 0) > MAX_PAD_DISTANCE;
   }
 
   /** Returns to the pool some of the suspended pads that have a quorum again. */
@@ -235,7 +262,7 @@ public class PadPool {
   private boolean hasLostPads(Extent extent, int provider) {
     long number = extent.getNumber();
     return extent.getUnusedPadCount(provider) == 0
-        || Slots.of(context.pages.getNextExtentNumber() - number, 0) > MAX_PAD_DISTANCE
+        || isTooDistant(number)
         || inventory.isDegraded(number, provider);
   }
 }

@@ -4,22 +4,17 @@ import com.vadelma.vault.directory.Extent;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Comparator;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
- * One provider's pads by due time. Each operation takes logarithmic time, also if it removes or
- * suspends all pads of an extent.
+ * One provider's pads by due time. No operation takes time per pad, even if it removes or suspends
+ * all pads of an extent.
  */
 final class PadQueue {
   /** Orders the values of {@link #activeExtents}. */
-  private final NavigableSet<ExtentPads> dueOrder = new TreeSet<>(PadQueue::compareDueTimes);
+  private final DueHeap<ExtentPads> dueOrder = new DueHeap<>();
 
   private final Long2ObjectMap<ExtentPads> activeExtents = new Long2ObjectOpenHashMap<>();
 
@@ -31,36 +26,33 @@ final class PadQueue {
 
   private static final class ExtentPads {
     final Extent extent;
-    final Queue<PadGroup> groups =
-        new PriorityQueue<>(Comparator.comparingDouble(PadGroup::getDueTime));
+    final long extentNumber;
+    final DueHeap<PadGroup> groups = new DueHeap<>();
     int padCount;
-
-    /** That of the first group. It must not change while the extent is active. */
-    double dueTime;
 
     ExtentPads(Extent extent) {
       this.extent = extent;
+      extentNumber = extent.getNumber();
     }
 
     void addGroup(PadGroup group) {
       if (group.size() > 0) {
-        groups.add(group);
+        groups.add(group, group.getDueTime());
         padCount += group.size();
       }
     }
 
     long takePad(RandomGenerator random) {
-      PadGroup group = groups.remove();
-      padCount -= group.size();
+      PadGroup group = groups.getFirst();
       long slot = group.takePad(random);
-      addGroup(group);
+      padCount--;
+      if (group.size() > 0) {
+        groups.postponeFirst(group.getDueTime());
+      } else {
+        groups.remove(group);
+      }
       return slot;
     }
-  }
-
-  private static int compareDueTimes(ExtentPads first, ExtentPads second) {
-    int order = Double.compare(first.dueTime, second.dueTime);
-    return order != 0 ? order : Long.compare(first.extent.getNumber(), second.extent.getNumber());
   }
 
   /** Returns the number of pads that are not suspended. */
@@ -77,14 +69,23 @@ final class PadQueue {
 
   /** Returns the extent of the pad that is due first, which must exist. */
   Extent getFirstExtent() {
-    return dueOrder.first().extent;
+    return dueOrder.getFirst().extent;
+  }
+
+  long getFirstExtentNumber() {
+    return dueOrder.getFirst().extentNumber;
   }
 
   /** Removes the pad that is due first and returns its slot. */
   long takePad(RandomGenerator random) {
-    ExtentPads pads = detachExtent(getFirstExtent());
+    ExtentPads pads = dueOrder.getFirst();
     long slot = pads.takePad(random);
-    activateExtent(pads);
+    size--;
+    if (pads.padCount > 0) {
+      dueOrder.postponeFirst(pads.groups.getFirstDueTime());
+    } else {
+      removeExtent(pads.extent);
+    }
     return slot;
   }
 
@@ -122,9 +123,9 @@ final class PadQueue {
 
   private void activateExtent(ExtentPads pads) {
     if (pads.padCount > 0) {
-      pads.dueTime = pads.groups.element().getDueTime();
+
       activeExtents.put(pads.extent.getNumber(), pads);
-      dueOrder.add(pads);
+      dueOrder.add(pads, pads.groups.getFirstDueTime());
       size += pads.padCount;
     }
   }

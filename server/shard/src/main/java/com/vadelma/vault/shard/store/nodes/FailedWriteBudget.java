@@ -4,15 +4,17 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the batches that one provider fails, since each leaves useless shares at the other three.
- * Only a provider that stores {@link WriteMonitor}'s probes and still fails batches can exhaust it.
+ * Limits the writes that a provider makes useless, by failing them or by losing them afterwards.
+ * Each leaves shares at the other three providers.
  *
  * <p>A failed batch spends its bytes, and a durable one earns a quarter of its bytes. Once the
  * budget is spent, each failure suspends writes for twice as long as the previous one.
  */
-final class FailedWriteBudget {
+public final class FailedWriteBudget {
   /** An outage fails at most one write window of 1,024 slots. */
-  static final int CAPACITY_SHARES = 8192;
+  private static final int MIN_CAPACITY_SHARES = 8192;
+
+  private static final int CAPACITY_IN_PAD_POOLS = 8;
 
   private static final int DURABLE_BYTES_PER_FAILED_BYTE = 4;
   private static final long MIN_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -26,17 +28,21 @@ final class FailedWriteBudget {
   private boolean isSuspended;
 
   /** Creates a budget. {@code onChange} runs when {@link #isSuspended} has changed. */
-  FailedWriteBudget(LeaderContext context, Runnable onChange) {
+  public FailedWriteBudget(LeaderContext context, Runnable onChange) {
     this.context = context;
     this.onChange = onChange;
-    capacityBytes = (long) CAPACITY_SHARES * context.settings.pageBytes();
+    capacityBytes =
+        Math.max(
+                MIN_CAPACITY_SHARES,
+                (long) CAPACITY_IN_PAD_POOLS * context.settings.minPadPoolSize())
+            * context.settings.pageBytes();
   }
 
-  boolean isSuspended() {
+  public boolean isSuspended() {
     return isSuspended;
   }
 
-  void recordBatch(long batchBytes, boolean isDurable) {
+  public void recordBatch(long batchBytes, boolean isDurable) {
     spentBytes =
         Math.clamp(
             spentBytes + (isDurable ? -batchBytes / DURABLE_BYTES_PER_FAILED_BYTE : batchBytes),

@@ -43,7 +43,12 @@ public final class StorageNodes implements ProviderHealth {
   private final StorageTransport transport;
   private final ShareCode firstFormatCode;
   private final WriteMonitor writeMonitor;
+
+  /**
+   * By provider. Only one that stores write probes and still fails batches can spend its budget.
+   */
   private final List<FailedWriteBudget> failureBudgets;
+
   private final IdleWriteBudget idleBudget;
 
   private final Int2ObjectMap<StorageNode> nodes = new Int2ObjectLinkedOpenHashMap<>();

@@ -14,12 +14,14 @@ import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
 import com.vadelma.vault.shard.store.extents.ExtentDeleter;
 import com.vadelma.vault.shard.store.extents.PadPool;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
+import com.vadelma.vault.shard.store.nodes.FailedWriteBudget;
 import com.vadelma.vault.shard.store.pages.ShareSealer.PlacedPage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,12 @@ public final class FlushWriter {
   private final Proposer proposer;
 
   private final Queue<OpenExtent> readyExtents = new ArrayDeque<>();
+
+  /**
+   * Counts each flush that replenishes a nearly empty pad pool as failed, and others as durable.
+   */
+  private final FailedWriteBudget replenishmentBudget;
+
   private int openingCount;
   private int slotsInFlight;
 
@@ -66,6 +74,7 @@ public final class FlushWriter {
     this.padPool = padPool;
     this.sender = sender;
     this.proposer = proposer;
+    replenishmentBudget = new FailedWriteBudget(context, () -> {});
   }
 
   /** Proposes new extents until enough are ready. */
@@ -92,7 +101,8 @@ public final class FlushWriter {
 
   /** Returns whether the pad pool must be replenished even without traffic. */
   public boolean needsPads() {
-    return padPool.size() + slotsInFlight < padPool.getMinSize() * 3 / 4;
+    return padPool.size() + slotsInFlight < padPool.getMinSize() * 3 / 4
+        && !replenishmentBudget.isSuspended();
   }
 
   /** Returns whether flushes have had to wait for the link. */
@@ -132,8 +142,9 @@ public final class FlushWriter {
       List<P> pages, ToIntFunction<P> closingProviders, int slotCount) {
     OpenExtent target = readyExtents.element();
     SlotRange range = target.beginBatch(slotCount);
+    replenishmentBudget.recordBatch((long) slotCount * context.settings.pageBytes(), !needsPads());
     var placedPages = new ArrayList<PlacedPage>(pages.size());
-    padPool.onFlushStarted();
+    BooleanSupplier areAllPadsUsable = padPool.beginFlush();
     for (P page : pages) {
       if (padPool.preparePadsForPage()) {
         placedPages.add(
@@ -151,7 +162,7 @@ public final class FlushWriter {
         placedPages,
         batch -> {
           if (batch.tryBeginCommit()) {
-            proposeSlots(range, placedPages);
+            proposeSlots(range, placedPages, areAllPadsUsable.getAsBoolean());
           } else {
             slotsInFlight -= slotCount;
             placedPages.forEach(placed -> placed.page().onFailed());
@@ -178,7 +189,7 @@ public final class FlushWriter {
   }
 
   /** Proposes each slot even if its page has a dropped pad, since its new pads are still valid. */
-  private void proposeSlots(SlotRange range, List<PlacedPage> pages) {
+  private void proposeSlots(SlotRange range, List<PlacedPage> pages, boolean areAllPadsUsable) {
     for (int index = 0; index < range.slotCount(); index++) {
       long slot = range.getSlot(index);
       PlacedPage placed = index < pages.size() ? pages.get(index) : null;
@@ -191,7 +202,7 @@ public final class FlushWriter {
               padPool.onSlotsCommitted(range);
             }
           });
-      if (placed != null && hasUsablePads(slot, placed.shareSlots())) {
+      if (placed != null && (areAllPadsUsable || hasUsablePads(slot, placed.shareSlots()))) {
         placed.page().onDurable(slot);
       } else if (placed != null) {
         placed.page().onFailed();
