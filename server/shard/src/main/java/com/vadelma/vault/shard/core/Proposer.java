@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  */
 public final class Proposer {
   /** Commands that arrive while this many log entries are uncommitted share the next log entry. */
-  private static final int MAX_UNCOMMITTED_LOG_ENTRIES = 2;
+  private static final int MAX_UNCOMMITTED_LOG_ENTRIES = 4;
 
   /**
    * A log entry ends once its commands may take this many bytes, but only after the placements of

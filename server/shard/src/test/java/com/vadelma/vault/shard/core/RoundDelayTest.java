@@ -15,10 +15,10 @@ class RoundDelayTest {
   }
 
   @Test
-  void followsTheCommitTimeBetweenTheSettingAndItsDouble() {
+  void followsTheCommitTimeBetweenTheSettingAndAThirdMore() {
     assertThat(recordRounds(200, 2)).isEqualTo(6);
-    assertThat(recordRounds(200, 12)).isEqualTo(9);
-    assertThat(recordRounds(200, 100)).isEqualTo(12);
+    assertThat(recordRounds(200, 9)).isEqualTo(7);
+    assertThat(recordRounds(200, 100)).isEqualTo(8);
     assertThat(recordRounds(200, 2)).isEqualTo(6);
   }
 
