@@ -5,6 +5,7 @@ import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -101,13 +102,27 @@ final class PadChecker {
                         ? ABSENT_NODE_ID
                         : id)
             .toArray();
-    int pieceCount =
-        cluster.traffic.countPieces(
-            cluster.names.computeShareLabel(provider, extent, slot), nodeIds);
+    Label label = cluster.names.computeShareLabel(provider, extent, slot);
+    int pieceCount = cluster.traffic.countPieces(label, nodeIds);
+    int quorum = TrafficChecker.getQuorum(extent, provider);
     Invariant.PADS_SURVIVE_A_LOSS.check(
-        pieceCount >= TrafficChecker.getQuorum(extent, provider),
+        pieceCount >= quorum || countStoredPieces(label, nodeIds) >= quorum,
         () ->
             "a page uses the pad of slot %d, which has %d pieces on the reachable nodes %s"
                 .formatted(slot, pieceCount, Arrays.toString(nodeIds)));
+  }
+
+  /** Also counts a piece whose node crashed before it could acknowledge the put. */
+  private int countStoredPieces(Label shareLabel, int[] nodeIds) {
+    int count = 0;
+    for (int column = 0; column < nodeIds.length; column++) {
+      Label pieceLabel = cluster.traffic.findPieceLabel(shareLabel, column);
+      if (pieceLabel == null
+          || (nodeIds[column] != ABSENT_NODE_ID
+              && cluster.storageNodes.get(nodeIds[column] - 1).holdsShare(pieceLabel))) {
+        count++;
+      }
+    }
+    return count;
   }
 }

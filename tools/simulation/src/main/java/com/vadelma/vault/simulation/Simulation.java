@@ -145,6 +145,10 @@ final class Simulation {
     cluster.events.runFor(SECONDS.toNanos(1));
     checkService(clients.storeAllRecords(SERVICE_TIMEOUT_NANOS), "the first stores");
     cluster.log.setOpensOldExtents(false);
+    // Requests would move the sweep past old extents in any case, so half of the runs wait first.
+    if (deployment.hasOldExtents() && cluster.random.nextBoolean()) {
+      waitForConversion();
+    }
     for (int episode = 0; episode < EPISODE_COUNT; episode++) {
       clients.startClients();
       if (cluster.scenario.hasFaults()) {

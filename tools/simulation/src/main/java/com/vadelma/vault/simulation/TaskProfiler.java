@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,7 @@ final class TaskProfiler implements Executor, AutoCloseable {
   private final long minTaskNanos;
   private final Thread thread = Thread.currentThread();
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-  private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
+  private final Thread sampler;
   private volatile @Nullable RunningTask runningTask;
   private long totalCpuNanos;
 
@@ -33,8 +31,7 @@ final class TaskProfiler implements Executor, AutoCloseable {
 
   TaskProfiler(long minTaskNanos) {
     this.minTaskNanos = minTaskNanos;
-    sampler.scheduleWithFixedDelay(
-        this::sampleStack, 0, SAMPLING_PERIOD_NANOS, TimeUnit.NANOSECONDS);
+    sampler = Thread.ofPlatform().daemon().start(this::sampleUntilInterrupted);
   }
 
   @Override
@@ -71,6 +68,13 @@ final class TaskProfiler implements Executor, AutoCloseable {
     return totalCpuNanos;
   }
 
+  private void sampleUntilInterrupted() {
+    while (!Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(SAMPLING_PERIOD_NANOS);
+      sampleStack();
+    }
+  }
+
   private void sampleStack() {
     RunningTask running = runningTask;
     if (running != null && System.nanoTime() - running.startNanos() > SAMPLING_PERIOD_NANOS) {
@@ -80,6 +84,6 @@ final class TaskProfiler implements Executor, AutoCloseable {
 
   @Override
   public void close() {
-    sampler.close();
+    sampler.interrupt();
   }
 }
