@@ -2,7 +2,7 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.consensus.ConsensusConfig;
-import com.vadelma.vault.consensus.ConsensusServer;
+import com.vadelma.vault.consensus.group.ConsensusServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

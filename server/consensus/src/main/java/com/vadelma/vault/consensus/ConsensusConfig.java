@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * The settings of a {@link ConsensusServer}.
+ * The settings of a {@code ConsensusServer}.
  *
  * @param gatewayName this gateway's name in {@code membership}
  * @param listenAddress differs from the address in {@code membership} behind address translation
@@ -52,7 +52,7 @@ public record ConsensusConfig(
   }
 
   /** Returns the gateways that should host {@code shard}, the preferred leader first. */
-  List<String> getDesiredMembers(int shard) {
+  public List<String> getDesiredMembers(int shard) {
     return Placement.selectMembers(membership.get(), shard, shardCount, replicaCount);
   }
 
@@ -60,11 +60,11 @@ public record ConsensusConfig(
    * Returns how often old files are erased. The directory forgets a pad seed within three quarters
    * of the erasure deadline, and the next checkpoint must follow within the rest.
    */
-  Duration getErasurePeriod() {
+  public Duration getErasurePeriod() {
     return erasureDeadline.dividedBy(8);
   }
 
-  boolean isStandby(String gateway) {
+  public boolean isStandby(String gateway) {
     return Placement.listStandbys(membership.get(), shardCount).contains(gateway);
   }
 }

@@ -1,6 +1,6 @@
 package com.vadelma.vault.consensus;
 
-/** Owns the state machines of the groups that a {@link ConsensusServer} hosts. Thread-safe. */
+/** Owns the state machines of the groups that a {@code ConsensusServer} hosts. Thread-safe. */
 public interface ReplicaHost {
   /** Returns an empty state machine for {@code shard}, of which this gateway is now a member. */
   LogStateMachine openReplica(int shard);

@@ -6,7 +6,7 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.ConsensusConfig;
-import com.vadelma.vault.consensus.ConsensusServer;
+import com.vadelma.vault.consensus.group.ConsensusServer;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.access.AdminReset;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;

@@ -107,6 +107,27 @@ class LayeringTest {
     checkPackages(SHARD, name, allowedNames);
   }
 
+  @ParameterizedTest(name = "consensus{0} may not use [{1}]")
+  @CsvSource({"'', transport ratis group", ".transport, ratis group", ".ratis, group"})
+  void consensusPackageUsesOnlyThoseBelowIt(String name, String higherNames) {
+    checkConsensusAvoids(name, higherNames);
+  }
+
+  @Test
+  void consensusRuleFailsInTheOtherDirection() {
+    assertThatThrownBy(() -> checkConsensusAvoids(".group", "ratis"))
+        .hasMessageContaining("RatisMember");
+  }
+
+  /** The name {@code ratis} also covers Apache Ratis itself. */
+  private static void checkConsensusAvoids(String name, String higherNames) {
+    String[] packages =
+        Stream.of(higherNames.split(" "))
+            .map(higher -> ".." + higher + "..")
+            .toArray(String[]::new);
+    checkNamesNo(JavaClass.Predicates.resideInAnyPackage(packages), ROOT + "consensus" + name);
+  }
+
   /** No request to a provider can depend on a record if the code that sends it has none. */
   @Test
   void codeThatTalksToProvidersCannotNameARecordAnOperationOrTheCache() {

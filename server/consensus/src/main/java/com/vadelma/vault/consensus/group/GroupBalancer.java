@@ -1,0 +1,338 @@
+package com.vadelma.vault.consensus.group;
+
+import com.vadelma.vault.consensus.ConsensusConfig;
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import com.vadelma.vault.consensus.ProviderAccess;
+import com.vadelma.vault.consensus.ReplicaHost;
+import com.vadelma.vault.consensus.ratis.MemberState;
+import com.vadelma.vault.consensus.ratis.RatisMember;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a group towards its {@code Placement}: one member at a time, and then the leadership. It
+ * also starts the election after a leader has died or become silent, and hands the leadership over
+ * when this gateway is cut off from a provider that another member reaches, or is much slower than
+ * its successor. Used by the member's thread only.
+ *
+ * <p>A planned transfer waits until its target is {@linkplain WarmState warm}. The warm member wins
+ * an election among equal logs. If its log is shorter, the winner hands the leadership to it at
+ * once.
+ *
+ * <p>Ratis priorities are not used, because they make members refuse votes and so slow elections.
+ */
+final class GroupBalancer {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupBalancer.class);
+
+  /**
+   * How long a member must have followed closely before it gets the leadership back. A gateway that
+   * keeps crashing then gets none.
+   */
+  private static final Duration MIN_READY_TIME = Duration.ofSeconds(3);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** How long a leader that is leaving the group waits for a member to become warm. */
+  private static final Duration MAX_WARMING_TIME = Duration.ofSeconds(60);
+
+  private final ConsensusConfig config;
+  private final String self;
+  private final int shard;
+  private final RatisMember member;
+  private final ReplicaHost host;
+  private final SuccessorSelector successors;
+  private final HoldDowns holdDowns = new HoldDowns();
+  private final Map<String, Long> readySinceNanos = new HashMap<>();
+  private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
+  private long nextChangeNanos = System.nanoTime();
+
+  GroupBalancer(
+      ConsensusConfig config,
+      int shard,
+      RatisMember member,
+      ReplicaHost host,
+      SuccessorSelector successors) {
+    this.config = config;
+    this.self = config.gatewayName();
+    this.shard = shard;
+    this.member = member;
+    this.host = host;
+    this.successors = successors;
+  }
+
+  /** Starts at most one change, without waiting for it. */
+  void balanceGroup(
+      MemberState state,
+      Map<String, PeerReport> reports,
+      Set<String> stoppedPeers,
+      boolean isDraining) {
+    holdDowns.updateHoldDowns(
+        host.getProviderAccess(), host.getProviderRoundTripMillis(), reports, System.nanoTime());
+    try {
+      if (state.role() != Role.LEADER) {
+        readySinceNanos.clear();
+        successors.prepareElection(state, reports);
+        if (!isDraining) {
+          replaceFailedLeader(state, reports, stoppedPeers);
+        }
+        return;
+      }
+      updateReadyPeers(state, reports);
+      successors.selectSuccessor(listSuccessorCandidates(reports));
+      if (pendingChange.isDone()
+          && member.isLeaderReady()
+          && !(isDraining && successors.delaysDrain())
+          && state.isConfigurationStable()
+          && System.nanoTime() - nextChangeNanos > 0) {
+        member.removeFormerFollowers();
+        startChange(state, reports, isDraining);
+      }
+    } catch (IOException e) {
+      LOG.warn("shard {}: cannot change the leader or the members: {}", shard, e.toString());
+    }
+  }
+
+  private void startChange(MemberState state, Map<String, PeerReport> reports, boolean isDraining)
+      throws IOException {
+    long version = config.membership().get().version();
+    List<String> desired = config.getDesiredMembers(shard);
+    boolean isMembershipCurrent =
+        reports.values().stream().allMatch(report -> report.membershipVersion() <= version);
+    Optional<String> successor =
+        findEmergencySuccessor(state, desired, reports, isDraining)
+            .or(() -> successors.findWarmerMember(state, reports))
+            .or(
+                () ->
+                    !isDraining && isMembershipCurrent
+                        ? findPreferredSuccessor(desired, reports)
+                            .or(() -> findFasterSuccessor(reports))
+                        : Optional.empty());
+    if (successor.isPresent()) {
+      LOG.info("shard {}: transferring the leadership to {}", shard, successor.get());
+      readySinceNanos.remove(successor.get());
+      pendingChange = member.transferLeadership(successor.get(), successors::flushUpdates);
+    } else {
+      List<String> members = planMembers(state.members(), desired, reports);
+      // A leader that is leaving the group changes no members while one of the desired members can
+      // take over, because new members may not know its address.
+      boolean awaitsSuccessor =
+          !desired.contains(self)
+              && desired.stream()
+                  .anyMatch(peer -> state.members().contains(peer) && isRunning(reports, peer));
+      if (isDraining
+          || awaitsSuccessor
+          || !isMembershipCurrent
+          || members.equals(state.members())) {
+        return;
+      }
+      LOG.info("shard {}: changing the members from {} to {}", shard, state.members(), members);
+      pendingChange = member.changeMembers(members);
+    }
+    nextChangeNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+  }
+
+  private void updateReadyPeers(MemberState state, Map<String, PeerReport> reports) {
+    List<String> ready =
+        state.members().stream()
+            .filter(
+                peer -> {
+                  PeerReport report = reports.get(peer);
+                  return report != null
+                      && !report.isDraining()
+                      && self.equals(report.getState(shard).leader())
+                      && report.getState(shard).hasAppliedNearly(state.commitIndex());
+                })
+            .toList();
+    readySinceNanos.keySet().retainAll(ready);
+    ready.forEach(peer -> readySinceNanos.putIfAbsent(peer, System.nanoTime()));
+  }
+
+  /** Returns the member that takes over at once, if this one is draining or cut off. */
+  private Optional<String> findEmergencySuccessor(
+      MemberState state,
+      List<String> desired,
+      Map<String, PeerReport> reports,
+      boolean isDraining) {
+    boolean isCutOff = host.getProviderAccess() == ProviderAccess.CUT_OFF;
+    return Stream.concat(desired.stream(), state.members().stream())
+        .filter(readySinceNanos::containsKey)
+        .sorted(
+            Comparator.<String, ProviderAccess>comparing(peer -> getAccess(reports, peer))
+                .thenComparing(peer -> successors.isCurrent(peer) && successors.isSelfWarm())
+                .thenComparing(peer -> isWarm(reports, peer))
+                .reversed())
+        .findFirst()
+        .filter(
+            peer ->
+                isDraining || (isCutOff && getAccess(reports, peer) == ProviderAccess.CONNECTED));
+  }
+
+  private Optional<String> findPreferredSuccessor(
+      List<String> desired, Map<String, PeerReport> reports) {
+    return findPreferredMember(desired, reports)
+        .filter(peer -> isReadyFor(peer, MIN_READY_TIME))
+        .filter(
+            peer ->
+                canServeAtOnce(reports, peer)
+                    || (!desired.contains(self) && isReadyFor(peer, MAX_WARMING_TIME)));
+  }
+
+  private Optional<String> findFasterSuccessor(Map<String, PeerReport> reports) {
+    Predicate<PeerReport> isFaster =
+        report ->
+            report.providerAccess() == ProviderAccess.CONNECTED
+                && HoldDowns.isMuchSlower(
+                    host.getProviderRoundTripMillis(), report.providerRoundTripMillis());
+    return readySinceNanos.keySet().stream()
+        .filter(peer -> hasReport(reports, peer, isFaster) && !holdDowns.isHeldDown(peer))
+        .filter(peer -> isReadyFor(peer, MIN_READY_TIME) && canServeAtOnce(reports, peer))
+        .findFirst();
+  }
+
+  private boolean isReadyFor(String peer, Duration duration) {
+    long now = System.nanoTime();
+    return now - readySinceNanos.getOrDefault(peer, now) > duration.toNanos();
+  }
+
+  private boolean canServeAtOnce(Map<String, PeerReport> reports, String peer) {
+    return successors.isCurrent(peer)
+        && hasReport(reports, peer, report -> report.isWarm(shard) && !report.isWarmingUp());
+  }
+
+  private boolean isWarm(Map<String, PeerReport> reports, String name) {
+    return name.equals(self)
+        ? successors.isSelfWarm()
+        : hasReport(reports, name, report -> report.isWarm(shard));
+  }
+
+  private static boolean hasReport(
+      Map<String, PeerReport> reports, String peer, Predicate<PeerReport> condition) {
+    PeerReport report = reports.get(peer);
+    return report != null && condition.test(report);
+  }
+
+  /** Returns the target of the next planned transfer, or else all members that could take over. */
+  private List<String> listSuccessorCandidates(Map<String, PeerReport> reports) {
+    List<String> candidates =
+        readySinceNanos.keySet().stream()
+            .filter(peer -> hasReport(reports, peer, PeerReport::acceptsWarmUpdates))
+            .filter(peer -> !holdDowns.isHeldDown(peer))
+            .sorted(compareMembers(reports))
+            .toList();
+    return findPreferredMember(config.getDesiredMembers(shard), reports)
+        .filter(candidates::contains)
+        .map(List::of)
+        .orElse(candidates);
+  }
+
+  private Optional<String> findPreferredMember(
+      List<String> desired, Map<String, PeerReport> reports) {
+    return desired.stream()
+        .takeWhile(peer -> !peer.equals(self))
+        .filter(readySinceNanos::containsKey)
+        .filter(peer -> getAccess(reports, peer) == ProviderAccess.CONNECTED)
+        .filter(peer -> !holdDowns.isHeldDown(peer))
+        .filter(
+            peer ->
+                peer.equals(desired.getFirst())
+                    || !desired.contains(self)
+                    || (isIdleStandby(reports, peer) && !config.isStandby(self)))
+        .findFirst();
+  }
+
+  private static ProviderAccess getAccess(Map<String, PeerReport> reports, String peer) {
+    PeerReport report = reports.get(peer);
+    return report == null ? ProviderAccess.CUT_OFF : report.providerAccess();
+  }
+
+  private boolean isIdleStandby(Map<String, PeerReport> reports, String peer) {
+    PeerReport report = reports.get(peer);
+    return report != null
+        && config.isStandby(peer)
+        && report.groups().values().stream().noneMatch(group -> group.role() == Role.LEADER);
+  }
+
+  /** Returns {@code current} with at most one member added and one removed, never this one. */
+  private List<String> planMembers(
+      List<String> current, List<String> desired, Map<String, PeerReport> reports) {
+    List<String> members = new ArrayList<>(current);
+    desired.stream()
+        .filter(peer -> !current.contains(peer) && isRunning(reports, peer))
+        .findFirst()
+        .ifPresent(members::add);
+    if (members.size() > config.replicaCount()) {
+      current.stream()
+          .filter(peer -> !desired.contains(peer) && !peer.equals(self))
+          .min(Comparator.comparing(peer -> isRunning(reports, peer)))
+          .ifPresent(members::remove);
+    }
+    return members;
+  }
+
+  private boolean isRunning(Map<String, PeerReport> reports, String peer) {
+    PeerReport report = reports.get(peer);
+    return report != null && report.getState(shard).role() != Role.WAITING;
+  }
+
+  /**
+   * Starts an election if a majority finds the leader silent or its port closed, and this log is
+   * their best. Only one member stands, so the votes are not split.
+   */
+  private void replaceFailedLeader(
+      MemberState state, Map<String, PeerReport> reports, Set<String> stoppedPeers)
+      throws IOException {
+    String leader = state.leader();
+    if (leader == null || !(state.isLeaderSilent() || stoppedPeers.contains(leader))) {
+      return;
+    }
+    int confirmationCount = 1;
+    for (String peer : state.members()) {
+      PeerReport report = reports.get(peer);
+      if (report == null || peer.equals(leader) || !isRunning(reports, peer)) {
+        continue;
+      }
+      MemberState peerState = report.getState(shard);
+      if (peerState.isLeaderSilent() || report.stoppedPeers().contains(leader)) {
+        int logOrder = peerState.getLastEntry().compareTo(state.getLastEntry());
+        if (logOrder > 0
+            || (logOrder == 0
+                && !report.isDraining()
+                && compareMembers(reports).compare(peer, self) < 0)
+            || peerState.term() > state.term()) {
+          return;
+        }
+        confirmationCount++;
+      }
+    }
+    if (confirmationCount > state.members().size() / 2) {
+      member.replaceLeader(leader);
+    }
+  }
+
+  /** Orders the members that could lead next, warm ones first. */
+  private Comparator<String> compareMembers(Map<String, PeerReport> reports) {
+    return Comparator.<String, Boolean>comparing(name -> !isWarm(reports, name))
+        .thenComparingLong(this::rankMember);
+  }
+
+  /**
+   * Puts standbys first, and orders the other successors differently from shard to shard, to spread
+   * a dead gateway's load.
+   */
+  private long rankMember(String name) {
+    long hash = Long.hashCode((name.hashCode() + 1L) * (2L * shard + 1) * 0x9E3779B97F4A7C15L);
+    return config.isStandby(name) ? hash - (1L << Integer.SIZE) : hash;
+  }
+}

@@ -1,0 +1,444 @@
+package com.vadelma.vault.consensus.group;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.consensus.ConsensusConfig;
+import com.vadelma.vault.consensus.GroupStatus;
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import com.vadelma.vault.consensus.ReplicaHost;
+import com.vadelma.vault.consensus.WarmState;
+import com.vadelma.vault.consensus.ratis.CheckpointFile;
+import com.vadelma.vault.consensus.ratis.CheckpointFile.Header;
+import com.vadelma.vault.consensus.ratis.Checkpointer;
+import com.vadelma.vault.consensus.ratis.FileEraser;
+import com.vadelma.vault.consensus.ratis.FollowerAppender;
+import com.vadelma.vault.consensus.ratis.GroupStorage;
+import com.vadelma.vault.consensus.ratis.GroupStorage.Contents;
+import com.vadelma.vault.consensus.ratis.MemberState;
+import com.vadelma.vault.consensus.ratis.RatisMember;
+import com.vadelma.vault.consensus.ratis.RatisTransport;
+import com.vadelma.vault.consensus.ratis.StateMachineDriver;
+import com.vadelma.vault.consensus.ratis.TermFile;
+import com.vadelma.vault.consensus.ratis.VoteThreshold;
+import com.vadelma.vault.consensus.transport.CheckpointTransfer;
+import com.vadelma.vault.consensus.transport.PeerConnection;
+import com.vadelma.vault.consensus.transport.PeerNetwork;
+import com.vadelma.vault.consensus.transport.Threads;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This gateway's member of one group. Its own thread takes it through these states; other threads
+ * may call every method.
+ *
+ * <pre>
+ * REPAIR     verify the disk and discard what is damaged            -> WAIT
+ * WAIT       for enough peers to set the vote threshold, and for space  -> RUN
+ * RUN        Ratis is open; a full disk, an unreadable log or a
+ *            downloaded checkpoint closes it                        -> REPAIR
+ * any state  the group has removed this member: delete its files    -> end
+ * any state  an fsync failed: report a fatal error                  -> end
+ * </pre>
+ */
+final class GroupMember {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(40);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** How long an override still waits for the peers that are reachable. */
+  private static final Duration OVERRIDE_DELAY = Duration.ofSeconds(3);
+
+  private static final String OVERRIDE_HINT =
+      "; start the missing gateways, or accept the risk of lost writes with `vadelma"
+          + " override-vote-floor`";
+
+  private final ConsensusConfig config;
+  private final int shard;
+  private final GroupStorage storage;
+  private final PeerNetwork network;
+  private final PeerMonitor monitor;
+  private final ReplicaHost host;
+  private final VoteThreshold threshold;
+  private final StateMachineDriver driver;
+  private final SuccessorSelector successors;
+  private final AtomicBoolean isOverrideRequested = new AtomicBoolean();
+  private final Thread thread;
+  private volatile @Nullable RatisMember member;
+  private volatile @Nullable Checkpointer checkpointer;
+  private volatile MemberState waitingState = MemberState.UNKNOWN;
+  private volatile @Nullable String checkpointSource;
+  private volatile String detail = "";
+  private volatile boolean isDraining;
+  private volatile boolean isClosed;
+  private volatile boolean isRemoved;
+
+  // Used by the member's thread only.
+  private boolean needsVoteThreshold = true;
+  private long minimumTerm;
+  private List<String> initialMembers = List.of();
+
+  GroupMember(
+      ConsensusConfig config, int shard, PeerNetwork network, PeerMonitor monitor, ReplicaHost host)
+      throws IOException {
+    this.config = config;
+    this.shard = shard;
+    this.network = network;
+    this.monitor = monitor;
+    this.host = host;
+    storage = GroupStorage.locateGroup(config.directory(), shard);
+    threshold = new VoteThreshold(storage.getVoteThresholdFile());
+    driver = new StateMachineDriver(host.openReplica(shard), host::onFatalError);
+    successors = new SuccessorSelector(shard, driver, network);
+    thread = Threads.startDaemon("raft-member-" + shard, this::runLoop);
+  }
+
+  RatisMember getRunningMember() throws IOException {
+    RatisMember current = member;
+    if (current == null) {
+      throw new IOException("shard " + shard + " is not running on " + config.gatewayName());
+    }
+    return current;
+  }
+
+  WarmState getWarmState() {
+    return driver.getWarmState();
+  }
+
+  MemberState getState() {
+    RatisMember current = member;
+    return current == null ? waitingState : current.getState();
+  }
+
+  GroupStatus getStatus() {
+    MemberState state = getState();
+    boolean isBlocked =
+        state.role() != Role.WAITING
+            && state.leader() == null
+            && !threshold.admitsCandidate(state.getLastEntry());
+    String text =
+        isBlocked
+            ? "no leader, and this log is below the vote threshold " + threshold + OVERRIDE_HINT
+            : detail;
+    return new GroupStatus(
+        shard,
+        state.role(),
+        state.term(),
+        state.lastIndex(),
+        state.commitIndex(),
+        state.leader(),
+        state.members(),
+        text);
+  }
+
+  /** Schedules a download from {@code leader}, unless {@code requiredIndex} is committed here. */
+  void offerCheckpoint(String leader, long requiredIndex) {
+    RatisMember current = member;
+    if (current != null && current.getLog().getLastCommittedIndex() < requiredIndex) {
+      checkpointSource = leader;
+    }
+  }
+
+  /** Sends the checkpoint, and then has it replaced if it was damaged. */
+  void sendCheckpoint(PeerConnection connection) throws IOException {
+    CheckpointTransfer.sendFile(storage.getCheckpointFile(), shard, connection);
+    Threads.startDaemon(
+        "raft-verify-" + shard,
+        () -> {
+          Checkpointer current = checkpointer;
+          if (current != null && !isCheckpointIntact()) {
+            LOG.warn(
+                "shard {}: {} is damaged; writing a new one", shard, storage.getCheckpointFile());
+            current.requestCheckpoint();
+          }
+        });
+  }
+
+  void overrideVoteThreshold() {
+    isOverrideRequested.set(true);
+  }
+
+  void startDraining() {
+    successors.startDraining();
+    isDraining = true;
+  }
+
+  boolean awaitsSuccessor() {
+    return successors.delaysDrain();
+  }
+
+  /** Returns whether the group has removed this member, and its files and replica are gone. */
+  boolean isRemoved() {
+    return isRemoved && !thread.isAlive();
+  }
+
+  void startClosing() {
+    isClosed = true;
+    driver.close();
+  }
+
+  void awaitClosed() throws InterruptedException {
+    thread.join();
+  }
+
+  private boolean isCheckpointIntact() {
+    try {
+      return CheckpointFile.verifyFile(storage.getCheckpointFile()).isPresent();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void runLoop() throws InterruptedException {
+    while (!isClosed && !isRemoved) {
+      try {
+        Contents contents = storage.repairDurably(threshold);
+        minimumTerm = Math.max(minimumTerm, contents.state().term());
+        waitingState = contents.state();
+        if (contents.checkpoint() != null) {
+          driver.loadCheckpoint(storage.getCheckpointFile(), contents.checkpoint());
+        }
+        if (waitUntilStartable()) {
+          runMember(contents.checkpoint());
+        }
+        if (isRemoved) {
+          LOG.info(
+              "shard {}: this gateway is no longer a member; deleting {}", shard, storage.root());
+          FileEraser.eraseRecursively(storage.root());
+          host.closeReplica(shard);
+        }
+      } catch (IOException | RuntimeException | Error e) {
+        if (!GroupStorage.isDiskFull(e)) {
+          setDetail("stopped after a fatal error: " + e);
+          host.onFatalError(e);
+          return;
+        }
+        setDiskFullDetail();
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private boolean waitUntilStartable() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (shouldContinue()) {
+      if (needsVoteThreshold) {
+        needsVoteThreshold = !establishVoteThreshold(startNanos);
+      } else if (storage.hasFreeSpace()) {
+        return true;
+      } else {
+        setDiskFullDetail();
+      }
+      Thread.sleep(needsVoteThreshold || !storage.hasFreeSpace() ? TICK_INTERVAL : Duration.ZERO);
+    }
+    return false;
+  }
+
+  /**
+   * Sets the threshold and the term from the peers' reports since {@code startNanos}, if they
+   * suffice.
+   */
+  private boolean establishVoteThreshold(long startNanos) throws IOException {
+    Membership membership = config.membership().get();
+    Map<String, PeerReport> reports = monitor.getReportsSince(startNanos);
+    Map<String, MemberState> states = collectStates(reports);
+    Set<String> gateways = Set.copyOf(membership.listGatewayNames());
+    Set<String> awaited = VoteThreshold.findAwaitedPeers(config.gatewayName(), states, gateways);
+    // Also waits while a peer has a newer membership, which may name further gateways to ask.
+    reports.forEach(
+        (peer, report) -> {
+          if (report.membershipVersion() > membership.version()) {
+            awaited.add(peer);
+          }
+        });
+    MemberState newest = VoteThreshold.findNewestState(states);
+    boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
+    if (isOverdue && isOverrideRequested.getAndSet(false)) {
+      applyOverride(newest.getLastEntry());
+    } else if (awaited.isEmpty()) {
+      threshold.raiseDurably(newest.getLastEntry());
+    } else {
+      if (isOverdue) {
+        setDetail(
+            "waiting for gateways "
+                + awaited
+                + " to establish the vote threshold"
+                + (newest.members().isEmpty() ? "; start them" : OVERRIDE_HINT));
+      }
+      return false;
+    }
+    minimumTerm =
+        Math.max(
+            minimumTerm, Collections.max(states.values().stream().map(MemberState::term).toList()));
+    List<String> members =
+        newest.members().isEmpty() ? config.getDesiredMembers(shard) : newest.members();
+    initialMembers = members.contains(config.gatewayName()) ? members : List.of();
+    return true;
+  }
+
+  private Map<String, MemberState> collectStates(Map<String, PeerReport> reports) {
+    Map<String, MemberState> states = new HashMap<>(Map.of(config.gatewayName(), getState()));
+    reports.forEach(
+        (peer, report) -> {
+          if (report.getState(shard).isLogKnown()) {
+            states.put(peer, report.getState(shard));
+          }
+        });
+    return states;
+  }
+
+  private void applyOverride(TermIndex reachableEntry) throws IOException {
+    LOG.warn(
+        "shard {}: the operator overrides the vote threshold {} with {}",
+        shard,
+        threshold,
+        reachableEntry);
+    threshold.replaceDurably(reachableEntry);
+  }
+
+  private void runMember(@Nullable Header checkpoint) throws IOException, InterruptedException {
+    storage.writeMetadataDurably(minimumTerm, config.gatewayName(), checkpoint);
+    var transport =
+        new RatisTransport(
+            shard,
+            network,
+            threshold,
+            new TermFile(storage.getTermFile(), minimumTerm),
+            () -> isDraining);
+    var running =
+        new RatisMember(
+            config,
+            storage,
+            transport,
+            driver,
+            checkpoint == null ? null : checkpoint.lastEntry(),
+            initialMembers);
+    Optional<Header> download;
+    try (running) {
+      running.start();
+      try (var writer = new Checkpointer(config, storage, running, driver, host::onFatalError)) {
+        setDetail("");
+        checkpointSource = null;
+        checkpointer = writer;
+        waitingState = MemberState.UNKNOWN;
+        member = running;
+        download = superviseMember(running);
+      } finally {
+        member = null;
+        successors.close();
+      }
+    }
+    Throwable logFailure = running.getDiskFailure();
+    if (logFailure != null) {
+      throw new IOException(
+          "cannot write the log in " + storage.root() + ": " + logFailure.getMessage(), logFailure);
+    }
+    if (download.isPresent()
+        && download.get().lastEntry().getIndex() > running.getLog().getLastCommittedIndex()) {
+      storage.publishCheckpointDurably(storage.getDownloadFile());
+    }
+  }
+
+  /** Returns when Ratis must close, with the header of a downloaded checkpoint if that is why. */
+  private Optional<Header> superviseMember(RatisMember running)
+      throws IOException, InterruptedException {
+    var balancer = new GroupBalancer(config, shard, running, host, successors);
+    while (shouldContinue() && running.isHealthy()) {
+      running.recordTick();
+      MemberState state = running.getState();
+      minimumTerm = Math.max(minimumTerm, state.term());
+      if (running.isStalled(state)) {
+        LOG.warn("shard {}: the {} makes no progress; reopening it", shard, state.role());
+        break;
+      }
+      if (running.getAppenders().stream().anyMatch(FollowerAppender::isLogUnreadable)) {
+        needsVoteThreshold = true;
+        break;
+      }
+      // Reopens with the term of a joining member if that is higher. Ratis ignores the term of such
+      // a member, which would refuse this leader for ever.
+      long followerTerm =
+          running.getAppenders().stream()
+              .mapToLong(FollowerAppender::getIgnoredTerm)
+              .max()
+              .orElse(0);
+      if (followerTerm > minimumTerm) {
+        minimumTerm = followerTerm;
+        break;
+      }
+      running.getAppenders().forEach(FollowerAppender::extendResponseTime);
+      Map<String, PeerReport> reports = monitor.getReports();
+      if (isOverrideRequested.getAndSet(false)) {
+        applyOverride(VoteThreshold.findNewestState(collectStates(reports)).getLastEntry());
+      }
+      balancer.balanceGroup(state, reports, monitor.getStoppedPeers(), isDraining);
+      String source = checkpointSource;
+      if (source != null) {
+        Optional<Header> download = downloadCheckpoint(source);
+        if (download.isPresent()) {
+          return download;
+        }
+        checkpointSource = null;
+        Thread.sleep(RETRY_DELAY);
+      }
+      Thread.sleep(TICK_INTERVAL);
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Header> downloadCheckpoint(String source) throws IOException {
+    setDetail("downloading a checkpoint from " + source);
+    try (var channel = CheckpointTransfer.createFile(storage.getDownloadFile())) {
+      try (PeerConnection connection = network.openConnection(source)) {
+        CheckpointTransfer.receiveFile(connection, shard, channel, () -> isClosed);
+      } catch (IOException e) {
+        setDetail("cannot download a checkpoint from " + source + ": " + e);
+        FileEraser.eraseRecursively(storage.getDownloadFile());
+        return Optional.empty();
+      }
+      channel.force(true);
+    }
+    Optional<Header> header = CheckpointFile.verifyFile(storage.getDownloadFile());
+    if (header.isEmpty()) {
+      FileEraser.eraseRecursively(storage.getDownloadFile());
+    }
+    return header;
+  }
+
+  /** Returns false once the server closes, or a leader has committed this member's removal. */
+  private boolean shouldContinue() {
+    if (!config.getDesiredMembers(shard).contains(config.gatewayName())) {
+      isRemoved =
+          monitor.getReports().values().stream()
+              .map(report -> report.getState(shard))
+              .anyMatch(
+                  state ->
+                      state.role() == Role.LEADER
+                          && state.isConfigurationStable()
+                          && state.term() >= getState().lastTerm()
+                          && state.commitIndex() >= driver.getSubmittedIndex()
+                          && !state.members().contains(config.gatewayName()));
+    }
+    return !isClosed && !isRemoved;
+  }
+
+  private void setDiskFullDetail() {
+    setDetail("the disk of " + storage.root() + " is full; free space on it");
+  }
+
+  private void setDetail(String text) {
+    if (!text.isEmpty() && !text.equals(detail)) {
+      LOG.warn("shard {}: {}", shard, text);
+    }
+    detail = text;
+  }
+}

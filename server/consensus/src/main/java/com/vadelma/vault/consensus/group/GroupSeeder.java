@@ -1,0 +1,90 @@
+package com.vadelma.vault.consensus.group;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import com.vadelma.vault.consensus.ratis.CheckpointFile;
+import com.vadelma.vault.consensus.ratis.FileEraser;
+import com.vadelma.vault.consensus.ratis.GroupStorage;
+import com.vadelma.vault.consensus.ratis.RatisMember;
+import com.vadelma.vault.consensus.ratis.VoteThreshold;
+import com.vadelma.vault.consensus.transport.CheckpointTransfer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restarts a group from a state that comes from outside Raft. One member gets it as its checkpoint,
+ * and the vote threshold lets only that member be elected. All members must be stopped.
+ */
+public final class GroupSeeder {
+  private static final Pattern REPLACED_PATTERN =
+      Pattern.compile("shard-\\d+\\.replaced-(\\d{1,18})");
+
+  private GroupSeeder() {}
+
+  /** Returns whether {@code directory} holds files of {@code shard}. */
+  public static boolean hasGroup(Path directory, int shard) {
+    return Files.exists(GroupStorage.locateGroup(directory, shard).root());
+  }
+
+  /**
+   * Replaces the files of {@code shard}; the old ones are renamed, and kept for a time.
+   *
+   * @param checkpoint the state, at exactly one of {@code members}; null at the others
+   */
+  public static void seedMember(
+      Path directory, int shard, List<String> members, @Nullable Checkpoint checkpoint, Instant now)
+      throws IOException {
+    GroupStorage storage = GroupStorage.locateGroup(directory, shard);
+    if (hasGroup(directory, shard)) {
+      Files.move(
+          storage.root(),
+          directory.resolve(storage.root().getFileName() + ".replaced-" + now.toEpochMilli()));
+    }
+    DurableFiles.createDirectories(storage.getLogDirectory());
+    new VoteThreshold(storage.getVoteThresholdFile()).raiseDurably(GroupStorage.FIRST_ENTRY);
+    if (checkpoint == null) {
+      return;
+    }
+    // Derives the term and the index from the clock, so that they exceed those of any old disk that
+    // comes back later.
+    TermIndex lastEntry = TermIndex.valueOf(now.getEpochSecond(), now.toEpochMilli() * 100);
+    LogEntryProto configuration =
+        LogEntryProto.newBuilder()
+            .setTerm(lastEntry.getTerm())
+            .setIndex(lastEntry.getIndex())
+            .setConfigurationEntry(
+                RaftConfigurationProto.newBuilder()
+                    .addAllPeers(
+                        RatisMember.toPeers(members).stream()
+                            .map(RaftPeer::getRaftPeerProto)
+                            .toList()))
+            .build();
+    try (var channel = CheckpointTransfer.createFile(storage.getTemporaryCheckpointFile())) {
+      CheckpointFile.writeDurably(
+          channel, new CheckpointFile.Header(lastEntry, configuration), checkpoint);
+    }
+    storage.publishCheckpointDurably(storage.getTemporaryCheckpointFile());
+  }
+
+  /** Erases the files in {@code directory} that were replaced before {@code limit}. */
+  static void eraseReplacedFiles(Path directory, Instant limit) throws IOException {
+    try (var paths = Files.newDirectoryStream(directory)) {
+      for (Path path : paths) {
+        Matcher name = REPLACED_PATTERN.matcher(path.getFileName().toString());
+        if (name.matches() && Long.parseLong(name.group(1)) < limit.toEpochMilli()) {
+          FileEraser.eraseRecursively(path);
+        }
+      }
+    }
+  }
+}

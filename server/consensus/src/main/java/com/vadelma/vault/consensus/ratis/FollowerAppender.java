@@ -1,0 +1,307 @@
+package com.vadelma.vault.consensus.ratis;
+
+import com.vadelma.vault.consensus.transport.PeerConnection;
+import com.vadelma.vault.consensus.transport.PeerConnection.FrameType;
+import com.vadelma.vault.consensus.transport.PeerNetwork;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replicates the leader's log to one follower, one batch at a time, on a thread of its own.
+ *
+ * <p>Unlike the appenders of Ratis it does not assume that a follower keeps what it acknowledged:
+ * after a lost connection or a rejected request it forgets the match index, and goes back as far as
+ * the follower asks. A follower that needs purged entries is told to download the checkpoint.
+ */
+public final class FollowerAppender extends LogAppenderBase {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(80);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  /** Followers learn the commit index this often, and so apply entries in batches. */
+  private static final Duration COMMIT_INTERVAL = Duration.ofMillis(20);
+
+  /**
+   * The least time from sending a batch that commits without this follower to the next. It then
+   * gets fewer, larger batches, and a stall of a faster follower delays a commit by at most this
+   * much.
+   */
+  private static final Duration REDUNDANT_FOLLOWER_DELAY = Duration.ofMillis(6);
+
+  /** How long a follower's fsync may take before Ratis counts the follower as silent. */
+  private static final Duration SLOW_REPLY_ALLOWANCE = Duration.ofSeconds(1);
+
+  /** How long the log is kept for a follower that has stopped replying. */
+  private static final Duration LOG_RETENTION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final int shard;
+  private final PeerNetwork network;
+  private final Semaphore wakeUps = new Semaphore(0);
+  private volatile @Nullable PeerConnection connection;
+  private volatile boolean isStopped;
+  private volatile boolean isLogUnreadable;
+  private volatile long ignoredTerm;
+  private volatile long lastReplyNanos = System.nanoTime();
+  private long lastCommitNanos = System.nanoTime();
+
+  FollowerAppender(
+      RaftServer.Division division,
+      LeaderState leader,
+      FollowerInfo follower,
+      int shard,
+      PeerNetwork network) {
+    super(division, leader, follower);
+    this.shard = shard;
+    this.network = network;
+    follower.setAttemptedToInstallSnapshot();
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  /** Returns whether the leader's own log turned out to be damaged. */
+  public boolean isLogUnreadable() {
+    return isLogUnreadable;
+  }
+
+  /** Returns the term with which the follower refused this leader without deposing it, or 0. */
+  public long getIgnoredTerm() {
+    return ignoredTerm;
+  }
+
+  /**
+   * Returns the highest index that may be purged without forcing a live follower to install a
+   * checkpoint.
+   */
+  long getPurgeLimit(long checkpointIndex) {
+    boolean isLive = System.nanoTime() - lastReplyNanos < LOG_RETENTION_TIMEOUT.toNanos();
+    return isLive ? Math.min(getFollower().getNextIndex() - 1, checkpointIndex) : checkpointIndex;
+  }
+
+  /**
+   * Counts a follower that replied recently as having replied now, so that a slow fsync at the
+   * follower does not make the leader step down.
+   */
+  public void extendResponseTime() {
+    if (connection != null && System.nanoTime() - lastReplyNanos < SLOW_REPLY_ALLOWANCE.toNanos()) {
+      getFollower().updateLastRpcResponseTime();
+    }
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    try {
+      while (isRunning()) {
+        try {
+          replicateBatch();
+        } catch (RaftLogIOException e) {
+          isLogUnreadable = isRunning();
+          Thread.sleep(RETRY_DELAY);
+        } catch (IOException e) {
+          LoggerFactory.getLogger(FollowerAppender.class).debug("{} failed", this, e);
+          if (!(e instanceof PeerConnection.RefusedException)) {
+            closeConnection();
+          }
+          rewindFollower(getFollower().getNextIndex());
+          Thread.sleep(RETRY_DELAY);
+        }
+        wakeUps.drainPermits();
+        if (!hasAppendEntries()) {
+          boolean _ = wakeUps.tryAcquire(HEARTBEAT_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        }
+      }
+    } finally {
+      closeConnection();
+    }
+  }
+
+  /** Ignores the notification of each commit; the next request carries the commit index. */
+  @Override
+  public void notifyLogAppender() {
+    if (getRaftLog().isOpened() && hasAppendEntries()) {
+      wakeUps.release();
+    }
+  }
+
+  /**
+   * Does not wait for the thread, which sends nothing more. A leader that steps down waits for this
+   * future for 5 s while it holds the division's monitor, on which the thread may be blocked.
+   */
+  @Override
+  public CompletableFuture<LifeCycle.State> stopAsync() {
+    isStopped = true;
+    var _ = super.stopAsync();
+    closeConnection();
+    return CompletableFuture.completedFuture(LifeCycle.State.CLOSING);
+  }
+
+  /**
+   * Returns the entry before {@code nextIndex}, or null if its term is unknown. Ratis searches only
+   * the log and the latest checkpoint, so it loses the last purged entry at the next checkpoint.
+   */
+  @Override
+  public @Nullable TermIndex getPrevious(long nextIndex) {
+    TermIndex previous = super.getPrevious(nextIndex);
+    TermIndex purged = ((RatisStateMachine) getServer().getStateMachine()).getLastPurgedEntry();
+    return purged != null && purged.getIndex() == nextIndex - 1 ? purged : previous;
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+
+  private void replicateBatch() throws IOException, InterruptedException {
+    // Connects before it reads a batch, so that attempts at a dead follower read nothing from disk.
+    PeerConnection _ = getOrOpenConnection();
+    long nextIndex = getFollower().getNextIndex();
+    TermIndex previous = getPrevious(nextIndex);
+    long endIndex = getRaftLog().getNextIndex();
+    long firstIndex = getRaftLog().getStartIndex();
+    // An empty log starts at its end. Checkpointer purges the whole log of an idle shard.
+    long startIndex = firstIndex == RaftLog.INVALID_LOG_INDEX ? endIndex : firstIndex;
+    if (nextIndex >= startIndex && (previous != null || nextIndex == 0)) {
+      sendEntries(previous, readBatch(nextIndex));
+      return;
+    }
+    // The follower downloads the checkpoint unless it has committed requiredIndex already.
+    long requiredIndex = getPrevious(startIndex) == null ? startIndex : startIndex - 1;
+    byte[] leader = getServer().getId().toString().getBytes(StandardCharsets.UTF_8);
+    sendRequest(
+        FrameType.OFFER_CHECKPOINT,
+        ByteBuffer.allocate(Long.BYTES + leader.length).putLong(requiredIndex).put(leader).array());
+    sendEntries(getPrevious(getRaftLog().getNextIndex()), List.of());
+    Thread.sleep(RETRY_DELAY);
+  }
+
+  private List<LogEntryProto> readBatch(long firstIndex) throws RaftLogIOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    long endIndex = getRaftLog().getNextIndex();
+    long batchBytes = 0;
+    for (long index = firstIndex; index < endIndex; index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null) {
+        break;
+      }
+      batchBytes += entry.getSerializedSize();
+      if (batchBytes > RatisSettings.MAX_BATCH_SIZE.getSize()) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private void sendEntries(@Nullable TermIndex previous, List<LogEntryProto> entries)
+      throws IOException, InterruptedException {
+    FollowerInfo follower = getFollower();
+    byte[] request = createRequest(previous, entries).toByteArray();
+    if (!isRunning() || (previous == null && entries.isEmpty())) {
+      return;
+    }
+    long sentNanos = System.nanoTime();
+    var reply = AppendEntriesReplyProto.parseFrom(sendRequest(FrameType.APPEND_ENTRIES, request));
+    switch (reply.getResult()) {
+      case SUCCESS -> {
+        long matchIndex = (previous == null ? -1 : previous.getIndex()) + entries.size();
+        boolean wasRedundant =
+            !entries.isEmpty() && getRaftLog().getLastCommittedIndex() >= matchIndex;
+        follower.setNextIndex(matchIndex + 1);
+        follower.updateCommitIndex(reply.getFollowerCommit());
+        if (follower.updateMatchIndex(matchIndex)) {
+          getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+        if (wasRedundant) {
+          Thread.sleep(REDUNDANT_FOLLOWER_DELAY.minusNanos(System.nanoTime() - sentNanos));
+        }
+      }
+      case INCONSISTENCY ->
+          rewindFollower(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+      default -> {
+        if (!onFollowerTerm(reply.getTerm())
+            && getLeaderState().isFollowerBootstrapping(follower)) {
+          ignoredTerm = reply.getTerm();
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private AppendEntriesRequestProto createRequest(
+      @Nullable TermIndex previous, List<LogEntryProto> entries) {
+    AppendEntriesRequestProto.Builder request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(
+                getFollower(), entries, previous, CallId.getAndIncrement())
+            .toBuilder();
+    if (System.nanoTime() - lastCommitNanos < COMMIT_INTERVAL.toNanos()) {
+      request.setLeaderCommit(-1);
+    } else {
+      lastCommitNanos = System.nanoTime();
+    }
+    return request.clearCommitInfos().build();
+  }
+
+  /** Forgets the match index. Setting the snapshot index is the only way to lower it in Ratis. */
+  private void rewindFollower(long nextIndex) {
+    if (getFollower().getMatchIndex() >= 0) {
+      getFollower().setSnapshotIndex(-1);
+    }
+    getFollower().setNextIndex(nextIndex);
+  }
+
+  private PeerConnection getOrOpenConnection() throws IOException {
+    PeerConnection current = connection;
+    if (current == null) {
+      current = network.openConnection(getFollowerId().toString());
+      connection = current;
+    }
+    return current;
+  }
+
+  private byte[] sendRequest(FrameType type, byte[] payload) throws IOException {
+    PeerConnection current = getOrOpenConnection();
+    if (isStopped) {
+      throw new IOException(this + " has stopped");
+    }
+    byte[] reply = current.sendRequest(type, shard, payload, PeerNetwork.REQUEST_TIMEOUT);
+    lastReplyNanos = System.nanoTime();
+    getFollower().updateLastRpcResponseTime();
+    return reply;
+  }
+
+  private void closeConnection() {
+    PeerConnection current = connection;
+    connection = null;
+    if (current != null) {
+      current.close();
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package com.vadelma.vault.consensus.transport;
+
+import com.vadelma.vault.common.NodeCertificate;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.RevocationList;
+import com.vadelma.vault.common.RevocationStore;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.security.cert.CRLException;
+import java.time.Duration;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A blocking TLS connection between two gateways, with one request at a time. One thread reads and
+ * writes; any thread may close it.
+ *
+ * <pre>
+ * frame: | version (1) = 2 | type (1) | shard (4) | length (4) | payload |
+ * </pre>
+ *
+ * <p>Each request is answered by one REPLY or ERROR frame, except FETCH_CHECKPOINT, whose REPLY
+ * frames carry the file and end with an empty one.
+ */
+public final class PeerConnection implements AutoCloseable {
+  /** Also versions the log entries and checkpoints, so no gateway gets one that it cannot apply. */
+  private static final int VERSION = 2;
+
+  private static final int MAX_PAYLOAD_BYTES = 8 << 20;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** The frame types. The ordinal is the wire code, so only append. */
+  public enum FrameType {
+    REPLY,
+    ERROR,
+    STATUS,
+    REQUEST_VOTE,
+    APPEND_ENTRIES,
+    START_ELECTION,
+    OFFER_CHECKPOINT,
+    FETCH_CHECKPOINT,
+    /** Carries the sender's revocation list; the reply carries the receiver's. */
+    EXCHANGE_REVOCATIONS,
+    /** Sent only to a gateway whose {@code PeerReport} accepts it. */
+    WARM_UPDATE;
+
+    private static final FrameType[] VALUES = values();
+  }
+
+  public record Frame(FrameType type, int shard, byte[] payload) {}
+
+  /** The peer answered with an ERROR frame; the connection is still usable. */
+  public static final class RefusedException extends IOException {
+    RefusedException(String message) {
+      super(message);
+    }
+  }
+
+  private final Socket socket;
+  private final DataInputStream input;
+  private final DataOutputStream output;
+  private final SSLSocket tlsSocket;
+  private final RevocationStore revocations;
+  private final Predicate<NodeIdentity> isAllowed;
+  private @Nullable NodeCertificate peer;
+  private RevocationList sentList = RevocationList.EMPTY;
+  private volatile long deadlineNanos;
+
+  /** The connection ends once its peer is revoked or fails {@code isAllowed}. */
+  PeerConnection(
+      Socket socket,
+      SSLSocket tlsSocket,
+      Duration timeout,
+      RevocationStore revocations,
+      Predicate<NodeIdentity> isAllowed)
+      throws IOException {
+    this.tlsSocket = tlsSocket;
+    this.revocations = revocations;
+    this.isAllowed = isAllowed;
+    this.socket = socket;
+    input = new DataInputStream(new BufferedInputStream(tlsSocket.getInputStream(), BUFFER_BYTES));
+    output =
+        new DataOutputStream(new BufferedOutputStream(tlsSocket.getOutputStream(), BUFFER_BYTES));
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  /** Lets {@link PeerNetwork} close the connection {@code timeout} from now. */
+  void setTimeout(Duration timeout) {
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  boolean isExpired() {
+    return socket.isClosed() || System.nanoTime() - deadlineNanos > 0;
+  }
+
+  /** Sends any new revocation list, then a request, and returns the payload of its reply. */
+  public byte[] sendRequest(FrameType type, int shard, byte[] payload, Duration timeout)
+      throws IOException {
+    setTimeout(timeout);
+    if (!revocations.getList().equals(sentList)) {
+      exchangeRevocations();
+    }
+    writeFrame(type, shard, payload);
+    return readReply();
+  }
+
+  /** Leaves both gateways with the newer of their revocation lists. */
+  void exchangeRevocations() throws IOException {
+    sentList = revocations.getList();
+    writeFrame(FrameType.EXCHANGE_REVOCATIONS, 0, sentList.getEncoded());
+    offerRevocations(readReply());
+  }
+
+  /** Returns the reply to an EXCHANGE_REVOCATIONS request with {@code payload}. */
+  public byte[] answerRevocations(byte[] payload) throws IOException {
+    offerRevocations(payload);
+    return revocations.getList().getEncoded();
+  }
+
+  byte[] readReply() throws IOException {
+    Frame reply = readFrame();
+    if (reply.type() != FrameType.REPLY) {
+      throw new RefusedException(new String(reply.payload(), StandardCharsets.UTF_8));
+    }
+    return reply.payload();
+  }
+
+  void writeFrame(FrameType type, int shard, byte[] payload) throws IOException {
+    checkPeer();
+    output.writeByte(VERSION);
+    output.writeByte(type.ordinal());
+    output.writeInt(shard);
+    output.writeInt(payload.length);
+    output.write(payload);
+    output.flush();
+  }
+
+  Frame readFrame() throws IOException {
+    checkPeer();
+    int version = input.readUnsignedByte();
+    int type = input.readUnsignedByte();
+    int shard = input.readInt();
+    int length = input.readInt();
+    if (version != VERSION
+        || type >= FrameType.VALUES.length
+        || length < 0
+        || length > MAX_PAYLOAD_BYTES) {
+      throw new ProtocolException(
+          "unsupported frame with version=%d, type=%d, length=%d; run the same release on all gateways"
+              .formatted(version, type, length));
+    }
+    byte[] payload = new byte[length];
+    input.readFully(payload);
+    checkPeer();
+    return new Frame(FrameType.VALUES[type], shard, payload);
+  }
+
+  private void offerRevocations(byte[] der) throws IOException {
+    try {
+      revocations.offerList(der);
+    } catch (CRLException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Closes the connection and throws if the peer is revoked or not allowed. It runs for each frame,
+   * because the trust manager sees no open connection or resumed session.
+   */
+  private void checkPeer() throws IOException {
+    if (peer == null) {
+      tlsSocket.startHandshake();
+      peer = NodeCertificate.fromSession(tlsSocket.getSession());
+    }
+    if (revocations.getList().isRevoked(peer) || !isAllowed.test(peer.identity())) {
+      close();
+      throw new SSLPeerUnverifiedException(
+          "gateway " + peer.identity().name() + " is not a member, or its certificate is revoked");
+    }
+  }
+
+  /** Closes the TCP socket, because closing the TLS socket waits for a blocked writer. */
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(PeerConnection.class).debug("cannot close {}", socket, e);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package com.vadelma.vault.consensus.group;
+
+import static com.vadelma.vault.consensus.group.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.consensus.group.TestCluster.Node;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SuccessorTest {
+  /** Longer than the preferred leader must keep up before it gets its shard back. */
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(4);
+
+  @TempDir Path root;
+
+  @Test
+  void coldWinnerHandsOverWithoutServingAndColdPreferredLeaderWaits() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node preferred = cluster.nodes.get(0);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> preferred.isLeading(0));
+      Node cold = cluster.nodes.get(1);
+      Node warm = cluster.nodes.get(2);
+      getReplica(cold).warmCondition = () -> false;
+      getReplica(preferred).warmCondition = getReplica(preferred)::isLeading;
+      // Gives g1 the time to poll g2.
+      waitForUpdates(cluster, 10);
+
+      int leadershipCount = getReplica(cold).leadershipCount.get();
+      long term = preferred.getStatus().term();
+      waitUntil(
+          "g1 wins an election",
+          () -> {
+            preferred
+                .server
+                .getGroup(0)
+                .getRunningMember()
+                .transferLeadership(cold.name, () -> CompletableFuture.completedFuture(true))
+                .handle((_, _) -> true)
+                .join();
+            return cold.getStatus().term() > term;
+          });
+      waitUntil("g2 leads", () -> warm.isLeading(0));
+      assertThat(getReplica(cold).leadershipCount).hasValue(leadershipCount);
+
+      int updateCount = getReplica(preferred).updateCount.get();
+      waitUntil("g0 is the successor", () -> getReplica(preferred).updateCount.get() > updateCount);
+      long warmTerm = warm.getStatus().term();
+      Thread.sleep(OBSERVATION_TIME);
+      assertThat(warm.getStatus().term()).isEqualTo(warmTerm);
+
+      getReplica(preferred).warmCondition = () -> true;
+      waitUntil("g0 leads again", () -> preferred.isLeading(0));
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void slowLeaderHandsOverAndIsHeldDown() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node preferred = cluster.nodes.get(0);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> preferred.isLeading(0));
+      preferred.providerRoundTripMillis = 100;
+      waitUntil("g1 or g2 leads", () -> !preferred.isLeading(0) && cluster.findLeader(0) != null);
+
+      waitForUpdates(cluster, 10);
+      preferred.providerRoundTripMillis = 1;
+      Thread.sleep(OBSERVATION_TIME);
+      assertThat(preferred.isLeading(0)).isFalse();
+    }
+  }
+
+  @Test
+  void drainingLeaderFinishesItsStreamFirst() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node leader = cluster.nodes.get(0);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> leader.isLeading(0));
+      getReplica(leader).hasBacklog = true;
+      waitForUpdates(cluster, 10);
+
+      var drain = new FutureTask<>(() -> leader.server.transferLeaderships(Duration.ofSeconds(30)));
+      Thread.startVirtualThread(drain);
+      Thread.sleep(Duration.ofSeconds(1));
+      assertThat(leader.isLeading(0)).isTrue();
+
+      getReplica(leader).hasBacklog = false;
+      assertThat(drain.get()).isTrue();
+    }
+  }
+
+  @Test
+  void gatewayOfTheLastReleaseGetsNoUpdates() throws Exception {
+    String json =
+        """
+        {"membership_version": 1, "is_draining": false, "provider_access": "CONNECTED",
+         "stopped_peers": [], "groups": {}}\
+        """;
+
+    PeerReport report = Json.MAPPER.readValue(json, PeerReport.class);
+    assertThat(report.acceptsWarmUpdates()).isFalse();
+    assertThat(report.isWarm(0)).isFalse();
+  }
+
+  private static void waitForUpdates(TestCluster cluster, int count) throws Exception {
+    IntSupplier total =
+        () -> cluster.nodes.stream().mapToInt(node -> getReplica(node).updateCount.get()).sum();
+    int expectedCount = total.getAsInt() + count;
+    waitUntil(count + " updates arrive", () -> total.getAsInt() >= expectedCount);
+  }
+
+  private static ListStateMachine getReplica(Node node) {
+    return node.replicas.get(0);
+  }
+}

@@ -1,0 +1,313 @@
+package com.vadelma.vault.consensus.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.GatewayMember;
+import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.consensus.ConsensusConfig;
+import com.vadelma.vault.consensus.GroupStatus;
+import com.vadelma.vault.consensus.LogStateMachine;
+import com.vadelma.vault.consensus.ReplicaHost;
+import com.vadelma.vault.consensus.ratis.GroupStorage;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Consensus servers in this process, with real sockets, TLS and files. */
+final class TestCluster implements AutoCloseable {
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(20_000, 32_000));
+  private static final String HOST = "127.0.0.1";
+
+  final List<Node> nodes = new CopyOnWriteArrayList<>();
+  final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  long checkpointIntervalBytes = 64 << 10;
+  Duration erasureDeadline = Duration.ofDays(1);
+
+  private final Path root;
+  private final int replicaCount;
+  private final int shardCount;
+  private final X509Bundle gatewayAuthority = createAuthority("gateways");
+  private final X509Bundle providerAuthority = createAuthority("providers");
+  private final Socket closedPort = new Socket();
+  private final AtomicLong nextValue = new AtomicLong();
+  private final List<Long> acknowledged = Collections.synchronizedList(new ArrayList<>());
+  private final AtomicLong membershipVersion = new AtomicLong();
+
+  TestCluster(Path root, int gatewayCount, int replicaCount, int shardCount) throws Exception {
+    this.root = root;
+    this.replicaCount = replicaCount;
+    this.shardCount = shardCount;
+    closedPort.bind(new InetSocketAddress(HOST, 0));
+    for (int i = 0; i < gatewayCount; i++) {
+      addNode();
+    }
+  }
+
+  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(90).toNanos();
+    while (!condition.call()) {
+      assertThat(System.nanoTime() - deadlineNanos)
+          .as("timed out until " + description)
+          .isNegative();
+      Thread.sleep(10);
+    }
+  }
+
+  Node addNode() throws Exception {
+    var node = new Node("g" + nodes.size());
+    nodes.add(node);
+    membershipVersion.incrementAndGet();
+    return node;
+  }
+
+  void removeFromMembership(Node node) {
+    node.isInMembership = false;
+    membershipVersion.incrementAndGet();
+  }
+
+  void setOnlyDrainingNode(Node draining) {
+    nodes.forEach(node -> node.isDraining = node == draining);
+    membershipVersion.incrementAndGet();
+  }
+
+  void startAll() throws IOException {
+    for (Node node : nodes) {
+      node.start();
+    }
+  }
+
+  List<Node> getRunningNodes() {
+    return nodes.stream().filter(node -> node.server != null).toList();
+  }
+
+  Node findLeader(int shard) {
+    return getRunningNodes().stream()
+        .filter(node -> node.isLeading(shard))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Commits {@code count} entries of 1,000 bytes to shard 0, through whichever node leads. */
+  void appendValues(int count) throws Exception {
+    for (int i = 0; i < count; i++) {
+      waitUntil(
+          "an entry commits",
+          () -> {
+            long value = nextValue.incrementAndGet();
+            Node leader = findLeader(0);
+            ListStateMachine replica = leader == null ? null : leader.replicas.get(0);
+            return replica != null && replica.appendValue(value, 1000) && acknowledged.add(value);
+          });
+    }
+  }
+
+  /** Returns the acknowledged values that the running members of shard 0 lack, once they agree. */
+  List<Long> findLostValues() throws Exception {
+    appendValues(1);
+    long lastValue = acknowledged.getLast();
+    List<ListStateMachine> replicas =
+        getRunningNodes().stream()
+            .filter(node -> node.replicas.containsKey(0))
+            .map(node -> node.replicas.get(0))
+            .toList();
+    waitUntil(
+        "all members apply " + lastValue,
+        () -> replicas.stream().allMatch(replica -> replica.getValues().contains(lastValue)));
+    List<Long> values = replicas.getFirst().getValues();
+    assertThat(values).doesNotHaveDuplicates().isSorted();
+    replicas.forEach(replica -> assertThat(replica.getValues()).isEqualTo(values));
+    List<Long> lost = new ArrayList<>(acknowledged);
+    lost.removeAll(Set.copyOf(values));
+    return lost;
+  }
+
+  NodeTls issueCertificate(NodeIdentity identity) throws Exception {
+    Path directory = Files.createTempDirectory(root, "tls");
+    X509Bundle bundle =
+        new CertificateBuilder()
+            .subject(identity.toSubject())
+            .buildIssuedBy(identity.isGateway() ? gatewayAuthority : providerAuthority);
+    Files.writeString(directory.resolve(NodeTls.CERTIFICATE_FILE), bundle.getCertificatePEM());
+    Files.writeString(directory.resolve(NodeTls.KEY_FILE), bundle.getPrivateKeyPEM());
+    Files.writeString(
+        directory.resolve(NodeTls.GATEWAY_AUTHORITY_FILE), gatewayAuthority.getCertificatePEM());
+    Files.writeString(
+        directory.resolve(NodeTls.PROVIDER_AUTHORITY_FILE), providerAuthority.getCertificatePEM());
+    return NodeTls.load(directory);
+  }
+
+  @Override
+  public void close() throws IOException {
+    nodes.forEach(Node::stop);
+    closedPort.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  private static X509Bundle createAuthority(String name) throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=" + name)
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private static int findFreePort() {
+    return IntStream.generate(NEXT_PORT::incrementAndGet)
+        .filter(
+            port -> {
+              try (var _ = new ServerSocket(port, 1, InetAddress.getByName(HOST))) {
+                return true;
+              } catch (IOException e) {
+                return false;
+              }
+            })
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** One gateway. */
+  final class Node implements ReplicaHost {
+    final String name;
+    final Path directory;
+    final Map<Integer, ListStateMachine> replicas = new ConcurrentHashMap<>();
+
+    /** The nodes to which this one cannot open new connections. */
+    final Set<Node> blockedPeers = ConcurrentHashMap.newKeySet();
+
+    volatile ConsensusServer server;
+    volatile Duration loadDelay = Duration.ZERO;
+    volatile long providerRoundTripMillis = 1;
+    private final int port = findFreePort();
+    private final NodeTls tls;
+    private volatile boolean isInMembership = true;
+    private volatile boolean isDraining;
+
+    Node(String name) throws Exception {
+      this.name = name;
+      directory = root.resolve(name);
+      tls = issueCertificate(NodeIdentity.ofGateway(name));
+    }
+
+    ConsensusConfig createConfig(NodeTls nodeTls) {
+      return new ConsensusConfig(
+          name,
+          new InetSocketAddress(HOST, port),
+          directory,
+          shardCount,
+          replicaCount,
+          this::getMembership,
+          nodeTls,
+          checkpointIntervalBytes,
+          erasureDeadline);
+    }
+
+    void start() throws IOException {
+      replicas.clear();
+      server = ConsensusServer.start(createConfig(tls), this);
+    }
+
+    void stop() {
+      ConsensusServer current = server;
+      server = null;
+      if (current != null) {
+        current.close();
+      }
+    }
+
+    boolean isLeading(int shard) {
+      ListStateMachine replica = replicas.get(shard);
+      return replica != null && replica.isLeading();
+    }
+
+    GroupStatus getStatus() {
+      return server.getStatus().getFirst();
+    }
+
+    GroupStorage getStorage() {
+      return GroupStorage.locateGroup(directory, 0);
+    }
+
+    List<Path> listSegments() throws IOException {
+      try (var files = Files.list(getStorage().getLogDirectory())) {
+        return files
+            .filter(file -> file.getFileName().toString().startsWith("log_"))
+            .sorted()
+            .toList();
+      }
+    }
+
+    /** Copies the files of this node, which must be stopped. */
+    void saveDisk() throws IOException {
+      try (var files = Files.walk(directory)) {
+        for (Path file : files.toList()) {
+          Files.copy(file, root.resolve(name + ".saved").resolve(directory.relativize(file)));
+        }
+      }
+    }
+
+    void rollBackDisk() throws IOException {
+      DurableFiles.deleteRecursively(directory);
+      Files.move(root.resolve(name + ".saved"), directory);
+    }
+
+    @Override
+    public LogStateMachine openReplica(int shard) {
+      replicas.put(shard, new ListStateMachine(loadDelay));
+      return replicas.get(shard);
+    }
+
+    @Override
+    public long getProviderRoundTripMillis() {
+      return providerRoundTripMillis;
+    }
+
+    @Override
+    public void closeReplica(int shard) {
+      replicas.remove(shard);
+    }
+
+    @Override
+    public void onFatalError(Throwable cause) {
+      fatalErrors.add(cause);
+    }
+
+    private Membership getMembership() {
+      List<GatewayMember> gateways =
+          nodes.stream()
+              .filter(node -> node.isInMembership)
+              .map(
+                  node ->
+                      new GatewayMember(
+                          node.name,
+                          HOST,
+                          0,
+                          0,
+                          blockedPeers.contains(node) ? closedPort.getLocalPort() : node.port,
+                          node.isDraining))
+              .toList();
+      return new Membership(membershipVersion.get(), gateways, List.of());
+    }
+  }
+}

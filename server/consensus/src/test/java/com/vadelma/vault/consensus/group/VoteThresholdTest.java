@@ -1,0 +1,164 @@
+package com.vadelma.vault.consensus.group;
+
+import static com.vadelma.vault.consensus.group.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import com.vadelma.vault.consensus.group.TestCluster.Node;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VoteThresholdTest {
+  /** Long enough for several elections. */
+  private static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
+
+  @TempDir Path root;
+
+  @Test
+  void rolledBackMemberElectsNoStaleLeader() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node holder = leaveOneCopy(cluster);
+      Thread.sleep(ELECTION_WINDOW);
+      assertThat(cluster.findLeader(0)).isNull();
+      assertThat(cluster.nodes.get(1).getStatus().detail()).contains("override-vote-floor");
+
+      holder.start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  /** The control of the test above: once the threshold is overridden, the faults lose an entry. */
+  @Test
+  void overrideGivesUpTheEntriesOfAnUnreachableMember() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      leaveOneCopy(cluster);
+
+      ConsensusServer.overrideVoteThreshold(cluster.nodes.get(1).directory);
+
+      assertThat(cluster.findLostValues()).hasSize(1);
+    }
+  }
+
+  @Test
+  void secondRestartOfThreeWaitsForTheOverride() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      cluster.appendValues(5);
+      assertThat(cluster.findLostValues()).isEmpty();
+      Node restarted = cluster.nodes.get(1);
+      cluster.nodes.get(2).stop();
+      restarted.stop();
+      restarted.start();
+      waitUntil("the member names g2", () -> restarted.getStatus().detail().contains("[g2]"));
+      assertThat(restarted.getStatus().role()).isEqualTo(Role.WAITING);
+
+      ConsensusServer.overrideVoteThreshold(restarted.directory);
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void memberOfFiveRestartsWithOneDeadPeerButNotWithTwo() throws Exception {
+    try (var cluster = new TestCluster(root, 5, 5, 1)) {
+      cluster.startAll();
+      assertThat(cluster.findLostValues()).isEmpty();
+      Node restarted = cluster.nodes.get(1);
+      cluster.nodes.get(0).stop();
+      cluster.nodes.get(2).stop();
+      cluster.appendValues(5);
+      restarted.stop();
+      restarted.start();
+      waitUntil("the member names both", () -> restarted.getStatus().detail().contains("[g0, g2]"));
+
+      cluster.nodes.get(2).start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void rolledBackMemberCatchesUpFromASurvivingLeader() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.checkpointIntervalBytes = 4 << 20;
+      cluster.startAll();
+      assertThat(cluster.findLostValues()).isEmpty();
+      Node member = cluster.nodes.get(1);
+      member.stop();
+      member.saveDisk();
+      member.start();
+      cluster.appendValues(20);
+      assertThat(cluster.findLostValues()).isEmpty();
+      member.stop();
+      member.rollBackDisk();
+      member.start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void wipedMemberWaitsForTheSuccessorOfARemovedMember() throws Exception {
+    try (var cluster = new TestCluster(root, 4, 3, 1)) {
+      Node wiped = cluster.nodes.get(0);
+      Node standby = cluster.nodes.get(1);
+      Node removed = cluster.nodes.get(2);
+      Node added = cluster.nodes.get(3);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> wiped.isLeading(0));
+      assertThat(cluster.findLostValues()).isEmpty();
+      standby.stop();
+      cluster.setOnlyDrainingNode(removed);
+      waitUntil("g2 deletes its replica", removed.replicas::isEmpty);
+      cluster.appendValues(5);
+      added.stop();
+      wiped.stop();
+      DurableFiles.deleteRecursively(wiped.directory);
+      standby.start();
+      wiped.start();
+      Thread.sleep(ELECTION_WINDOW);
+      assertThat(cluster.findLeader(0)).isNull();
+      waitUntil("g0 names g3", () -> wiped.getStatus().detail().contains("[g3]"));
+
+      added.start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  /**
+   * Commits one entry on g0 and g1 only, rolls g1 back, lets it start, and stops g0 before it can
+   * bring anyone up to date. Returns g0.
+   */
+  private static Node leaveOneCopy(TestCluster cluster) throws Exception {
+    Node holder = cluster.nodes.get(0);
+    Node rolledBack = cluster.nodes.get(1);
+    Node stale = cluster.nodes.get(2);
+    cluster.startAll();
+    assertThat(cluster.findLostValues()).isEmpty();
+    rolledBack.stop();
+    rolledBack.saveDisk();
+    startAndWait(rolledBack);
+    waitUntil("g0 leads", () -> holder.isLeading(0));
+    holder.blockedPeers.add(stale);
+    stale.stop();
+    startAndWait(stale);
+    cluster.appendValues(1);
+    holder.blockedPeers.add(rolledBack);
+    rolledBack.stop();
+    rolledBack.rollBackDisk();
+    startAndWait(rolledBack);
+    holder.stop();
+    holder.blockedPeers.clear();
+    return holder;
+  }
+
+  private static void startAndWait(Node node) throws Exception {
+    node.start();
+    waitUntil(node.name + " runs", () -> node.getStatus().role() != Role.WAITING);
+  }
+}
