@@ -290,7 +290,7 @@ public final class StorageNodes implements ProviderHealth {
         timeoutNanos,
         response -> {
           preparation.accept(response);
-          context.execute(() -> handler.accept(response));
+          context.executeInBatch(() -> handler.accept(response));
         });
   }
 
