@@ -84,6 +84,21 @@ class PostgresqlFailoverTest {
     }
   }
 
+  @Test
+  void upgradeCheckNamesAMissingPrivilege() throws Exception {
+    String step = "grant pg_read_all_stats to the role vault";
+    assertThat(cluster.runCliInDirectory("upgrade", "check").getText())
+        .contains(STANDBY_NAMES)
+        .doesNotContain(step);
+    primary.executeSql("REVOKE pg_read_all_stats FROM vault");
+    try {
+      assertThat(cluster.runCliInDirectory("upgrade", "check").assertExitCode(7).getText())
+          .contains(step);
+    } finally {
+      primary.executeSql("GRANT pg_read_all_stats TO vault");
+    }
+  }
+
   /** Commits wait for a standby only once the checkpointer has read the setting. */
   @Test
   void putNeedsTheStandbysAlthoughTheSettingIsNotYetApplied() throws Exception {
