@@ -213,7 +213,13 @@ final class Criteria {
           createLoadRow(RETIRED_LABELS_TRAINED, Scale.SMALL, 1, 0.06, Mechanism.STAGGERED_READS),
           createLoadRow(RELOCATION, Scale.SMALL, 1, 0.03),
           createLoadRow(
-              RELOCATION, Scale.SMALL, 1, 0.03, Mechanism.RELOCATION_FLOOR, Mechanism.PAD_POOL),
+              RELOCATION,
+              Scale.SMALL,
+              1,
+              0.03,
+              Mechanism.RELOCATION_FLOOR,
+              Mechanism.PAD_POOL,
+              Mechanism.STAGGERED_READS),
           createFragmentRow(Set.of()),
           createFragmentRow(Set.of(Mechanism.FRAGMENT_SPREADING)));
 
