@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Checks invariant 12: whatever some nodes do, a shard without requests stops writing to the
- * others.
+ * others, and their disk use stays bounded.
  */
 final class IdleChecker {
   /** A leader's budget is in bytes, and a lying node can make it spend a few KB a second. */
@@ -23,7 +23,7 @@ final class IdleChecker {
   }
 
   /** Runs until no healthy node has received a put for {@link #QUIET_SECONDS}. */
-  void waitUntilWritesStop() {
+  void waitUntilWritesStop(long maxBytesPerNode) {
     // With a short erasure deadline, the sweep never stops for long.
     boolean mustStop = cluster.scenario.settings().erasureDeadlineSeconds() > TIMEOUT_SECONDS;
     int quietSeconds = 0;
@@ -32,6 +32,7 @@ final class IdleChecker {
       cluster.events.runFor(SECONDS.toNanos(1));
       long putBytes = sumPutBytes() - previousBytes;
       quietSeconds = putBytes == 0 || !mustStop ? quietSeconds + 1 : 0;
+      checkDiskUse(maxBytesPerNode);
       Invariant.WRITES_STOP.check(
           quietSeconds > 0 || seconds < TIMEOUT_SECONDS,
           () ->
@@ -39,6 +40,15 @@ final class IdleChecker {
                   + " bytes are put in one second, "
                   + TIMEOUT_SECONDS
                   + " s after the last request");
+    }
+  }
+
+  private void checkDiskUse(long maxBytesPerNode) {
+    for (SimulatedStorageNode node : healthyNodes) {
+      long shareBytes = node.getShareBytes();
+      Invariant.DISK_USE_IS_BOUNDED.check(
+          shareBytes <= maxBytesPerNode,
+          () -> node.getName() + " stores " + shareBytes + " bytes; the limit is " + maxBytesPerNode);
     }
   }
 

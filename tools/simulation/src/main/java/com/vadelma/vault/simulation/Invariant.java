@@ -79,6 +79,8 @@ enum Invariant {
    * them again.
    */
   WRITES_STOP,
+  /** 12: whatever one provider does, the other nodes' disk use stays bounded. */
+  DISK_USE_IS_BOUNDED,
   /** After a key rotation, no byte of an earlier share stays on the disk of a healthy node. */
   OLD_SHARES_ARE_ERASED,
   /** The sweep replaces every extent of release 0.1.0. */

@@ -132,6 +132,11 @@ final class SimulatedStorageNode implements SimulatedNode {
     return disk.getUsedBytes();
   }
 
+  /** Returns the space that the shares of undeleted extents take. */
+  long getShareBytes() {
+    return getImmediateReply(new Request.Probe()).state().usedBytes();
+  }
+
   /** Returns the share bytes of all puts that have arrived. */
   long getPutBytes() {
     return putBytes;

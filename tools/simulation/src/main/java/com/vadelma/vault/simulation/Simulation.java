@@ -42,6 +42,9 @@ final class Simulation {
   /** The pages that may be retired while the window's oldest entry waits for a flush to commit. */
   private static final int WINDOW_SLACK_PAGES = 512;
 
+  /** A leader's budget for the writes that a provider fails or loses. */
+  private static final int FAILED_WRITE_SLOTS = 8192;
+
   /** The ready log extents, and as many that are partly used or wait for their release. */
   private static final int LOG_SLACK_SLOTS = 512;
 
@@ -214,7 +217,7 @@ final class Simulation {
     clients.stopClients();
     var healthyNodes = new ArrayList<>(cluster.storageNodes);
     healthyNodes.removeAll(fault.nodes());
-    new IdleChecker(cluster, healthyNodes).waitUntilWritesStop();
+    new IdleChecker(cluster, healthyNodes).waitUntilWritesStop(computeMaxBytesPerNode());
     redundancy.checkStatus(
         fault.nodes().stream().filter(node -> !node.getProcess().isRunning()).toList());
     if (fault.allowsService(cluster.getMembership())) {
@@ -289,6 +292,15 @@ final class Simulation {
   private int computeMaxWindowPages() {
     return 2 * cluster.scenario.settings().computeMaxPoolDelay(estimateLivePages())
         + WINDOW_SLACK_PAGES;
+  }
+
+  /**
+   * A node has at most one piece of each slot of the data and the log. As much again is allowed for
+   * unused pads, the backup and the node's own headers.
+   */
+  private long computeMaxBytesPerNode() {
+    long slotCount = computeMaxStoredPages() + computeMaxWindowPages() + LOG_SLACK_SLOTS;
+    return (2 * slotCount + FAILED_WRITE_SLOTS) * cluster.scenario.settings().pageBytes();
   }
 
   private long estimateLivePages() {
