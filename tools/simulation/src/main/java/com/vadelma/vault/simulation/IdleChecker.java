@@ -48,7 +48,8 @@ final class IdleChecker {
       long shareBytes = node.getShareBytes();
       Invariant.DISK_USE_IS_BOUNDED.check(
           shareBytes <= maxBytesPerNode,
-          () -> node.getName() + " stores " + shareBytes + " bytes; the limit is " + maxBytesPerNode);
+          () ->
+              node.getName() + " stores " + shareBytes + " bytes; the limit is " + maxBytesPerNode);
     }
   }
 

@@ -40,8 +40,8 @@ final class StepInstrumenter {
   private StepInstrumenter() {}
 
   /**
-   * Writes instrumented copies of the classes that {@code mainClass} refers to, directly or not,
-   * to {@code directory}. Returns the options with which a JVM uses them.
+   * Writes instrumented copies of the classes that {@code mainClass} refers to, directly or not, to
+   * {@code directory}. Returns the options with which a JVM uses them.
    */
   static List<String> instrumentClasses(Class<?> mainClass, Path directory) throws IOException {
     Path baseDirectory = directory.resolve("java.base");
@@ -75,7 +75,10 @@ final class StepInstrumenter {
         // The compiler would replace these methods, and with them their counting.
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:DisableIntrinsic=_copyOf,_copyOfRange,_arraySort,_arrayPartition",
-        "--class-path=" + classDirectory + File.pathSeparator + System.getProperty("java.class.path"));
+        "--class-path="
+            + classDirectory
+            + File.pathSeparator
+            + System.getProperty("java.class.path"));
   }
 
   private static CodeTransform createTransform() {

@@ -136,7 +136,8 @@ final class WorkMeter {
           stacks.removeIf(stack -> containsMethod(stack, CAPPED_METHODS));
           stacks.forEach(
               stack ->
-                  stepsByMethod.merge(findShardMethod(stack), (double) samplingPeriod, Double::sum));
+                  stepsByMethod.merge(
+                      findShardMethod(stack), (double) samplingPeriod, Double::sum));
         };
     double unitCount = phase.getAsDouble();
     shard.taskRunner = Runnable::run;

@@ -1,0 +1,43 @@
+# Checking that the shard thread's work is bounded
+
+## Problem
+
+Release 0.2.0 was built on shards of 300,000 records, where a scan of all extents or pads costs little. Nothing failed when
+one was added.
+
+## Options
+
+| Option | Kept |
+| --- | --- |
+| Time the tasks in CI | No; times vary with the machine. `tools/simulation/run large-shard` does it on demand. |
+| Counters in the product | No; a new scan would have no counter. Not built. |
+| **Instrument every backward branch and array copy, also in `java.util` and fastutil** | Yes, as `BoundedWorkTest` |
+
+Totals alone are too coarse. With the old scans, the steps per operation grew only 1.18-fold from 100,000 to 400,000 records,
+while single methods grew 3-fold. So the test samples the stack after a fixed number of steps, and limits each method's growth
+too. The limits were chosen after those exploratory counts. The test then found two more scans: of all log extents on each slow
+tick, and `PriorityQueue.remove` in the pad pool.
+
+| Steps per | 100,000 records | 400,000 records | Longest task |
+| --- | --- | --- | --- |
+| Operation | 832 | 901 | 54,391; 62,375 |
+| Idle second | 29,689 | 31,533 | 4,872; 8,372 |
+| Inherited page | 373 | 353 | 241,274; 235,292 |
+| Repair task | 113,364 | 119,818 | 89,820; 92,315 |
+
+It does not see `clone`, the zeroing of new arrays, or loops in `java.util.concurrent`. Listings and sliced scans grow until
+their caps, which the smaller shard does not reach, so they count only towards the longest task. The backup's pages are left out.
+
+## Longest tasks at 3.75 million records
+
+From `large-shard` with 32 nodes per provider, in ms of CPU time. These are single runs at load averages of 40 to 90.
+
+| Phase | 0.2.0 | After the scans were removed and repairs sliced | Tasks still over 5 ms |
+| --- | --- | --- | --- |
+| Steady state | 32 | 5.5 | 1 in 12 s |
+| Checkpoint | 32 | under 5 | 0 |
+| Nodes restart | 426 | under 5 | 0 |
+| Change of leader | 812 | 12.9 | 1 |
+| Repair of two nodes per provider | | 14.5 | 44 in 85 s |
+
+The second run began from an image and had a window of 424,000 pages, which is under half of the largest.
