@@ -6,6 +6,7 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.RoundSizes;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 
@@ -20,6 +21,12 @@ import it.unimi.dsi.fastutil.longs.LongList;
 public final class PageRewrites {
   private static final int MIN_BUDGET_PAGES = 2048;
   private static final double BUDGET_PER_RETIRED_PAGE = 0.5;
+
+  /** Bounds the work of one scan of the log. The next scan offers the other extents again. */
+  private static final int MAX_QUEUED_PAGES = 8192;
+
+  /** Building a batch visits all pooled entries of each of its extents. */
+  private static final int MAX_EXTENTS_PER_BATCH = RoundSizes.GROUP_PAGES;
 
   private final LeaderContext context;
   private final LongLinkedOpenHashSet queue = new LongLinkedOpenHashSet();
@@ -38,8 +45,9 @@ public final class PageRewrites {
   }
 
   private boolean hasBudgetFor(int pageCount) {
-    return spentPages + queue.size() + pageCount
-        <= Math.max(MIN_BUDGET_PAGES, context.computeMaxPoolDelay());
+    return queue.size() < MAX_QUEUED_PAGES
+        && spentPages + queue.size() + pageCount
+            <= Math.max(MIN_BUDGET_PAGES, context.computeMaxPoolDelay());
   }
 
   /**
@@ -83,7 +91,9 @@ public final class PageRewrites {
   /** Removes the pages of one log batch, and charges them and its floor to the budget. */
   public LongList takePages(int maxPages) {
     var slots = new LongArrayList();
-    while (slots.size() < maxPages && !queue.isEmpty()) {
+    var extents = new LongArraySet();
+    while (slots.size() < maxPages && extents.size() < MAX_EXTENTS_PER_BATCH && !queue.isEmpty()) {
+      extents.add(Slots.getExtentNumber(queue.firstLong()));
       slots.add(queue.removeFirstLong());
     }
     spentPages += Math.max(RoundSizes.GROUP_PAGES, slots.size());
