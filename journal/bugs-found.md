@@ -22,9 +22,9 @@ options and numbers.
 
 | Bug | Effect | Found by | Fix |
 | --- | --- | --- | --- |
-| Log extents use up slot numbers while no flush takes a pad, and old pads were purged only after a fault or a fence. | After 2^19 log extents, which hours of overwrites open, a page's distance to its pad overflows 31 bits. | Review; `LogBoundsTest` ends with an exception without the fix | Pads expire as the numbers advance. |
-| A log batch awaits one reply from each pad provider. | A store was acknowledged on pads that an emptied provider had lost. | The author; `LogFaultTest` | A node's restart drops the log pads at its provider. |
-| Log extents took turns in the order in which their pads became durable. | A provider that delays pads closes most of the log. | Review; `LogFaultTest` | A cap on each provider's excess pages |
+| Log extents use up slot numbers while no flush takes a pad, and old pads were purged only after a fault or a fence. | After 2^19 log extents, which hours of overwrites open, a page's distance to its pad overflows 31 bits. | Review; `WriteAheadLogBoundsTest` ends with an exception without the fix | Pads expire as the numbers advance. |
+| A log batch awaits one reply from each pad provider. | A store was acknowledged on pads that an emptied provider had lost. | The author; `WriteAheadLogFaultTest` | A node's restart drops the log pads at its provider. |
+| Log extents took turns in the order in which their pads became durable. | A provider that delays pads closes most of the log. | Review; `WriteAheadLogFaultTest` | A cap on each provider's excess pages |
 | Only incomplete copies made a log extent degraded. | With two of its three closing nodes down, it was not flushed. | Review | Unreachable copies count too. |
 | A closed log extent kept its unused pads. | A quarantine kept its seed beyond the erasure deadline. | Review | Closing erases them. |
 | A deferred share kept its page in the refill window for up to 2 s. | A window of 4,500 pages with a longest delay of 800 | A trace of the window | Deferred shares also age by the pool's clock. |

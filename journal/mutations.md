@@ -32,7 +32,7 @@ code matters; the second's history was not kept. The third, at a load that fell 
 | 21, a store without contact | 40 of 40 |
 | 22, a refill of live pages only | 35 of 40 |
 | 23, a log page read on demand | 35 of 40 |
-| 24 and 25, no cap and pads kept after a restart | `LogFaultTest` |
+| 24 and 25, no cap and pads kept after a restart | `WriteAheadLogFaultTest` |
 | 12, rewritten | 6 of 10 |
 | 13, the weakest of the unchanged ones that ran | 3 of 40 |
 

@@ -18,7 +18,7 @@ not built or measured.
 | A repeated append is acknowledged while its first write is still queued, unless "compose" adds a thread hand-off. | Appends of a group take a lock, and success requires the flush index. |
 | An installed snapshot is not synced, and its directory is swapped under a running checkpoint. | The follower downloads the leader's file, closes Ratis, and reopens it through the ordinary start-up path. |
 | `takeSnapshot` blocks apply; purging ignores a refill in progress, or waits for dead followers. | `Checkpointer` writes in the background and purges itself, keeping what a live follower needs, up to 32 intervals. |
-| A torn entry followed by preallocated zeros is a checksum error, and the server does not start. | `LogRepair` cuts the log to the intact part that continues the checkpoint. |
+| A torn entry followed by preallocated zeros is a checksum error, and the server does not start. | `RaftLogRepair` cuts the log to the intact part that continues the checkpoint. |
 | `raft-meta` and `raft-meta.conf` have no checksum. | Both are rewritten at each start, from the peers' terms and our checkpoint. |
 | A failed log write closes the log for good. | One Ratis server per group, so that a group can be reopened alone. |
 | A member with a higher priority refuses its vote to an equal log. | No priorities. `GroupBalancer` transfers the leadership. |
@@ -199,5 +199,5 @@ could not send the first. An idle shard's checkpoint always ends there.
 | Before the fix, with Ratis's metrics enabled (disabling them was the first suspect) | 2 of 21 |
 | After the fix | 0 of 56 |
 
-`LogErasureTest` forces this alignment, and failed 3 of 3 runs before the fix. Only the leader retains log for a follower, so
+`RaftLogErasureTest` forces this alignment, and failed 3 of 3 runs before the fix. Only the leader retains log for a follower, so
 a change of leader during a catch-up can still cause a second download.

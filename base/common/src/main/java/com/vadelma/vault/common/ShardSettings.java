@@ -13,7 +13,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param nodeReplacementSeconds how long a node is unreachable before spare nodes take over its
  *     extents
  * @param minPadPoolSize the least number of unused pads per provider
- * @param minRelocationPoolSize the shuffle pool's least mean delay, in retired pages, and twice its
+ * @param minShufflePoolSize the shuffle pool's least mean delay, in retired pages, and twice its
  *     least size. Its key is {@code relocation_floor}.
  * @param padSeedBytes 32 if the extents of release 0.1.0 store each pad as its seed, and otherwise
  *     0. A new cluster cannot set it.
@@ -30,7 +30,7 @@ public record ShardSettings(
     long erasureDeadlineSeconds,
     long nodeReplacementSeconds,
     int minPadPoolSize,
-    @JsonProperty("relocation_floor") int minRelocationPoolSize,
+    @JsonProperty("relocation_floor") int minShufflePoolSize,
     int padSeedBytes,
     int dataPieces,
     double padPoolFraction) {
@@ -75,7 +75,7 @@ public record ShardSettings(
       long erasureDeadlineSeconds,
       long nodeReplacementSeconds,
       int minPadPoolSize,
-      int minRelocationPoolSize) {
+      int minShufflePoolSize) {
     this(
         pageBytes,
         spaceFactor,
@@ -83,7 +83,7 @@ public record ShardSettings(
         erasureDeadlineSeconds,
         nodeReplacementSeconds,
         minPadPoolSize,
-        minRelocationPoolSize,
+        minShufflePoolSize,
         0,
         1,
         DEFAULT_PAD_POOL_FRACTION);
@@ -95,6 +95,6 @@ public record ShardSettings(
    * the delay as a fraction of the shard.
    */
   public int computeMaxPoolDelay(long livePages) {
-    return (int) Math.clamp(livePages * 3 / 8, 2L * minRelocationPoolSize, Integer.MAX_VALUE);
+    return (int) Math.clamp(livePages * 3 / 8, 2L * minShufflePoolSize, Integer.MAX_VALUE);
   }
 }

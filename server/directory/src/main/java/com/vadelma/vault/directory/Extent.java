@@ -130,7 +130,10 @@ public final class Extent {
     return wrappedSeed;
   }
 
-  /** Returns the number of committed slots. Nodes may also hold slots of failed rounds. */
+  /**
+   * Returns the number of committed slots. Nodes may also hold slots of failed log batches and
+   * flushes.
+   */
   public int getWrittenSlotCount() {
     return writtenSlotCount;
   }

@@ -22,7 +22,7 @@ final class Statements {
       """;
 
   /**
-   * Creates the tables. An extent has one count row for each server process, so concurrent rounds
+   * Creates the tables. An extent has one count row for each server process, so concurrent puts
    * never wait for one row's lock and a listing does not scan the shares. Shares are stored
    * EXTERNAL, because they are incompressible.
    */

@@ -32,7 +32,7 @@ final class SegmentPool implements Closeable {
    */
   private static final int LIVE_BYTES_PER_RESERVE_BYTE = 16;
 
-  /** Rounds in flight do not shrink with the store, so a small node reserves a larger fraction. */
+  /** Puts in flight do not shrink with the store, so a small node reserves a larger fraction. */
   private static final int SMALL_NODE_LIVE_BYTES_PER_RESERVE_BYTE = 4;
 
   private static final int SMALL_NODE_RESERVE_SEGMENTS = 16;

@@ -27,7 +27,7 @@ final class DirectoryChecker {
   private final TrafficChecker traffic;
   private final ItemNames names;
   private final RecoveryChecker recovery;
-  private final LogChecker log;
+  private final WriteAheadLogChecker log;
   private final PadChecker pads;
   private final Set<RecordTag> storedTags = new LinkedHashSet<>();
   private final Set<Long> fencedExtents = new HashSet<>();
@@ -42,7 +42,7 @@ final class DirectoryChecker {
       TrafficChecker traffic,
       ItemNames names,
       RecoveryChecker recovery,
-      LogChecker log,
+      WriteAheadLogChecker log,
       PadChecker pads) {
     this.pads = pads;
     this.log = log;

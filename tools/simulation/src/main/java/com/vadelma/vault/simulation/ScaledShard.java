@@ -116,7 +116,7 @@ final class ScaledShard {
         defaults.erasureDeadlineSeconds(),
         NODE_REPLACEMENT_SECONDS,
         defaults.minPadPoolSize(),
-        defaults.minRelocationPoolSize());
+        defaults.minShufflePoolSize());
   }
 
   /**

@@ -33,11 +33,11 @@ final class SimulatedCluster {
   final ItemNames names = new ItemNames(this::getKeyring);
   final CountingMetrics metrics = new CountingMetrics();
   final TrafficChecker traffic;
-  final LogChecker logChecker;
+  final WriteAheadLogChecker logChecker;
   final PadChecker padChecker = new PadChecker(this);
   final DirectoryChecker directoryChecker;
   final SimulatedNetwork network;
-  final SimulatedLog log;
+  final SimulatedRaftLog log;
   final List<SimulatedGateway> gateways = new ArrayList<>();
   final List<SimulatedStorageNode> storageNodes = new ArrayList<>();
 
@@ -78,12 +78,12 @@ final class SimulatedCluster {
     keyring = Keyring.generate(secureRandom);
     committed = new Directory(PageCodec.getCapacity(scenario.settings().pageBytes()));
     traffic = new TrafficChecker(this::getCommittedDirectory, names, scenario, events);
-    logChecker = new LogChecker(this::getCommittedDirectory, names, traffic);
+    logChecker = new WriteAheadLogChecker(this::getCommittedDirectory, names, traffic);
     directoryChecker =
         new DirectoryChecker(
             this::getCommittedDirectory, traffic, names, recoveryChecker, logChecker, padChecker);
     network = new SimulatedNetwork(events, random, traffic, scenario.meanLatencyNanos());
-    log = new SimulatedLog(events, random, network, directoryChecker);
+    log = new SimulatedRaftLog(events, random, network, directoryChecker);
     membership = createMembership(scenario.nodesPerProvider());
   }
 

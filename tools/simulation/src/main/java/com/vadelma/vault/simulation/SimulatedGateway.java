@@ -27,7 +27,7 @@ final class SimulatedGateway implements SimulatedNode {
   private Incarnation current;
 
   private record Incarnation(
-      SimulatedProcess process, ShardReplica replica, SimulatedLog.Member member) {}
+      SimulatedProcess process, ShardReplica replica, SimulatedRaftLog.Member member) {}
 
   /** Holds a fixed number of records, and leaves the shuffle pool its least memory. */
   private record FifoCache(int capacity, SequencedMap<RecordTag, Outcome.Found> records)

@@ -12,8 +12,8 @@ class IdleShardTest {
   private static final int MIN_PAD_POOL_SIZE = 64;
 
   /**
-   * The relocation pool's minimum size exceeds the records, so every entry that is read stays in
-   * the pool.
+   * The shuffle pool's minimum size exceeds the records, so every entry that is read stays in the
+   * pool.
    */
   @Test
   void pooledEntriesDoNotPinSweptExtents() {

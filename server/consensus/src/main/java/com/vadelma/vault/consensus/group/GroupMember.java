@@ -356,7 +356,7 @@ final class GroupMember {
       running.recordTick();
       MemberState state = running.getState();
       minimumTerm = Math.max(minimumTerm, state.term());
-      if (running.isStalled(state)) {
+      if (running.detectStall(state)) {
         LOG.warn("shard {}: the {} makes no progress; reopening it", shard, state.role());
         break;
       }

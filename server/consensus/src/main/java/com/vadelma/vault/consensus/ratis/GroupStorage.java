@@ -162,7 +162,7 @@ public record GroupStorage(int shard, Path root) {
     Header checkpoint =
         hasCheckpointFile ? CheckpointFile.verifyFile(getCheckpointFile()).orElse(null) : null;
     var log =
-        new LogRepair(
+        new RaftLogRepair(
             getLogDirectory(), checkpoint == null ? MemberState.NO_ENTRY : checkpoint.lastEntry());
     if (log.getLastDiscardedEntry().compareTo(log.getLastEntry()) > 0) {
       LOG.warn(

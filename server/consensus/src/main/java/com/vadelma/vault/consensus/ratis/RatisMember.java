@@ -156,7 +156,7 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
    * Returns whether a candidate has stopped asking for votes, as it does when it cannot write its
    * own, or a leader has stopped committing. Call often, and from one thread.
    */
-  public boolean isStalled(MemberState state) {
+  public boolean detectStall(MemberState state) {
     long now = System.nanoTime();
     if (state.role() != Role.CANDIDATE) {
       nonCandidateNanos = now;

@@ -78,8 +78,7 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
 
   /** Returns the appenders of this member's leadership; empty if it does not lead. */
   List<FollowerAppender> getAppenders() {
-    appenders.removeIf(FollowerAppender::isStopped);
-    return List.copyOf(appenders);
+    return appenders.stream().filter(appender -> !appender.isStopped()).toList();
   }
 
   TermIndex getVoteThreshold() {
@@ -145,6 +144,7 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
     tally.checkElection(
         division.getInfo().getCurrentTerm(), division.getId(), division.getRaftConf());
     var appender = new FollowerAppender(division, leader, follower, shard, network);
+    appenders.removeIf(FollowerAppender::isStopped);
     appenders.add(appender);
     return appender;
   }

@@ -46,7 +46,7 @@ public final class GatewayMetrics {
         "Age of the oldest extent",
         status -> status.extents().oldestAgeSeconds());
     addLeaderGauge("pad_pool_size", "Fewest unused pads at a provider", LeaderStatus::padPoolSize);
-    addLeaderGauge("relocation_pool_size", "Entries to relocate", LeaderStatus::relocationPoolSize);
+    addLeaderGauge("relocation_pool_size", "Entries to relocate", LeaderStatus::shufflePoolSize);
     addLeaderGauge(
         "sweep_backlog_pages", "Pages beyond the space factor", LeaderStatus::sweepBacklogPages);
     addLeaderGauge(

@@ -39,7 +39,7 @@ public final class PrometheusShardMetrics implements ShardMetrics {
     membership.nodes().forEach(node -> badShares.initLabelValues(node.name()));
     Histogram latency =
         RequestMetrics.createLatencyHistogram("vadelma_provider_duration_seconds")
-            .help("Time for a provider to return a round's shares or make them durable")
+            .help("Time for a provider to return a read round's shares or make a put durable")
             .labelNames("provider", "operation")
             .register(registry);
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {

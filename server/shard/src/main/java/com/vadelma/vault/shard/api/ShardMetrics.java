@@ -12,6 +12,7 @@ public interface ShardMetrics {
     POOL_HITS,
     CACHE_MISSES,
     DATA_ROUNDS,
+    /** Failed log batches and flushes. The metric keeps its released name. */
     FAILED_ROUNDS,
     LOG_BATCHES,
     LOG_PAGES,
@@ -46,7 +47,8 @@ public interface ShardMetrics {
   default void addCount(Counter counter, long amount) {}
 
   /**
-   * Records how long a provider took to write a round's shares or, if not {@code write}, read them.
+   * Records how long a provider took to write a request's shares or, if not {@code write}, read
+   * them.
    */
   default void recordProviderLatency(int provider, boolean write, long nanos) {}
 

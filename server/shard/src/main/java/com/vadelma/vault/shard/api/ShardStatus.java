@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
 import java.util.List;
@@ -63,7 +64,7 @@ public record ShardStatus(
       Outcome.@Nullable RefusalCause refusalCause,
       List<Integer> unreachableProviders,
       int padPoolSize,
-      int relocationPoolSize,
+      @JsonProperty("relocation_pool_size") int shufflePoolSize,
       long sweepBacklogPages,
       int repairBacklogExtents,
       int backupBacklogExtents,

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * The latency above which one kind of request counts as slow: three times its recent mean, within
- * fixed bounds. A slow read is hedged, and a slow round or backup batch is late.
+ * fixed bounds. A slow read is hedged, and a slow log batch or backup batch is late.
  */
 public final class LatencyThreshold {
   public static final long MAX_NANOS = MILLISECONDS.toNanos(200);

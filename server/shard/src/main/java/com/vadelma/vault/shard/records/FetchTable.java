@@ -74,11 +74,15 @@ public final class FetchTable {
     isDistantPage = isDistant;
   }
 
-  /** Returns the number of records that wait for a round. */
-  public int size() {
+  /** Removes the finished reads at the head of the queue, so that it is empty if none waits. */
+  public void removeFinishedReads() {
     while (!queue.isEmpty() && queue.element().finished) {
       queue.remove();
     }
+  }
+
+  /** Returns the number of reads in the queue for a read round, some of which may have finished. */
+  public int size() {
     return queue.size();
   }
 
@@ -164,7 +168,11 @@ public final class FetchTable {
    */
   public void requestPages(int fragmentQuota, PageRequester requester) {
     var served = new ArrayList<RecordRead>();
-    while (requester.canRequestPage() && size() > 0) {
+    while (requester.canRequestPage()) {
+      removeFinishedReads();
+      if (queue.isEmpty()) {
+        break;
+      }
       RecordRead read = queue.remove();
       if (read.nextIndex == 0
           && delayLimit.shouldDrop(read.waiters.getFirst().arrivalNanos, context.nanoTime())) {

@@ -3,7 +3,9 @@ package com.vadelma.vault.shard.records;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.RecordTag;
 
-/** An entry that a round writes. It receives exactly one of the two outcome calls per round. */
+/**
+ * An entry that a log batch or flush writes. Each write makes exactly one of the two outcome calls.
+ */
 interface OutgoingEntry {
   RecordTag getTag();
 

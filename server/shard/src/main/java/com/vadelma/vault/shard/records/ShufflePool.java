@@ -100,7 +100,7 @@ public class ShufflePool {
 
   protected long getMaxWaitingBytes() {
     return Math.max(
-        (long) context.settings.minRelocationPoolSize() * context.pageCapacity / 2,
+        (long) context.settings.minShufflePoolSize() * context.pageCapacity / 2,
         (long) (WAITING_MEMORY_FRACTION * memory.getFairShareBytes()));
   }
 

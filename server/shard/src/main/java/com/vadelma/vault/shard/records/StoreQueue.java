@@ -77,11 +77,15 @@ public final class StoreQueue {
     nextVersion = leader.context().random.nextLong();
   }
 
-  /** Returns the number of stores that wait for a log batch. */
-  public int size() {
+  /** Removes the finished stores at the head of the queue, so that it is empty if none waits. */
+  public void removeFinishedStores() {
     while (!turns.isEmpty() && turns.element().store.isFinished()) {
       removeFirst();
     }
+  }
+
+  /** Returns the number of stores in the queue for a log batch, some of which may have finished. */
+  public int size() {
     return turns.size();
   }
 
@@ -131,7 +135,7 @@ public final class StoreQueue {
 
   /**
    * Attaches {@code store} to the last waiting store. If that cannot take it, {@code store} is
-   * queued for a page, which in an otherwise empty round only replaces cover.
+   * queued for a page, which in an otherwise empty log batch only replaces cover.
    */
   private void attachFailingStore(PendingStore store) {
     PendingStore last = turns.isEmpty() ? null : turns.getLast().store;
@@ -158,7 +162,7 @@ public final class StoreQueue {
    */
   public void fillPages(StorePacker packer, IntUnaryOperator fragmentQuota) {
     var served = new ArrayList<PendingStore>();
-    while (size() > 0) {
+    for (removeFinishedStores(); !turns.isEmpty(); removeFinishedStores()) {
       PendingStore store = turns.element().store;
       if (store.refuseIfDelayed(delayLimit)) {
         continue;

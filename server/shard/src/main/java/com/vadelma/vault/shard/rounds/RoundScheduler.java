@@ -117,6 +117,8 @@ public final class RoundScheduler {
 
   /** Sends a log batch, a read round or both, and returns false if neither is due. */
   private boolean trySendRound() {
+    stores.removeFinishedStores();
+    fetches.removeFinishedReads();
     boolean sendsBatch =
         batches.hasWork()
             && (batches.isFull()

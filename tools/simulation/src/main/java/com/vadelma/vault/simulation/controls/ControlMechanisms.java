@@ -35,7 +35,7 @@ public final class ControlMechanisms implements Mechanisms {
   private final ShardEnvironment environment;
   private final Set<Mechanism> disabled;
 
-  /** The unread pages of the latest leader, which its tracker and relocation pool also use. */
+  /** The unread pages of the latest leader, which its tracker and shuffle pool also use. */
   private @Nullable UnreadPages unreadPages;
 
   private ControlMechanisms(ShardEnvironment environment, Set<Mechanism> disabled) {

@@ -45,7 +45,7 @@ record Experiment(
 
   /** What a run leaves for the tests, besides its ground truth. */
   private record Recording(
-      List<ProviderLog> logs,
+      List<ProviderRequestLog> logs,
       long startMicros,
       Histogram latencies,
       List<Path> dataDirectories,
@@ -176,7 +176,7 @@ record Experiment(
 
   private RunResult testRecording(
       Recording recording, GroundTruth truth, long seed, Collection<LinkingTest> tests) {
-    List<ProviderLog> logs = recording.logs();
+    List<ProviderRequestLog> logs = recording.logs();
     int startRound = truth.countRoundsBefore(recording.startMicros());
     var view = new ProviderView(logs.get(0).batches(), truth);
     var otherView = new ProviderView(logs.get(1).batches(), truth);
@@ -195,7 +195,7 @@ record Experiment(
               new Random(seed));
       scores.put(test, test.function.apply(run));
     }
-    var checks = new ArrayList<>(LogChecks.checkLogs(logs));
+    var checks = new ArrayList<>(RequestLogChecks.checkLogs(logs));
     checks.addAll(RoundChecks.checkWithTruth(logs, truth));
     if (workload == Workload.FAULTY) {
       checks.addAll(FaultChecks.checkFaultTraffic(view, truth));

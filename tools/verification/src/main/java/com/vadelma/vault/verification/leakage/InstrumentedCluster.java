@@ -43,8 +43,8 @@ final class InstrumentedCluster implements AutoCloseable {
   }
 
   /** Returns each provider's log; {@code server} is the one given to {@link #createOptions}. */
-  List<ProviderLog> readLogs(@Nullable PostgresqlServer server) throws IOException {
-    var logs = new ArrayList<>(ProviderLog.readLogs(nodes.getDescription()));
+  List<ProviderRequestLog> readLogs(@Nullable PostgresqlServer server) throws IOException {
+    var logs = new ArrayList<>(ProviderRequestLog.readLogs(nodes.getDescription()));
     if (server != null) {
       logs.set(0, StatementLog.readLog(server.getLogFile()));
     }

@@ -156,8 +156,8 @@ public final class LeakageCommand implements Callable<Integer> {
     overrides.getSettings();
     var report = new Report(specification.commandLine().getOut());
     if (clusterFile != null) {
-      List<ProviderLog> logs = ProviderLog.readLogs(ClusterFile.read(clusterFile));
-      var checks = new ArrayList<>(LogChecks.checkLogs(logs));
+      List<ProviderRequestLog> logs = ProviderRequestLog.readLogs(ClusterFile.read(clusterFile));
+      var checks = new ArrayList<>(RequestLogChecks.checkLogs(logs));
       checks.addAll(RoundChecks.checkLogs(logs, hadFaults));
       report.printChecks("Exact checks on the request logs of " + clusterFile, checks);
     } else {

@@ -122,10 +122,10 @@ final class MarkerExperiment {
           RECORD_COUNT / 4, CONCURRENCY, 0, index -> client.getAsync(ID_MARKER + index));
       results.add(checkHeaps(nodes, cluster.findLeader(client), directory));
     }
-    List<ProviderLog> logs = cluster.readLogs(server);
+    List<ProviderRequestLog> logs = cluster.readLogs(server);
     results.add(checkFiles(nodes));
     results.add(checkShares(nodes));
-    results.addAll(LogChecks.checkLogs(logs));
+    results.addAll(RequestLogChecks.checkLogs(logs));
     results.addAll(RoundChecks.checkLogs(logs, true));
     return results;
   }

@@ -91,7 +91,7 @@ final class ProviderLinking {
     return requestsByLabel;
   }
 
-  /** Pairs unread labels of one write round, in snapshots of two logs. */
+  /** Pairs unread labels of one flush, in snapshots of two request logs. */
   static Score measureLiveLabels(Observation run) {
     int start = run.scoredRounds().nextSetBit(0);
     int span = run.scoredRounds().length() - start;

@@ -33,7 +33,7 @@ final class RoundChecks {
    * Checks the logs of any number of shards. Logs do not show which gets failed, so with {@code
    * hadFaults} reads are not checked, and the replicas of a put may arrive any time apart.
    */
-  static List<CheckResult> checkLogs(List<ProviderLog> logs, boolean hadFaults) {
+  static List<CheckResult> checkLogs(List<ProviderRequestLog> logs, boolean hadFaults) {
     CheckResult writes =
         checkLabels(WRITE_ONCE, logs, Batch::isPut, (_, puts) -> findPutViolation(puts, hadFaults));
     return hadFaults
@@ -49,7 +49,7 @@ final class RoundChecks {
    * of leader, and for each read of its own page in which a get failed. A read of another share may
    * rebuild its stripe once.
    */
-  static List<CheckResult> checkWithTruth(List<ProviderLog> logs, GroundTruth truth) {
+  static List<CheckResult> checkWithTruth(List<ProviderRequestLog> logs, GroundTruth truth) {
     return List.of(
         checkLabels(
             WRITE_ONCE,
@@ -120,10 +120,10 @@ final class RoundChecks {
   }
 
   private static CheckResult checkLabels(
-      String name, List<ProviderLog> logs, Predicate<Batch> filter, LabelRule rule) {
+      String name, List<ProviderRequestLog> logs, Predicate<Batch> filter, LabelRule rule) {
     long labelCount = 0;
     var violationCounts = new TreeMap<String, Long>();
-    for (ProviderLog log : logs) {
+    for (ProviderRequestLog log : logs) {
       var requestsByLabel = new Long2ObjectOpenHashMap<List<Batch>>();
       for (Batch batch : log.batches().stream().filter(filter).toList()) {
         for (long label : batch.labels()) {

@@ -71,7 +71,7 @@ enum Scale {
         (double) getRecordCount(workload)
             * WorkloadGenerator.MEAN_RECORD_BYTES
             / getSizeDivisor(workload);
-    int minBytes = ShardSettings.DEFAULT.minRelocationPoolSize() * getPageBytes(workload);
+    int minBytes = ShardSettings.DEFAULT.minShufflePoolSize() * getPageBytes(workload);
     return Math.max(Math.ceilDiv(minBytes, 1 << 20), (int) (0.05 * recordBytes) >> 20);
   }
 

@@ -35,7 +35,8 @@ final class StatementLog {
   private static final int SHARES_INDEX = 3;
   private static final int OWNER_INDEX = 4;
 
-  private final ProviderLog log = new ProviderLog(new ArrayList<>(), new IntOpenHashSet());
+  private final ProviderRequestLog log =
+      new ProviderRequestLog(new ArrayList<>(), new IntOpenHashSet());
   private final StringBuilder statement = new StringBuilder();
 
   private StatementLog() {}
@@ -49,7 +50,7 @@ final class StatementLog {
     };
   }
 
-  static ProviderLog readLog(Path file) throws IOException {
+  static ProviderRequestLog readLog(Path file) throws IOException {
     var reader = new StatementLog();
     try (Stream<String> lines = Files.lines(file, ISO_8859_1)) {
       lines.forEach(reader::addLine);

@@ -35,8 +35,8 @@ final class VirtualRun implements Closeable {
   private static final int NODES_PER_PROVIDER = 6;
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
-  final List<ProviderLog> logs =
-      Stream.generate(() -> new ProviderLog(new ArrayList<>(), new IntOpenHashSet()))
+  final List<ProviderRequestLog> logs =
+      Stream.generate(() -> new ProviderRequestLog(new ArrayList<>(), new IntOpenHashSet()))
           .limit(Membership.PROVIDER_COUNT)
           .toList();
 

@@ -66,7 +66,7 @@ class ExactChecksTest {
   @Test
   void findsALabelAtTwoProviders() throws IOException {
     appendRequest(1, "put", 512, List.of(firstLabels.getFirst()));
-    assertThat(findFailures(text -> text)).containsExactly(LogChecks.SHARED_IDENTIFIERS);
+    assertThat(findFailures(text -> text)).containsExactly(RequestLogChecks.SHARED_IDENTIFIERS);
   }
 
   @Test
@@ -74,7 +74,7 @@ class ExactChecksTest {
     assertThat(
             findFailures(
                 text -> text.replaceAll("\"request_id\":\"\\w+\"", "\"request_id\":\"7\"")))
-        .containsExactly(LogChecks.SHARED_IDENTIFIERS);
+        .containsExactly(RequestLogChecks.SHARED_IDENTIFIERS);
   }
 
   @Test
@@ -88,7 +88,7 @@ class ExactChecksTest {
   @Test
   void findsAnUnsortedRequest() throws IOException {
     appendRequest(3, "put", 512, drawLabels(this::drawLabel).reversed());
-    assertThat(findFailures(text -> text)).containsExactly(LogChecks.LABEL_ORDER);
+    assertThat(findFailures(text -> text)).containsExactly(RequestLogChecks.LABEL_ORDER);
   }
 
   @Test
@@ -161,9 +161,9 @@ class ExactChecksTest {
               "p" + provider, "provider", provider, file, directory, file, directory, "", 0));
     }
     var cluster = new ClusterFile(List.of(), directory, directory, nodes);
-    List<ProviderLog> parsedLogs = ProviderLog.readLogs(cluster);
+    List<ProviderRequestLog> parsedLogs = ProviderRequestLog.readLogs(cluster);
     return Stream.concat(
-            LogChecks.checkLogs(parsedLogs).stream(),
+            RequestLogChecks.checkLogs(parsedLogs).stream(),
             RoundChecks.checkLogs(parsedLogs, false).stream())
         .filter(check -> !check.passed())
         .map(CheckResult::name)

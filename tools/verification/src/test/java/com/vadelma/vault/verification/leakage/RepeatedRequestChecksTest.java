@@ -28,7 +28,8 @@ class RepeatedRequestChecksTest {
 
   @TempDir Path directory;
   private final List<Batch> batches = new ArrayList<>();
-  private final List<ProviderLog> logs = List.of(new ProviderLog(batches, IntSet.of(512)));
+  private final List<ProviderRequestLog> logs =
+      List.of(new ProviderRequestLog(batches, IntSet.of(512)));
   private Instrumentation instrumentation;
   private long arrivalDelayMicros;
 

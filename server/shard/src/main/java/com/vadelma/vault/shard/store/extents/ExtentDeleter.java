@@ -51,7 +51,7 @@ public final class ExtentDeleter {
   }
 
   /**
-   * Returns whether rounds must wait for a deletion, because it is overdue or space is low. If they
+   * Returns whether writes must wait for a deletion, because it is overdue or space is low. If they
    * used up the nodes' reserve, the backup could not be written, and no extent could be deleted
    * again.
    */

@@ -281,7 +281,7 @@ public final class PageStore {
   }
 
   /** Returns the leader's status, given the two values that this store cannot know. */
-  public LeaderStatus getStatus(@Nullable RefusalCause refusalCause, int relocationPoolSize) {
+  public LeaderStatus getStatus(@Nullable RefusalCause refusalCause, int shufflePoolSize) {
     List<NodeStatus> nodeStatuses =
         nodes.getNodes().stream()
             .map(
@@ -296,7 +296,7 @@ public final class PageStore {
         refusalCause,
         nodes.getUnreachableProviders(),
         padPool.size(),
-        relocationPoolSize,
+        shufflePoolSize,
         Math.max(0, sweeper.getBacklog()),
         inventory.countBacklog(),
         backup.countBacklog(),

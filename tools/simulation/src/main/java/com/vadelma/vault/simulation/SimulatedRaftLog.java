@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * not at all while it is cut off; its proposals vanish. Members apply log entries with a lag, take
  * checkpoints, restart from them, and install those of others.
  */
-final class SimulatedLog {
+final class SimulatedRaftLog {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int ELECTION_ODDS = 4;
   private static final int CHECKPOINT_ODDS = 30;
@@ -43,7 +43,7 @@ final class SimulatedLog {
 
   private record StoredCheckpoint(int appliedCount, byte[] bytes) {}
 
-  SimulatedLog(
+  SimulatedRaftLog(
       EventQueue events,
       RandomGenerator random,
       SimulatedNetwork network,

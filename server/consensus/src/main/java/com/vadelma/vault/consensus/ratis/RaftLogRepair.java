@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
  * Reduces the Ratis log on disk to the intact entries that continue the checkpoint. Ratis itself
  * refuses to start on a torn tail, a bad checksum or a gap.
  */
-final class LogRepair {
+final class RaftLogRepair {
   private final Path directory;
   private final TermIndex checkpointEntry;
   private final List<Segment> retained = new ArrayList<>();
   private final List<Segment> discarded = new ArrayList<>();
 
   /** Reads every segment in {@code directory} and changes none. */
-  LogRepair(Path directory, TermIndex checkpointEntry) throws IOException {
+  RaftLogRepair(Path directory, TermIndex checkpointEntry) throws IOException {
     this.directory = directory;
     this.checkpointEntry = checkpointEntry;
     List<LogSegmentPath> paths;

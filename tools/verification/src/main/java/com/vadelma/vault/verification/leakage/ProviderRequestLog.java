@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param batches in order of arrival
  * @param itemSizes the distinct sizes of the items that were put
  */
-record ProviderLog(List<Batch> batches, IntSet itemSizes) {
+record ProviderRequestLog(List<Batch> batches, IntSet itemSizes) {
   private static final int LONG_HEX_DIGITS = 16;
 
   private record Line(
@@ -42,18 +42,18 @@ record ProviderLog(List<Batch> batches, IntSet itemSizes) {
       int bytes) {}
 
   /** Returns one log for each provider. */
-  static List<ProviderLog> readLogs(ClusterFile cluster) {
+  static List<ProviderRequestLog> readLogs(ClusterFile cluster) {
     return IntStream.range(0, Membership.PROVIDER_COUNT)
         .parallel()
         .mapToObj(provider -> readProviderLog(cluster, provider))
         .toList();
   }
 
-  private static ProviderLog readProviderLog(ClusterFile cluster, int provider) {
+  private static ProviderRequestLog readProviderLog(ClusterFile cluster, int provider) {
     List<ClusterFile.Node> nodes =
         cluster.nodes().stream().filter(node -> Objects.equals(node.provider(), provider)).toList();
     List<String> nodeNames = nodes.stream().map(ClusterFile.Node::name).toList();
-    var log = new ProviderLog(new ArrayList<>(), new IntOpenHashSet());
+    var log = new ProviderRequestLog(new ArrayList<>(), new IntOpenHashSet());
     for (int index = 0; index < nodes.size(); index++) {
       Path file = nodes.get(index).requestLog();
       if (file == null) {

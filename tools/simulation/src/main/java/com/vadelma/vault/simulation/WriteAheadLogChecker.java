@@ -27,7 +27,7 @@ import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 
 /** Checks who reads the write-ahead log and who closes it, and what precedes a client's write. */
-final class LogChecker {
+final class WriteAheadLogChecker {
   /** The pages of the largest log extent and of one more batch. */
   private static final int MAX_EXCESS_PAGES =
       RoundSizes.MAX_FLUSH_SLOTS + RoundSizes.MAX_ROUND_PAGES;
@@ -57,7 +57,7 @@ final class LogChecker {
 
   private record WriteKey(String gateway, RecordTag tag) {}
 
-  LogChecker(Supplier<Directory> committed, ItemNames names, TrafficChecker traffic) {
+  WriteAheadLogChecker(Supplier<Directory> committed, ItemNames names, TrafficChecker traffic) {
     this.committed = committed;
     this.names = names;
     this.traffic = traffic;

@@ -8,14 +8,14 @@ import java.util.HashSet;
 import java.util.List;
 
 /** The exact checks that need only request logs. They work with any number of shards. */
-final class LogChecks {
+final class RequestLogChecks {
   static final String SHARED_IDENTIFIERS = "No label or other identifier is at two providers";
 
   static final String LABEL_ORDER = "Requests are sorted by label";
 
-  private LogChecks() {}
+  private RequestLogChecks() {}
 
-  static List<CheckResult> checkLogs(List<ProviderLog> logs) {
+  static List<CheckResult> checkLogs(List<ProviderRequestLog> logs) {
     return List.of(
         checkItemSize(logs),
         checkSharedIdentifiers(logs),
@@ -23,13 +23,13 @@ final class LogChecks {
         checkLabelOrder(logs));
   }
 
-  private static CheckResult checkItemSize(List<ProviderLog> logs) {
+  private static CheckResult checkItemSize(List<ProviderRequestLog> logs) {
     var sizes = new IntAVLTreeSet();
     logs.forEach(log -> sizes.addAll(log.itemSizes()));
     return new CheckResult("All items have one size", sizes.size() == 1, sizes + " bytes");
   }
 
-  private static CheckResult checkSharedIdentifiers(List<ProviderLog> logs) {
+  private static CheckResult checkSharedIdentifiers(List<ProviderRequestLog> logs) {
     var providers = new Long2IntOpenHashMap();
     var allIds = new HashSet<String>();
     long sharedCount = 0;
@@ -59,11 +59,11 @@ final class LogChecks {
     return providers.get(label) != provider;
   }
 
-  private static CheckResult checkLabelRandomness(List<ProviderLog> logs) {
+  private static CheckResult checkLabelRandomness(List<ProviderRequestLog> logs) {
     // Requests are sorted, so the order of labels is not random.
     var test = new RandomnessTest(false);
     var seenLabels = new LongOpenHashSet();
-    for (ProviderLog log : logs) {
+    for (ProviderRequestLog log : logs) {
       for (Batch batch : log.batches()) {
         for (int i = 0; batch.isPut() && i < batch.labels().length; i++) {
           if (seenLabels.add(batch.labels()[i])) {
@@ -78,7 +78,7 @@ final class LogChecks {
     return test.toResult("Labels pass randomness tests");
   }
 
-  private static CheckResult checkLabelOrder(List<ProviderLog> logs) {
+  private static CheckResult checkLabelOrder(List<ProviderRequestLog> logs) {
     List<Batch> batches =
         logs.stream()
             .flatMap(log -> log.batches().stream())

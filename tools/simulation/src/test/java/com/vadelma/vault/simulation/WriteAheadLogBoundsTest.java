@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The memory, the refill window and the lifetime of the log and the shuffle pool. */
-class LogBoundsTest {
+class WriteAheadLogBoundsTest {
   private static final int PAGE_BYTES = 512;
   private static final int MIN_POOL_DELAY_PAGES = 1000;
   private static final int ERASURE_DEADLINE_SECONDS = 600;
@@ -173,7 +173,7 @@ class LogBoundsTest {
   }
 
   private int countPooledEntries() {
-    return readStatus().leader().relocationPoolSize();
+    return readStatus().leader().shufflePoolSize();
   }
 
   /** Takes a millisecond of virtual time. */

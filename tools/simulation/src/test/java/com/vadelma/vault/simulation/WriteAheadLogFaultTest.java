@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The write-ahead log with lost, silent and dishonest nodes, in virtual time. */
-class LogFaultTest {
+class WriteAheadLogFaultTest {
   private final RequestRecorder recorder = new RequestRecorder();
   private LoadedCluster load;
   private SimulatedCluster cluster;
@@ -42,7 +42,7 @@ class LogFaultTest {
     List<SimulatedStorageNode> closingNodes = listClosingNodes(extent);
     closingNodes
         .subList(0, 2)
-        .forEach(restartsEmpty ? LogFaultTest::replaceDisk : SimulatedStorageNode::crash);
+        .forEach(restartsEmpty ? WriteAheadLogFaultTest::replaceDisk : SimulatedStorageNode::crash);
 
     cluster.events.runFor(SECONDS.toNanos(4));
 
@@ -96,7 +96,7 @@ class LogFaultTest {
   void storeAfterAProviderLostAllDisksUsesNoLostPad(int provider) {
     startCluster(3);
     cluster.events.runFor(SECONDS.toNanos(1));
-    cluster.getProviderNodes(provider).forEach(LogFaultTest::replaceDisk);
+    cluster.getProviderNodes(provider).forEach(WriteAheadLogFaultTest::replaceDisk);
     var promptNode = new AtomicReference<StorageMember>();
     recorder.responseFilter =
         (entry, response, callback) -> {

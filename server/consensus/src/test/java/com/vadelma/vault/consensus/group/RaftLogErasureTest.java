@@ -16,7 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class LogErasureTest {
+class RaftLogErasureTest {
   private static final Duration SHORT_DEADLINE = Duration.ofSeconds(4);
 
   @TempDir Path root;
