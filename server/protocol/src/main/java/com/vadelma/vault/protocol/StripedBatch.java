@@ -1,6 +1,7 @@
 package com.vadelma.vault.protocol;
 
 import com.vadelma.vault.common.Redundancy;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -76,6 +77,19 @@ public record StripedBatch(int width, List<Label> shareLabels, List<Label> parit
     return IntStream.range(0, countPieces(width, shareLabels.size(), column))
         .mapToObj(row -> getLabel(row, column))
         .toList();
+  }
+
+  /** Returns one element of {@link #encodeColumns}, without the parity if it is a data column. */
+  public byte[] encodeColumn(List<byte[]> shares, int column) {
+    if (column >= width) {
+      return encodeColumns(shares)[column];
+    }
+    var pieces =
+        ByteBuffer.allocate(countPieces(width, shares.size(), column) * shares.getFirst().length);
+    for (int index = column; index < shares.size(); index += width) {
+      pieces.put(shares.get(index));
+    }
+    return pieces.array();
   }
 
   /**

@@ -104,7 +104,7 @@ final class StripeRepairJob extends RepairJob {
     /** Runs on the maintenance thread, so that no put waits for the hashing. */
     private void decodeColumn() {
       List<byte[]> shares = decoder.findAuthenticShares();
-      byte[] pieces = shares == null ? null : labels.encodeColumns(shares)[request.column()];
+      byte[] pieces = shares == null ? null : labels.encodeColumn(shares, request.column());
       environment.writer().execute(() -> storeColumn(pieces));
     }
 
