@@ -17,7 +17,12 @@ final class PoolAdoption {
   private static final Logger LOG = LoggerFactory.getLogger(PoolAdoption.class);
   private static final int MAX_SLICE_PAGES = 1024;
   private static final int MAX_SLICE_ENTRIES = 128;
-  private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+/** The copy answers fetches meanwhile, so the adoption takes at most a tenth of the shard thread. */
+private static final int PAUSE_MULTIPLE = 9;
 
   private final LeaderContext context;
   private final RecordTable records;
@@ -55,7 +60,8 @@ final class PoolAdoption {
     if (isFinished() || !pacer.isDue()) {
       return;
     }
-    int firstAge = nextAge;
+    long startNanos = context.nanoTime();
+int firstAge = nextAge;
     int endAge = Math.min(window.size(), firstAge + MAX_SLICE_PAGES);
     for (int entryCount = 0; nextAge < endAge && entryCount < MAX_SLICE_ENTRIES; nextAge++) {
       long slot = window.getSlot(nextAge);
@@ -72,8 +78,9 @@ final class PoolAdoption {
       entryCount += entries.size();
     }
     context.addCount(Counter.ADOPTED_PAGES, nextAge - firstAge);
-    pacer.restartInterval(SLICE_INTERVAL_NANOS);
-    context.schedule(SLICE_INTERVAL_NANOS, () -> {});
+    long pauseNanos = Math.clamp(PAUSE_MULTIPLE * (context.nanoTime() - startNanos), MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
+pacer.restartInterval(pauseNanos);
+context.schedule(pauseNanos, () -> {});
   }
 
   private void abandonAdoption() {

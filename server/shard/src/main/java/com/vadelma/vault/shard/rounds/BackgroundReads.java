@@ -87,12 +87,10 @@ final class BackgroundReads {
 
   /**
    * Sweeps without delay while the backlog grows, or disk use would be unbounded. An older backlog
-   * and urgent extents are swept at a pace that leaves a busy shard's bandwidth to its clients. A
-   * refill goes first unless space is low: fetches wait for it, and each swept page lengthens the
-   * window.
+   * and urgent extents are swept at a pace that leaves a busy shard's bandwidth to its clients. A new leader first restores its pool, unless space is low: clients need its time, and each swept page lengthens the window.
    */
   void sendSweepRequests(boolean isQuiet) {
-    if ((inheritance.isRefilling() && !sweeper.isSpaceLow()) || countFreePages() < requestPages) {
+    if ((!inheritance.isPoolRestored() && !sweeper.isSpaceLow()) || countFreePages() < requestPages) {
       return;
     }
     long minBacklog = computeToleratedBacklog();
