@@ -22,6 +22,7 @@ import com.vadelma.vault.shard.api.CacheMemory;
 import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardStatus;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -144,9 +145,21 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     if (status == null || status.recordCount() < MIN_WARM_UP_RECORDS) {
       scheduler.schedule(WARM_UP_POLL_NANOS, () -> warmUpIfNeeded(hosted, scheduler));
     } else if (!isWarm.getAndSet(true) && !leadsAnyShard()) {
-      var task = new FutureTask<>(LeaderWarmUp::warmUpLeader);
+      var task = new FutureTask<>(this::runWarmUp);
       warmUp = task;
       Thread.ofPlatform().daemon().name("warm-up").start(task);
+    }
+  }
+
+  private int runWarmUp() throws InterruptedException {
+    var unexported = new PrometheusRegistry();
+    try (var resources = new Resources()) {
+      var worker = resources.addThread("warm-up-flush");
+      return LeaderWarmUp.warmUpLeader(
+          new ShardTaskMetrics(unexported).timeTasks(resources.addThread("warm-up-shard")),
+          worker,
+          new PrometheusShardMetrics(unexported, frontEnd.getDocuments().getMembership().get()),
+          postgresql::combineWith);
     }
   }
 

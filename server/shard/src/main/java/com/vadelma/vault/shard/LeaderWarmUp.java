@@ -10,6 +10,7 @@ import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
@@ -20,22 +21,21 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 
 /**
  * Makes the JVM load and compile a leader's code before this process first leads. It runs a shard
  * of its own against {@link MemoryProviders}, with a key that is used for nothing else.
  */
 public final class LeaderWarmUp {
-  private static final int TERM_COUNT = 3;
+  private static final int TERM_COUNT = 6;
   private static final int OPERATIONS_PER_TERM = 5000;
   private static final int RECORD_COUNT = 2000;
-  private static final int CONCURRENCY = 200;
+  private static final int CONCURRENCY = 100;
   private static final int MEAN_BODY_BYTES = 2048;
   private static final int CACHE_BYTES = 1 << 20;
   private static final int ANSWER_TIMEOUT_SECONDS = 30;
@@ -43,45 +43,31 @@ public final class LeaderWarmUp {
   /** Gives 4+2 stripes, and copies of the log and the backup, so the code of both layouts runs. */
   private static final int NODES_PER_PROVIDER = 6;
 
-  private record ExecutorScheduler(ScheduledExecutorService executor) implements Scheduler {
-    @Override
-    public long nanoTime() {
-      return System.nanoTime();
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      var _ = executor.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      executor.execute(task);
-    }
-  }
-
   private final Keyring keyring = Keyring.generate(new SecureRandom());
   private final RecordLocator locator = new RecordLocator(keyring);
   private final SplittableRandom random = new SplittableRandom(1);
 
   private LeaderWarmUp() {}
 
-  /** Blocks for a few seconds, and returns the number of fetches that returned a record. */
-  public static int warmUpLeader() throws InterruptedException {
-    var executor =
-        new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform().daemon().name("warm-up-shard").factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-    try {
-      return new LeaderWarmUp().runShard(new ExecutorScheduler(executor));
-    } finally {
-      executor.shutdownNow();
-    }
+  /**
+   * Blocks for some seconds, and returns the number of fetches that returned a record. The caller
+   * must then stop {@code scheduler} and {@code worker}.
+   *
+   * <p>The arguments should have the classes that real shards use. Compiled code assumes the
+   * classes that it has seen, and is discarded when another appears.
+   */
+  public static int warmUpLeader(
+      Scheduler scheduler,
+      Executor worker,
+      ShardMetrics metrics,
+      UnaryOperator<StorageTransport> transportDecorator)
+      throws InterruptedException {
+    var warmUp = new LeaderWarmUp();
+    StorageTransport transport = transportDecorator.apply(new MemoryProviders(scheduler));
+    return warmUp.runShard(scheduler, warmUp.createReplica(scheduler, worker, metrics, transport));
   }
 
-  private int runShard(Scheduler scheduler) throws InterruptedException {
-    ShardReplica replica = createReplica(scheduler);
+  private int runShard(Scheduler scheduler, ShardReplica replica) throws InterruptedException {
     var permits = new Semaphore(CONCURRENCY);
     var foundCount = new AtomicInteger();
     for (int count = 0;
@@ -122,7 +108,8 @@ public final class LeaderWarmUp {
         : new Operation.Fetch(tag, Precondition.NONE, false);
   }
 
-  private ShardReplica createReplica(Scheduler scheduler) {
+  private ShardReplica createReplica(
+      Scheduler scheduler, Executor worker, ShardMetrics metrics, StorageTransport transport) {
     var nodes = new ArrayList<StorageMember>();
     for (int id = 1; id <= Membership.PROVIDER_COUNT * NODES_PER_PROVIDER; id++) {
       String name = "warm-up-" + id;
@@ -142,14 +129,18 @@ public final class LeaderWarmUp {
     return new ShardReplica(
         new ShardEnvironment(
             0,
+            1,
             ShardSettings.DEFAULT,
             scheduler,
             new SecureRandom(),
             () -> keyring,
             () -> membership,
-            new MemoryProviders(scheduler),
+            transport,
             new SegmentedLruCache(CACHE_BYTES),
-            ShardMetrics.NONE,
-            ShardObserver.NONE));
+            metrics,
+            ShardObserver.NONE,
+            Mechanisms.DEFAULT,
+            Thread::startVirtualThread,
+            worker));
   }
 }

@@ -7,6 +7,7 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.MemoryProviders;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * A gateway's link to {@link MemoryProviders}, with one queue in each direction. Every share counts
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
  */
 final class LimitedLink implements StorageTransport {
   long oneWayNanos = 2_000_000;
+  UnaryOperator<Response> responseFilter = UnaryOperator.identity();
   int pageBytes = ShardSettings.DEFAULT.pageBytes();
 
   final Direction outbound = new Direction();
@@ -46,7 +48,9 @@ final class LimitedLink implements StorageTransport {
     int sentCount = request instanceof Request.Put put ? put.labels().size() : 0;
     int receivedCount = request instanceof Request.Get get ? get.labels().size() : 0;
     Consumer<Response> reply =
-        response -> inbound.transmitShares(receivedCount, () -> callback.accept(response));
+        response ->
+            inbound.transmitShares(
+                receivedCount, () -> callback.accept(responseFilter.apply(response)));
     outbound.transmitShares(sentCount, () -> providers.send(node, request, timeoutNanos, reply));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.consensus.WarmState;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.records.PoolRefill;
@@ -133,6 +134,30 @@ class WarmSuccessorTest {
 
     assertThat(readPages).doesNotContainAnyElementsOf(window);
     assertAllRecordsAreReadable();
+  }
+
+  /** Each listing is repeated to the length that it has on a shard of full size. */
+  @Test
+  void newLeaderServesButDoesNotFlushWhileItComparesListings() {
+    shard.link.responseFilter =
+        response ->
+            response instanceof Response.Extents listing
+                ? new Response.Extents(
+                    listing.state(),
+                    IntStream.range(0, 5000)
+                        .mapToObj(index -> listing.extents().get(index % listing.extents().size()))
+                        .toList())
+                : response;
+    shard.promoteSuccessor();
+    long flushCount = shard.metrics.getCount(Counter.FLUSHES);
+    var results = new Results();
+    IntStream.range(0, 200).forEach(index -> shard.sendOperation(index, index % 2 == 0, results));
+    shard.runFor(500);
+    assertThat(results.successCount).isEqualTo(200);
+    assertThat(shard.metrics.getCount(Counter.FLUSHES)).isEqualTo(flushCount);
+
+    shard.runFor(500);
+    assertThat(shard.metrics.getCount(Counter.FLUSHES)).isGreaterThan(flushCount);
   }
 
   @Test

@@ -19,10 +19,12 @@ final class PoolAdoption {
   private static final int MAX_SLICE_ENTRIES = 128;
   private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-/** The copy answers fetches meanwhile, so the adoption takes at most a tenth of the shard thread. */
-private static final int PAUSE_MULTIPLE = 9;
+  /**
+   * The copy answers fetches meanwhile, so the adoption takes at most a tenth of the shard thread.
+   */
+  private static final int PAUSE_MULTIPLE = 9;
 
   private final LeaderContext context;
   private final RecordTable records;
@@ -61,7 +63,7 @@ private static final int PAUSE_MULTIPLE = 9;
       return;
     }
     long startNanos = context.nanoTime();
-int firstAge = nextAge;
+    int firstAge = nextAge;
     int endAge = Math.min(window.size(), firstAge + MAX_SLICE_PAGES);
     for (int entryCount = 0; nextAge < endAge && entryCount < MAX_SLICE_ENTRIES; nextAge++) {
       long slot = window.getSlot(nextAge);
@@ -78,9 +80,11 @@ int firstAge = nextAge;
       entryCount += entries.size();
     }
     context.addCount(Counter.ADOPTED_PAGES, nextAge - firstAge);
-    long pauseNanos = Math.clamp(PAUSE_MULTIPLE * (context.nanoTime() - startNanos), MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
-pacer.restartInterval(pauseNanos);
-context.schedule(pauseNanos, () -> {});
+    long pauseNanos =
+        Math.clamp(
+            PAUSE_MULTIPLE * (context.nanoTime() - startNanos), MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
+    pacer.restartInterval(pauseNanos);
+    context.schedule(pauseNanos, () -> {});
   }
 
   private void abandonAdoption() {

@@ -74,9 +74,12 @@ public final class PoolInheritance {
     return retirements.hasUnsettledPages();
   }
 
-  /** Adopts the next slice if it is due, and returns the refill's next batch if that is. */
-  public PoolRefill.@Nullable Batch advanceInheritance() {
+  public void adoptDueSlice() {
     adoption.adoptDueSlice();
+  }
+
+  /** Returns the refill's next batch if it is due. */
+  public PoolRefill.@Nullable Batch takeRefillBatch() {
     PoolRefill.Batch batch = refill.takeDueBatch(context.nanoTime());
     if (refill.isBatchDue()) {
       // Leaves the next batch to another event, so that the queued requests of clients run first.

@@ -57,7 +57,10 @@ final class BackgroundReads {
    */
   void sendRereads() {
     boolean awaitsFlushes = countFreePages() < 0 && store.getProviders().isWritable();
-    PoolRefill.Batch batch = awaitsFlushes ? null : inheritance.advanceInheritance();
+    if (!awaitsFlushes && !store.getFlushWriter().isLoadingPads()) {
+      inheritance.adoptDueSlice();
+    }
+    PoolRefill.Batch batch = awaitsFlushes ? null : inheritance.takeRefillBatch();
     if (batch != null) {
       sendRefillBatch(batch);
     }
@@ -87,10 +90,13 @@ final class BackgroundReads {
 
   /**
    * Sweeps without delay while the backlog grows, or disk use would be unbounded. An older backlog
-   * and urgent extents are swept at a pace that leaves a busy shard's bandwidth to its clients. A new leader first restores its pool, unless space is low: clients need its time, and each swept page lengthens the window.
+   * and urgent extents are swept at a pace that leaves a busy shard's bandwidth to its clients. A
+   * new leader first restores its pool, unless space is low: clients need its time, and each swept
+   * page lengthens the window.
    */
   void sendSweepRequests(boolean isQuiet) {
-    if ((!inheritance.isPoolRestored() && !sweeper.isSpaceLow()) || countFreePages() < requestPages) {
+    if ((!inheritance.isPoolRestored() && !sweeper.isSpaceLow())
+        || countFreePages() < requestPages) {
       return;
     }
     long minBacklog = computeToleratedBacklog();

@@ -145,6 +145,7 @@ public final class Inventory {
 
   /** Call it once {@link #hasCheckedProviders} is true. */
   public void startPeriodicChecks() {
+    listingChecker.screen.onServingStarted();
     redundancy.estimateInheritedOutages();
     context.runPeriodically(TICK_NANOS, this::runTick);
   }
@@ -155,6 +156,11 @@ public final class Inventory {
     lister.listDueNodes(TICK_NANOS);
     lister.expireDeferredAcknowledgements();
     dropUnreadablePads();
+  }
+
+  /** Returns whether a verified node may have lost earlier leaders' pads unnoticed. */
+  boolean hasPendingComparison() {
+    return listingChecker.screen.hasPendingComparison();
   }
 
   public boolean hasFoundUnknownExtent() {
@@ -189,7 +195,7 @@ public final class Inventory {
 
   /** Returns the number of extents that lack a copy at some provider. */
   public int countBacklog() {
-    return redundancy.countBacklog();
+    return hasPendingComparison() ? context.pages.getExtents().size() : redundancy.countBacklog();
   }
 
   /** Returns how many extents have a copy on {@code node}; all may until the index is loaded. */

@@ -73,7 +73,7 @@ public record InventoryAudit(
     }
     checkEqual(
         "the repair backlog",
-        (long) inventory.countBacklog(),
+        (long) inventory.redundancy.countBacklog(),
         parts.stream()
             .filter(part -> part.lacksCopy)
             .map(part -> part.extent)

@@ -63,6 +63,7 @@ final class ListingChecker {
   private final StripeIndex stripeIndex;
   private final RollbackDetector rollbackDetector;
   private final Listener listener;
+  final ListingScreen screen;
   private final Set<StorageNode> nodesWithUnansweredListing = new HashSet<>();
   private final Int2IntOpenHashMap restartCountsByNodeId = new Int2IntOpenHashMap();
 
@@ -81,6 +82,7 @@ final class ListingChecker {
     this.stripeIndex = stripeIndex;
     this.rollbackDetector = rollbackDetector;
     this.listener = listener;
+    screen = new ListingScreen(context, keys, rollbackDetector);
   }
 
   /** Lists {@code node}, and runs {@code onEnded} once the check has succeeded or failed. */
@@ -117,7 +119,11 @@ final class ListingChecker {
 
     Check(StorageNode node, Runnable onEnded) {
       this.node = node;
-      this.onEnded = onEnded;
+      this.onEnded =
+          () -> {
+            screen.onCheckEnded(node);
+            onEnded.run();
+          };
       extentsBeingWritten = Set.copyOf(node.getExtentsBeingWritten());
       Long2ObjectMap<ExtentPart> parts = index.getPartsOn(node.getId());
       contents = new Long2ObjectOpenHashMap<>(parts.size());
@@ -150,7 +156,8 @@ final class ListingChecker {
       }
       List<ExtentSummary> summaries = listing.extents();
       int maxCount = index.getExtentCount() + MAX_SURPLUS_EXTENTS;
-      decodeSlice(summaries.subList(0, Math.min(maxCount, summaries.size())), 0);
+      List<ExtentSummary> accepted = summaries.subList(0, Math.min(maxCount, summaries.size()));
+      screen.screenListing(node, accepted, this::scheduleSlice, () -> decodeSlice(accepted, 0));
     }
 
     private void decodeSlice(List<ExtentSummary> summaries, int startIndex) {
@@ -249,7 +256,7 @@ final class ListingChecker {
 
     private void scheduleSlice(Runnable slice) {
       context.schedule(
-          CopyIndex.SLICE_DELAY_NANOS,
+          screen.reserveSlice(node),
           () -> (restartCountsByNodeId.get(node.getId()) == restartCount ? slice : onEnded).run());
     }
   }

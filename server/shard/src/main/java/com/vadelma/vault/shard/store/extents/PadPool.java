@@ -87,9 +87,12 @@ public class PadPool {
         () -> {});
   }
 
-  /** Returns whether {@link #loadPads} has extents left. No flush may start until it has none. */
+  /**
+   * Returns whether the inherited pads are still being loaded or checked. No flush may start
+   * meanwhile.
+   */
   public boolean isLoading() {
-    return loader.isScanning();
+    return loader.isScanning() || inventory.hasPendingComparison();
   }
 
   private boolean hasFullLengthPads(Extent extent) {

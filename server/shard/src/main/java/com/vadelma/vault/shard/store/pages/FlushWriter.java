@@ -105,6 +105,11 @@ public final class FlushWriter {
         && !replenishmentBudget.isSuspended();
   }
 
+  /** Returns whether flushes wait for the pads of earlier leaders. */
+  public boolean isLoadingPads() {
+    return padPool.isLoading();
+  }
+
   /** Returns whether flushes have had to wait for the link. */
   public boolean isCongested() {
     return sender.getWindow().isReduced();
