@@ -26,6 +26,15 @@ The simulation compares all of this with a scan every 73 ms of virtual time.
 started its successor, and each request needs an extent's labels: 470 tasks of over 5 ms in one repair, with up to 10 ms from
 this cause (`tools/simulation/run large-shard --phases repair`, on a busy machine). Each repair now starts in its own task.
 
+## On separate machines
+
+One run had a full-size shard at 6,560 operations/s and eight one-core nodes per provider, of which two were destroyed. The repair ended after
+7.5 minutes. The p99 over 10 minutes was 94 / 118 ms, against a target of 100, and 20 fetches were refused in one stall of 1.5 s whose cause is
+unknown. The tail came from the first 40 s, with reconstructions and the rewriting of the log. The targets were 70 to 85% busy, and the sources 35 to 45%.
+
+The backlog's first four minutes suggested 15 minutes. It hardly falls until every extent has one of its two pieces back.
+Rebuilding both from one read would halve the reads, but needs a new message between nodes, and was not built.
+
 ## Machines
 
 A spare must add a machine, unless whole copies already cover all of the operator's machines. So no repair or drain lowers
