@@ -38,6 +38,6 @@ From `large-shard` with 32 nodes per provider, in ms of CPU time. These are sing
 | Checkpoint | 32 | under 5 | 0 |
 | Nodes restart | 426 | under 5 | 0 |
 | Change of leader | 812 | 12.9 | 1 |
-| Repair of two nodes per provider | | 14.5 | 44 in 85 s |
+| Repair of two nodes per provider | 185 | 14.5 | 44 in 85 s |
 
 The second run began from an image and had a window of 424,000 pages, which is under half of the largest.
