@@ -12,7 +12,7 @@ import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 final class WriteAheadLogChecker {
   /** The pages of the largest log extent and of one more batch. */
   private static final int MAX_EXCESS_PAGES =
-      RoundSizes.MAX_FLUSH_SLOTS + RoundSizes.MAX_ROUND_PAGES;
+      RequestSizes.MAX_FLUSH_SLOTS + RequestSizes.MAX_REQUEST_PAGES;
 
   private final Supplier<Directory> committed;
   private final ItemNames names;

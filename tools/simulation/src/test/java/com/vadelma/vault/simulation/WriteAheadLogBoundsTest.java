@@ -16,7 +16,7 @@ import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.api.ShardStatus;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +31,7 @@ class WriteAheadLogBoundsTest {
   private static final int ERASURE_DEADLINE_SECONDS = 600;
 
   /** The pool's credit, and a full flush with its slack. */
-  private static final int BACKLOG_PAGES = RoundSizes.MAX_BACKLOG_PAGES + 288;
+  private static final int BACKLOG_PAGES = RequestSizes.MAX_BACKLOG_PAGES + 288;
 
   private final VirtualShard shard = new VirtualShard(1, new SplittableRandom(1));
   private final RecordLocator locator = shard.createLocator();

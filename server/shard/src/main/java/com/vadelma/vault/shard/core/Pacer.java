@@ -16,12 +16,12 @@ public final class Pacer {
   }
 
   /** Returns whether an event is due. If not, the leader looks for work again when it is. */
-  public boolean isDue() {
-    return isDueWithin(0);
+  public boolean pollDue() {
+    return pollDueWithin(0);
   }
 
-  /** Like {@link #isDue}, for an event that may come {@code earlyNanos} before its time. */
-  public boolean isDueWithin(long earlyNanos) {
+  /** Like {@link #pollDue}, for an event that may come {@code earlyNanos} before its time. */
+  public boolean pollDueWithin(long earlyNanos) {
     long now = context.nanoTime();
     long dueNanos = deadlineNanos - earlyNanos;
     if (dueNanos - now <= 0) {

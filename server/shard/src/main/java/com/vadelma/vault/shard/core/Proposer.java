@@ -121,7 +121,7 @@ public final class Proposer {
       return true;
     }
     return (hasAwaitedCommand || proposedTicket < context.barrier.getCommitDueTicket())
-        && pacer.isDueWithin(hasUrgentCommand ? context.roundDelay.getHalfNanos() : 0);
+        && pacer.pollDueWithin(hasUrgentCommand ? context.roundDelay.getHalfNanos() : 0);
   }
 
   /** Delivers the results of this leader's oldest uncommitted log entry. */

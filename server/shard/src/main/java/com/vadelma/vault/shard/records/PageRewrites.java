@@ -3,7 +3,7 @@ package com.vadelma.vault.shard.records;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.core.LeaderContext;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
@@ -26,7 +26,7 @@ public final class PageRewrites {
   private static final int MAX_QUEUED_PAGES = 8192;
 
   /** Building a batch visits all pooled entries of each of its extents. */
-  private static final int MAX_EXTENTS_PER_BATCH = RoundSizes.GROUP_PAGES;
+  private static final int MAX_EXTENTS_PER_BATCH = RequestSizes.GROUP_PAGES;
 
   private final LeaderContext context;
   private final LongLinkedOpenHashSet queue = new LongLinkedOpenHashSet();
@@ -96,7 +96,7 @@ public final class PageRewrites {
       extents.add(Slots.getExtentNumber(queue.firstLong()));
       slots.add(queue.removeFirstLong());
     }
-    spentPages += Math.max(RoundSizes.GROUP_PAGES, slots.size());
+    spentPages += Math.max(RequestSizes.GROUP_PAGES, slots.size());
     return slots;
   }
 }

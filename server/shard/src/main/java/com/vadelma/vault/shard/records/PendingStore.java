@@ -15,7 +15,7 @@ import com.vadelma.vault.shard.core.DirectoryBackup;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +91,7 @@ final class PendingStore implements LargeTransfers.Transfer {
     splitter = new RecordSplitter(request, version, leader.context().settings.pageBytes());
     fragmentCount = splitter.getEntryCount();
     headBytes =
-        fragmentCount <= RoundSizes.MAX_FRAGMENTS_PER_ROUND
+        fragmentCount <= RequestSizes.MAX_FRAGMENTS_PER_ROUND
             ? splitter.sumEncodedSizes()
             : splitter.getEncodedSize(0);
   }

@@ -59,7 +59,7 @@ final class PoolAdoption {
   }
 
   void adoptDueSlice() {
-    if (isFinished() || !pacer.isDue()) {
+    if (isFinished() || !pacer.pollDue()) {
       return;
     }
     long startNanos = context.nanoTime();

@@ -1,6 +1,6 @@
 package com.vadelma.vault.shard.records;
 
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +13,7 @@ import java.util.function.IntSupplier;
  * thresholds. One source alone can take most of the headroom, and none can starve another.
  */
 public final class PoolCredit {
-  static final int HEADROOM_PAGES = RoundSizes.MAX_BACKLOG_PAGES;
+  static final int HEADROOM_PAGES = RequestSizes.MAX_BACKLOG_PAGES;
   private static final int FREE_SPACE_MULTIPLE = 4;
 
   /** What brings entries into the pool. */

@@ -10,7 +10,7 @@ import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.records.PoolCredit.Source;
 import com.vadelma.vault.shard.records.PooledEntry.State;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -45,7 +45,7 @@ public class ShufflePool {
   /** A flush takes at most the pool's pages divided by this. */
   private static final int FLUSHES_PER_POOL = 10;
 
-  private static final int MIN_FLUSH_PAGES = 2 * RoundSizes.GROUP_PAGES;
+  private static final int MIN_FLUSH_PAGES = 2 * RequestSizes.GROUP_PAGES;
 
   /** A flush leaves this many pages' worth of ready entries, which gives best fit a choice. */
   private static final int PACKING_SLACK_PAGES = 32;
@@ -108,8 +108,8 @@ public class ShufflePool {
   public int getFlushPages() {
     long poolPages =
         Math.min(getMaxWaitingBytes() / context.pageCapacity, context.computeMaxPoolDelay() / 2);
-    return RoundSizes.roundDownToGroups(
-        Math.clamp(poolPages / FLUSHES_PER_POOL, MIN_FLUSH_PAGES, RoundSizes.MAX_FLUSH_SLOTS));
+    return RequestSizes.roundDownToGroups(
+        Math.clamp(poolPages / FLUSHES_PER_POOL, MIN_FLUSH_PAGES, RequestSizes.MAX_FLUSH_SLOTS));
   }
 
   /** Returns the ready bytes above which a full flush is due. */

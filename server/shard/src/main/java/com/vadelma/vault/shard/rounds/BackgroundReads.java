@@ -5,7 +5,7 @@ import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.api.ShardObserver.BackgroundRequest;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Pacer;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.records.PoolCredit.Source;
 import com.vadelma.vault.shard.records.PoolInheritance;
 import com.vadelma.vault.shard.records.PoolRefill;
@@ -47,7 +47,8 @@ final class BackgroundReads {
     pool = records.getPool();
     sweepPacer = new Pacer(context);
     slackPages = context.settings.minPadPoolSize() / SWEEP_SLACK_DIVISOR;
-    requestPages = Math.clamp(slackPages, RoundSizes.GROUP_PAGES, RoundSizes.FULL_ROUND_PAGES);
+    requestPages =
+        Math.clamp(slackPages, RequestSizes.GROUP_PAGES, RequestSizes.FULL_REQUEST_PAGES);
     pool.getCredit().setPagesInFlight(Source.SWEEP, retiredPages::countBackgroundReads);
   }
 
@@ -66,7 +67,7 @@ final class BackgroundReads {
     }
     if (retiredPages.hasRereads() && countFreePages() > 0) {
       var slots = new LongLinkedOpenHashSet();
-      retiredPages.takeRereads(slots, Math.min(RoundSizes.MAX_ROUND_PAGES, countFreePages()));
+      retiredPages.takeRereads(slots, Math.min(RequestSizes.MAX_REQUEST_PAGES, countFreePages()));
       reportReads(BackgroundRequest.REREAD, slots, Counter.COVER_READS);
       store.getReader().rereadPages(slots, retiredPages);
     }
@@ -109,8 +110,8 @@ final class BackgroundReads {
     long pagesPerRound =
         Math.clamp(
             sweeper.computeUrgentPagesPerRound(),
-            isQuiet ? RoundSizes.FULL_ROUND_PAGES : RoundSizes.GROUP_PAGES,
-            RoundSizes.MAX_ROUND_PAGES);
+            isQuiet ? RequestSizes.FULL_REQUEST_PAGES : RequestSizes.GROUP_PAGES,
+            RequestSizes.MAX_REQUEST_PAGES);
     sweepPacer.restartInterval(context.roundDelay.getNanos() * requestPages / pagesPerRound);
     sendSweepRequest();
     // Leaves the next request to another task, since reconstructions make each take milliseconds.
@@ -119,7 +120,8 @@ final class BackgroundReads {
 
   /** The limit on pages in flight keeps the pace within what the link carries. */
   private boolean isPacedRequestDue() {
-    return retiredPages.countBackgroundReads() < RoundSizes.MAX_ROUND_PAGES && sweepPacer.isDue();
+    return retiredPages.countBackgroundReads() < RequestSizes.MAX_REQUEST_PAGES
+        && sweepPacer.pollDue();
   }
 
   /** It is 0 while stores are refused, or an idle shard would refuse them indefinitely. */

@@ -3,7 +3,7 @@ package com.vadelma.vault.shard.rounds;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.api.ShardObserver.BackgroundRequest;
 import com.vadelma.vault.shard.core.LeaderContext;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.records.PageDraft;
 import com.vadelma.vault.shard.records.ShufflePool;
 import com.vadelma.vault.shard.store.pages.FlushWriter;
@@ -32,7 +32,7 @@ final class Flushes {
     while (pool.isFlushDue() || writer.needsPads()) {
       WriteCapacity capacity =
           writer.findCapacity(
-              pool.isFlushDue() ? pool.getFlushPages() : RoundSizes.MAX_FLUSH_SLOTS);
+              pool.isFlushDue() ? pool.getFlushPages() : RequestSizes.MAX_FLUSH_SLOTS);
       if (capacity == null) {
         return;
       }

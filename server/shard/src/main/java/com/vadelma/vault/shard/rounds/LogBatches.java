@@ -2,7 +2,7 @@ package com.vadelma.vault.shard.rounds;
 
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.ProviderHealth;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.records.OperationTracker;
 import com.vadelma.vault.shard.records.PageDraft;
 import com.vadelma.vault.shard.records.PoolCredit.Source;
@@ -38,7 +38,7 @@ final class LogBatches {
   boolean canSendBatch() {
     return providers.isWritable()
         && log.findCapacity() > 0
-        && pool.getCredit().countFreePages(Source.STORE) >= RoundSizes.GROUP_PAGES;
+        && pool.getCredit().countFreePages(Source.STORE) >= RequestSizes.GROUP_PAGES;
   }
 
   /**
@@ -52,12 +52,12 @@ final class LogBatches {
 
   boolean isFull() {
     return Math.min(stores.estimatePages(), pool.getCredit().countFreePages(Source.STORE))
-        >= RoundSizes.FULL_ROUND_PAGES;
+        >= RequestSizes.FULL_REQUEST_PAGES;
   }
 
   /** Returns whether the waiting stores fill a batch's floor. */
   boolean needsNoCover() {
-    return stores.estimatePages() >= RoundSizes.GROUP_PAGES;
+    return stores.estimatePages() >= RequestSizes.GROUP_PAGES;
   }
 
   void sendBatch() {

@@ -4,7 +4,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import com.vadelma.vault.shard.core.LeaderContext;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.records.FetchTable;
 import com.vadelma.vault.shard.records.WriteCauses;
 import com.vadelma.vault.shard.store.pages.PageReader;
@@ -126,7 +126,7 @@ final class ReadSelector implements FetchTable.PageRequester {
     int shareCount = batch.size();
     if (defersShares) {
       addCoverPages(
-          shareCount + Math.min(RoundSizes.GROUP_PAGES, deferredShares.countMissingShares()));
+          shareCount + Math.min(RequestSizes.GROUP_PAGES, deferredShares.countMissingShares()));
     }
     reportBatch();
     for (int provider = 0; provider < Slots.SHARE_COUNT; provider++) {

@@ -1,7 +1,7 @@
 package com.vadelma.vault.shard.rounds;
 
 import com.vadelma.vault.shard.core.LeaderContext;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.records.OperationTracker;
 import com.vadelma.vault.shard.records.PageDraft;
 import com.vadelma.vault.shard.records.PageRewrites;
@@ -38,13 +38,13 @@ final class RewriteBatches {
     while (!rewrites.isEmpty()
         && batchesInFlight < MAX_BATCHES_IN_FLIGHT
         && log.findCapacity() > 0) {
-      sendBatch(rewrites.takePages(Math.min(log.findCapacity(), RoundSizes.FULL_ROUND_PAGES)));
+      sendBatch(rewrites.takePages(Math.min(log.findCapacity(), RequestSizes.FULL_REQUEST_PAGES)));
     }
   }
 
   private void sendBatch(LongList slots) {
     var pages = new ArrayList<>(pool.copyPages(slots));
-    while (pages.size() < RoundSizes.GROUP_PAGES) {
+    while (pages.size() < RequestSizes.GROUP_PAGES) {
       pages.add(new PageDraft(context.pageCapacity));
     }
     batchesInFlight++;

@@ -1,14 +1,14 @@
 package com.vadelma.vault.shard.rounds;
 
-import static com.vadelma.vault.shard.core.RoundSizes.BULK_FLOOR_PAGES;
-import static com.vadelma.vault.shard.core.RoundSizes.FULL_ROUND_PAGES;
-import static com.vadelma.vault.shard.core.RoundSizes.GROUP_PAGES;
-import static com.vadelma.vault.shard.core.RoundSizes.MAX_FRAGMENTS_PER_ROUND;
-import static com.vadelma.vault.shard.core.RoundSizes.MAX_ROUND_PAGES;
+import static com.vadelma.vault.shard.core.RequestSizes.BULK_FLOOR_PAGES;
+import static com.vadelma.vault.shard.core.RequestSizes.FULL_REQUEST_PAGES;
+import static com.vadelma.vault.shard.core.RequestSizes.GROUP_PAGES;
+import static com.vadelma.vault.shard.core.RequestSizes.MAX_FRAGMENTS_PER_ROUND;
+import static com.vadelma.vault.shard.core.RequestSizes.MAX_REQUEST_PAGES;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.PageEntry;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.store.pages.WriteCapacity;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public class RoundPlanner {
   private static final int BUSY_BULK_FRAGMENTS = 256;
 
   /** The part of the stores' credit that a bulk transfer leaves to other stores. */
-  private static final int RESERVED_STORE_PAGES = 2 * MAX_ROUND_PAGES;
+  private static final int RESERVED_STORE_PAGES = 2 * MAX_REQUEST_PAGES;
 
   /** A shard is quiet while its rounds serve fewer records than this on average. */
   private static final double QUIET_RECORDS_PER_ROUND = 1.5;
@@ -60,7 +60,7 @@ public class RoundPlanner {
   }
 
   public ReadPlan planReads(RoundShape shape, ReadPlan.Inputs inputs) {
-    int freePages = Math.clamp(inputs.freePoolPages(), 0, MAX_ROUND_PAGES);
+    int freePages = Math.clamp(inputs.freePoolPages(), 0, MAX_REQUEST_PAGES);
     int expectedPages = Math.min(freePages, inputs.waitingFetches());
     return new ReadPlan(
         freePages,
@@ -82,11 +82,11 @@ public class RoundPlanner {
     int spreadQuota = computeFragmentQuota(inputs.storePages());
     int bulkQuota =
         Math.clamp(
-            inputs.freePoolPages() - (long) RESERVED_STORE_PAGES, spreadQuota, FULL_ROUND_PAGES);
+            inputs.freePoolPages() - (long) RESERVED_STORE_PAGES, spreadQuota, FULL_REQUEST_PAGES);
     return new LogPlan(
         GROUP_PAGES,
         Math.min(
-            inputs.freeSlots(), Math.clamp(inputs.freePoolPages(), GROUP_PAGES, MAX_ROUND_PAGES)),
+            inputs.freeSlots(), Math.clamp(inputs.freePoolPages(), GROUP_PAGES, MAX_REQUEST_PAGES)),
         fragmentCount -> {
           if (fragmentCount <= MAX_FRAGMENTS_PER_ROUND) {
             return fragmentCount;
@@ -98,7 +98,7 @@ public class RoundPlanner {
   /** Returns the most pages of a flush. It leaves up to half of its slots to missing pads. */
   final int planFlushPages(WriteCapacity capacity) {
     int padSlots =
-        RoundSizes.roundDownToGroups(
+        RequestSizes.roundDownToGroups(
             Math.clamp(capacity.missingPads(), 0, capacity.maxSlots() / 2));
     return Math.clamp(capacity.availablePads(), 0, capacity.maxSlots() - padSlots);
   }
@@ -109,8 +109,9 @@ public class RoundPlanner {
    */
   final int planFlushSlots(WriteCapacity capacity, int pageCount, boolean needsPads) {
     int maxPadSlots = needsPads ? capacity.maxSlots() : pageCount;
-    int padSlots = RoundSizes.roundDownToGroups(Math.clamp(capacity.missingPads(), 0, maxPadSlots));
-    return Math.min(capacity.maxSlots(), RoundSizes.roundUpToGroups(pageCount) + padSlots);
+    int padSlots =
+        RequestSizes.roundDownToGroups(Math.clamp(capacity.missingPads(), 0, maxPadSlots));
+    return Math.min(capacity.maxSlots(), RequestSizes.roundUpToGroups(pageCount) + padSlots);
   }
 
   /**

@@ -1,7 +1,7 @@
 package com.vadelma.vault.shard.rounds;
 
 import com.vadelma.vault.shard.core.LeaderContext;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.records.FetchTable;
 import com.vadelma.vault.shard.records.PoolCredit;
 import com.vadelma.vault.shard.records.PoolCredit.Source;
@@ -46,13 +46,13 @@ final class RoundReads {
 
   boolean isFull() {
     return Math.min(fetches.size(), credit.countFreePages(Source.MISS))
-        >= RoundSizes.FULL_ROUND_PAGES;
+        >= RequestSizes.FULL_REQUEST_PAGES;
   }
 
   /** Returns whether a bulk transfer may send its next round without delay. */
   boolean hasRoomForBulk() {
-    return store.getReader().getPagesInFlight() < 2 * RoundSizes.MAX_ROUND_PAGES
-        && credit.countFreePages(Source.MISS) > RoundSizes.MAX_ROUND_PAGES;
+    return store.getReader().getPagesInFlight() < 2 * RequestSizes.MAX_REQUEST_PAGES
+        && credit.countFreePages(Source.MISS) > RequestSizes.MAX_REQUEST_PAGES;
   }
 
   void sendReads(RoundShape shape) {

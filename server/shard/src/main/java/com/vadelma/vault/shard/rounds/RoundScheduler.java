@@ -87,7 +87,7 @@ public final class RoundScheduler {
     if (isReachable && providers.isWritable()) {
       rewrites.sendDueBatches();
     }
-    if (context.barrier.needsRound() && (hasSentRound || probePacer.isDue())) {
+    if (context.barrier.needsRound() && (hasSentRound || probePacer.pollDue())) {
       providers.probeProviders();
       context.barrier.onRoundSent();
       // After a round, waits a little longer, since the next one usually makes probes needless.
@@ -122,9 +122,9 @@ public final class RoundScheduler {
     boolean sendsBatch =
         batches.hasWork()
             && (batches.isFull()
-                || batchPacer.isDueWithin(
+                || batchPacer.pollDueWithin(
                     batches.needsNoCover() ? context.roundDelay.getHalfNanos() : 0));
-    boolean sendsReads = reads.hasWork() && (isReadRoundFull() || readPacer.isDue());
+    boolean sendsReads = reads.hasWork() && (isReadRoundFull() || readPacer.pollDue());
     if (!sendsBatch && !sendsReads) {
       return false;
     }

@@ -1,7 +1,7 @@
 package com.vadelma.vault.simulation.controls;
 
 import com.vadelma.vault.crypto.PageEntry;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.rounds.LogPlan;
 import com.vadelma.vault.shard.rounds.ReadPlan;
 import com.vadelma.vault.shard.rounds.RoundPlanner;
@@ -56,7 +56,9 @@ final class ControlPlanner extends RoundPlanner {
 
   @Override
   protected int computeFragmentQuota(int roundPages) {
-    return spreadsFragments ? super.computeFragmentQuota(roundPages) : RoundSizes.FULL_ROUND_PAGES;
+    return spreadsFragments
+        ? super.computeFragmentQuota(roundPages)
+        : RequestSizes.FULL_REQUEST_PAGES;
   }
 
   @Override

@@ -6,7 +6,7 @@ import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.store.extents.ShareBatch.SlotRange;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -107,7 +107,7 @@ public class PadPool {
 
   /** Returns the size below which the pool is replenished even without traffic. */
   public int getMinSize() {
-    return Math.max(RoundSizes.BULK_FLOOR_PAGES * 2, context.settings.minPadPoolSize());
+    return Math.max(RequestSizes.BULK_FLOOR_PAGES * 2, context.settings.minPadPoolSize());
   }
 
   /** Returns the slots that this leader found in the directory or has committed since. */

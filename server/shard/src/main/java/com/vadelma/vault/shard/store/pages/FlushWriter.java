@@ -8,7 +8,7 @@ import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.core.ProviderHealth;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
 import com.vadelma.vault.shard.store.extents.ExtentDeleter;
@@ -82,7 +82,7 @@ public final class FlushWriter {
     int minCapacity =
         Math.clamp(context.settings.minPadPoolSize() / 4, MIN_EXTENT_SLOTS, Slots.MAX_EXTENT_SLOTS);
     int capacity =
-        RoundSizes.roundDownToGroups(
+        RequestSizes.roundDownToGroups(
             Math.clamp(allowedPages / EXTENTS_PER_SHARD, minCapacity, Slots.MAX_EXTENT_SLOTS));
     while (readyExtents.size() + openingCount < READY_EXTENTS
         && allocator.tryOpenExtent(capacity, ExtentFormat.NO_PROVIDER, this::addExtent)) {
@@ -120,7 +120,7 @@ public final class FlushWriter {
    * a deletion or earlier flushes.
    */
   public @Nullable WriteCapacity findCapacity(int maxSlots) {
-    OpenExtent target = allocator.findExtent(readyExtents, RoundSizes.GROUP_PAGES);
+    OpenExtent target = allocator.findExtent(readyExtents, RequestSizes.GROUP_PAGES);
     if (target == null
         || padPool.isLoading()
         || deleter.blocksWrites()
@@ -131,8 +131,8 @@ public final class FlushWriter {
     int flushCount =
         Math.ceilDiv(
             target.getFreeSlots(),
-            Math.min(maxSlots, RoundSizes.roundDownToGroups(sender.getWindow().getLimitSlots())));
-    int slotCount = RoundSizes.roundUpToGroups(target.getFreeSlots() / flushCount);
+            Math.min(maxSlots, RequestSizes.roundDownToGroups(sender.getWindow().getLimitSlots())));
+    int slotCount = RequestSizes.roundUpToGroups(target.getFreeSlots() / flushCount);
 
     int targetPads = providers.isSpaceLow() ? padPool.getMinSize() : padPool.getTargetSize();
     return new WriteCapacity(

@@ -7,7 +7,7 @@ import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator;
 import com.vadelma.vault.shard.store.extents.ExtentAllocator.OpenExtent;
 import com.vadelma.vault.shard.store.extents.ExtentDeleter;
@@ -37,7 +37,7 @@ final class LogExtents {
   /** An extent takes the shuffle pool's longest delay divided by this. */
   private static final int EXTENTS_PER_WINDOW = 32;
 
-  private static final int MIN_EXTENT_SLOTS = 4 * RoundSizes.GROUP_PAGES;
+  private static final int MIN_EXTENT_SLOTS = 4 * RequestSizes.GROUP_PAGES;
 
   /** Extents that are released together cost each node only one deletion. */
   private static final int RELEASE_BATCH_EXTENTS = EXTENTS_PER_WINDOW / 2;
@@ -109,11 +109,11 @@ final class LogExtents {
   }
 
   private int computeCapacity() {
-    return RoundSizes.roundUpToGroups(
+    return RequestSizes.roundUpToGroups(
         Math.clamp(
             context.computeMaxPoolDelay() / EXTENTS_PER_WINDOW,
             MIN_EXTENT_SLOTS,
-            RoundSizes.MAX_FLUSH_SLOTS));
+            RequestSizes.MAX_FLUSH_SLOTS));
   }
 
   /** Writes the pads of the opened extents, as far as the write window allows. */
@@ -150,7 +150,7 @@ final class LogExtents {
   /** Moves extents to the tail until the head satisfies {@code condition}; null if none does. */
   private @Nullable OpenExtent rotateToExtent(Predicate<OpenExtent> condition) {
     for (int count = readyExtents.size(); count > 0; count--) {
-      OpenExtent head = allocator.findExtent(readyExtents, RoundSizes.GROUP_PAGES);
+      OpenExtent head = allocator.findExtent(readyExtents, RequestSizes.GROUP_PAGES);
       if (head == null || condition.test(head)) {
         return head;
       }

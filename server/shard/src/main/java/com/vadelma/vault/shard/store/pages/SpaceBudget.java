@@ -2,7 +2,7 @@ package com.vadelma.vault.shard.store.pages;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.shard.core.LeaderContext;
-import com.vadelma.vault.shard.core.RoundSizes;
+import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.util.Comparator;
@@ -82,7 +82,7 @@ final class SpaceBudget {
     double expectedSlotsBehind =
         maxPadDelaySlots
             + (double) context.computeMaxPoolDelay()
-            + RoundSizes.MAX_BACKLOG_PAGES
+            + RequestSizes.MAX_BACKLOG_PAGES
             + (double) storedSlots / Math.max(1, context.pages.getExtents().size());
     double slotsBehind = Math.max(expectedSlotsBehind, (double) (storedSlots - slotsAhead));
     double storedPerAllowedSlot = 1 + slotsBehind / allowedSlots;

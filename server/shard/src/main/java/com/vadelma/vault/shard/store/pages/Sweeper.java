@@ -1,6 +1,6 @@
 package com.vadelma.vault.shard.store.pages;
 
-import static com.vadelma.vault.shard.core.RoundSizes.FULL_ROUND_PAGES;
+import static com.vadelma.vault.shard.core.RequestSizes.FULL_REQUEST_PAGES;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.directory.Command;
@@ -263,7 +263,7 @@ public final class Sweeper {
         URGENT_DEADLINE_FRACTION
             * TimeUnit.SECONDS.toNanos(context.settings.erasureDeadlineSeconds());
     long deadlinePages = (long) (urgentPageCount / durationNanos * context.roundDelay.getNanos());
-    return Math.max(deadlinePages, isIdle && hasShrunk && isUrgent() ? FULL_ROUND_PAGES : 0);
+    return Math.max(deadlinePages, isIdle && hasShrunk && isUrgent() ? FULL_REQUEST_PAGES : 0);
   }
 
   private boolean isUrgent() {

@@ -4,7 +4,7 @@ package com.vadelma.vault.shard.core;
  * The sizes of read rounds, log batches and flushes, in pages. Extents and the pad pool are
  * dimensioned by them too.
  */
-public final class RoundSizes {
+public final class RequestSizes {
   /**
    * The floor of a read round and of a log batch, and the unit of the size of a flush. A large
    * record supplies at most one of this many pages of a round.
@@ -17,15 +17,15 @@ public final class RoundSizes {
   public static final int BULK_FLOOR_PAGES = GROUP_PAGES * MAX_FRAGMENTS_PER_ROUND;
 
   /** A round that has this many pages to move leaves without delay. */
-  public static final int FULL_ROUND_PAGES = 64;
+  public static final int FULL_REQUEST_PAGES = 64;
 
-  public static final int MAX_ROUND_PAGES = 128;
+  public static final int MAX_REQUEST_PAGES = 128;
   public static final int MAX_FLUSH_SLOTS = 256;
 
   /** The pages that the shuffle pool may take in ahead of its flushes. */
   public static final int MAX_BACKLOG_PAGES = 1280;
 
-  private RoundSizes() {}
+  private RequestSizes() {}
 
   public static int roundDownToGroups(int pageCount) {
     return pageCount - pageCount % GROUP_PAGES;
