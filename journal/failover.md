@@ -246,3 +246,80 @@ shard. The list of problems moved into the body of the 200, where `cluster start
 **A status that throws.** The next poll was scheduled in a dependent stage of the status future, so one exception ended the
 polling silently. To halt would follow the rule for bugs, but a status changes no state, and the same bug would halt each
 successor. The poll logs, marks the shard as a problem and goes on.
+
+## A shard of full size
+
+With the larger pool, the window of 3.75 million records has about 920,000 pages, or 11 GB of shares.
+
+### Each remedy alone
+
+`ScaledShard` ran that shard in virtual time at 6,560 `hospital` operations/s, with a second replica and a link added for the
+experiment. The link charged 3,072 bytes a share, with one queue in each direction, a 3 ms round trip and twice the rate outbound. CPU time and the
+election are not modelled. Each row is one run, and gives the p99 in ms of the answered requests and the refused share, by seconds since
+the takeover. Without a fault the p99 is 26 ms at 230 MB/s, and 44 to 52 ms at 110 MB/s.
+
+| Inbound MB/s | Remedy | 1 to 3 | 3 to 10 | 10 to 30 | 30 to 60 | Pool restored |
+| --- | --- | --- | --- | --- | --- | --- |
+| 230 | None: one chunk, so one random order | 1,537 | 5,163 | 15,404 | 41,569 | about 55 s |
+| | Newest first | 1,529; 11.8% | 1,554; 6.2% | 143; 1.6% | 140; 0.09% | about 63 s; last refusal at 50 s |
+| | Copy as a cache, whole refill at full speed | 141 | 140 | 140 | 139 | about 55 s |
+| | Copy adopted | 29 | 28 | 27 | | 2 s |
+| 110 | Newest first | 1,221; 15.3% | 1,245; 9.9% | 220; 4.5% | 219; 1.2% | about 150 s; last refusal at 138 s |
+| | Copy as a cache, 64 pages in flight | 38 | 39 | 37 | 39 | about 220 s |
+| | Copy adopted | 62 | 47 | 49 | | 2 s |
+
+The "adopted" cells are the worst of shorter intervals, and precede the adoption's limit of a tenth of the thread.
+
+A paced refill behind a copy that is only a cache does hold the p99, and at 110 MB/s it beats adoption, because the sweep waits for it.
+Adoption was chosen for the rest: for those 220 s no next successor can be warm, so a rolling restart meets a cold one; the window grew to 1.7 million pages and
+the pool from 134,000 entries to 231,000; and no extent was released. The cache-only rows came from clearing the covered slot in the experiment.
+
+The risk of adoption is that durability could depend on the copy. It does not: an entry stays live in its page until its relocation commits, each
+adopted page is checked against the directory's count, and a mismatch restarts the epoch without the copy. To skip the chunks whose live entries
+happen to be present would have been simpler, but would tell a provider that withholds one page whether it was live. So the leader sends a position
+that depends only on which reads have ended.
+
+A cold start misses "no refusal after 90 s" at 110 MB/s: 0.01% were refused from 90 to 120 s.
+
+### Repeated cold changes
+
+`ColdRefillTest` changes the leader every 4.3 s, where a refill takes about 10 s. The longest delay is 22,500 pages, and the limit was set at 33,750.
+
+| Build | Window after 35 leaders |
+| --- | --- |
+| Overdue chunks take every second turn | 75,167 and growing |
+| Also: no new delay for overdue entries, and every turn from a quarter above the longest delay | 38,319 |
+| Also: the sweep waits for the refill | Always below the limit |
+
+### The pause of a planned transfer
+
+On separate machines the first version paused for 1.4 s at full size, and a gateway that had never led was then overloaded for 3 s. The adoption was
+the first suspect, but it begins only when the leader serves.
+
+| Cause | Change |
+| --- | --- |
+| The leader compared every listed copy with the directory before it served: most of 0.5 s of CPU time at 2,232 extents on a loaded development machine | `ListingScreen`; the comparison follows while flushes wait |
+| Copying the window took 8 to 77 ms | A frozen view of its blocks |
+| The transfer waited up to 0.7 s for one large record | Unproposed operations start again after 40 ms |
+| Even one chunk of refill queues 125 ms on a slow link, and a first store needs several round trips | The old leader ends its reads, so none is left |
+| The warm-up used three copies, and its own scheduler and metrics classes. Code compiled for those is presumably discarded at the first real request; that was not traced. | Stripes and the production classes, and twice the operations |
+
+These were not timed apart. On a loaded development machine, the longest request at a gateway's return was 0.49 to 0.69 s in six returns
+with 250,000 records, before the first and last change. Afterwards it was 0.25 s in one return with 700,000, at a lower machine load. The HTTP, transport and Raft leader code
+is still cold after a restart.
+
+Two sources of errors were in the client. After a pause of over 5 s a gateway refuses until it has pulled the credentials, but its probe answered 200 and drew
+traffic back. And a request that met a stopping gateway's closed port failed without ever being sent.
+
+### A slow gateway
+
+The signal is the least probe round trip of 10 s. A median would also rise on a leader that is merely saturated, and move
+its shard around the group. So this catches a degraded link, and not a host that loses half of its CPU time. It has run only in tests.
+
+### `FailoverTest` at 4,608 bytes
+
+Three goodput cases failed (1,771, 996 and 1,601 a second). The fixture stored 512-byte pages and charged 4,608, so the backup had 5 to 16 times too many pages.
+With real pages they give 2,601, 1,125 and 1,821, against the unchanged limits of 1,800, 1,000 and 1,800.
+
+The two cases with a 3 s limit first passed by luck. The window varies from 1,400 to 2,700 pages from second to second, and 2,481 took 3.8 s. Its
+oldest part is nearly dead, so a small shard's first chunk now ends at three quarters of the longest delay. A record beyond that can still wait longer.

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * records how much of the window the copy covers, for the next leader.
  */
 public final class PoolInheritance {
+  /** Each boundary between two chunks shows a provider a little of the order of retirement. */
+  private static final int MIN_CHUNK_PAGES = 1024;
+
   private final LeaderContext context;
   private final RecordService.Factory factory;
   private final FetchTable fetches;
@@ -42,13 +45,18 @@ public final class PoolInheritance {
   void beginInheritance() {
     var window =
         new InheritedWindow(
-            context.pages.freezeRetiredPages(),
-            factory.getRefillChunkPages(),
-            copy.getCoveredSlot());
+            context.pages.freezeRetiredPages(), computeChunkPages(), copy.getCoveredSlot());
     copy.setCoveredSlot(window.findNewestSlot(window.getRefillPageCount()));
     retirements.startAfter(window.findNewestSlot(0));
     refill = createRefill(window);
     adoption.beginAdoption(window);
+  }
+
+  /** On a small shard, the first chunk ends where under 1% of the live entries are older. */
+  private int computeChunkPages() {
+    return Math.min(
+        factory.getRefillChunkPages(),
+        Math.max(MIN_CHUNK_PAGES, context.computeMaxPoolDelay() / 4 * 3));
   }
 
   private PoolRefill createRefill(InheritedWindow window) {
