@@ -298,14 +298,14 @@ the first suspect, but it begins only when the leader serves.
 
 | Cause | Change |
 | --- | --- |
-| The leader compared every listed copy with the directory before it served: most of 0.5 s of CPU time at 2,232 extents on a loaded development machine | `ListingScreen`; the comparison follows while flushes wait |
+| The leader compared every listed copy with the directory before it served. A takeover with 2,232 extents took 0.55 s of CPU time, mostly in tasks too short to sample; by reading, these are its slices. | `ListingScreen`; the comparison follows while flushes wait |
 | Copying the window took 8 to 77 ms | A frozen view of its blocks |
 | The transfer waited up to 0.7 s for one large record | Unproposed operations start again after 40 ms |
 | Even one chunk of refill queues 125 ms on a slow link, and a first store needs several round trips | The old leader ends its reads, so none is left |
 | The warm-up used three copies, and its own scheduler and metrics classes. Code compiled for those is presumably discarded at the first real request; that was not traced. | Stripes and the production classes, and twice the operations |
 
 These were not timed apart. On a loaded development machine, the longest request at a gateway's return was 0.49 to 0.69 s in six returns
-with 250,000 records, before the first and last change. Afterwards it was 0.25 s in one return with 700,000, at a lower machine load. The HTTP, transport and Raft leader code
+with 250,000 records, before the screen and the longer warm-up. Afterwards it was 0.25 s in one return with 700,000, at a lower machine load. The HTTP, transport and Raft leader code
 is still cold after a restart.
 
 Two sources of errors were in the client. After a pause of over 5 s a gateway refuses until it has pulled the credentials, but its probe answered 200 and drew
