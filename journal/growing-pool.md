@@ -1,0 +1,92 @@
+# A shuffle pool that grows with the shard, and that no provider can empty
+
+## Problem
+
+In release 0.2.0 the pool's delay was a fixed number of pages, so its fraction of a shard fell as the shard grew. An earlier experiment
+confirmed the fetch of a chart 0.93 of the time on 3.75 million records. A provider could also make the pool flush by omitting log extents
+from its listings. [docs/security.md](../docs/security.md#measured-results) has the current results. Figures here are single runs in
+virtual time, at 0.1% false positives and with seed 1, unless stated.
+
+## The delay
+
+Three changes went in together, as that experiment had chosen them. Their separate gains are its figures, and were not measured again.
+
+| Change | A chart on 3.75 million records, load 30 |
+| --- | --- |
+| The clock no longer moves to the end of each tick, and the cap is gone | 0.93 to 0.12 |
+| Beta(2, 4) up to 3/8 of the live pages, in 256 MiB | 0.105 |
+| Memory of 5% of the records | 0.063; this suite measures 0.070 to 0.071 on three seeds |
+
+One function draws every delay: the rest of Beta(2, 4) after a given age. A store has age 0, an inherited entry its page's age, and an
+unrequested entry 0.95, which keeps the mean that it had before.
+
+| Waiting entries' part of the memory (1 million records, load 30) | Fetch | Chart | Naming the previous access | Slots flushed per operation |
+| --- | --- | --- | --- | --- |
+| **0.5** | 0.0042 | 0.074 | 0.015 | 0.595 |
+| 0.65 | 0.0040 | 0.054 | 0.009 | 0.603 |
+
+Half was kept. It meets the limits, and the cost of a smaller cache on the hospital workload was not measured. This is the first thing to
+try for more margin. On 200,000 records a chart scored 0.099 and 0.082 in two builds, close to its limit of 0.10; the suite rounds that
+shard's memory down to 3 MiB. Naming a previous access scores 0.025 to 0.08 there, because there are few accesses to choose from.
+
+Bundles of 0.2.0 store the default `cache_mib` as 256, and a gateway cannot tell that from a choice. It treats 256 in such a bundle as unset.
+
+## Lies
+
+| Lie | How it shortened delays | Now |
+| --- | --- | --- |
+| Omitted log extents, or a forgery report on one | The whole pool flushed | The extent is logged again, dead pages included |
+| A forgery report on a data extent; low space | Entries of extents behind the sweep flushed | Their pages are logged again |
+| A share withheld until the fetch times out | The entry counted as unrequested, with 3% of the mean delay | The leader remembers the request |
+| A share withheld until the window is too long | The entry flushed on arrival | Its page is logged again |
+| Failed log batches | Each advanced the clock | Only durable ones do |
+
+A provider that omits log extents, reports forgeries and reports low space for a second in eight, on 200,000 records at a load of 5:
+
+| | Fetch | Chart | Flushed, logged per operation |
+| --- | --- | --- | --- |
+| Honest | 0.007 | 0.044 | 1.76, 1.26 |
+| Lying, with forced flushes | 0.054 | 0.248 | 3.74, 1.14 |
+| **Lying, with rewrites** | 0.007 | 0.037 | 1.79, 1.49 |
+
+Two options were rejected without a run. Logging the whole pool again would release the extent, but costs gigabytes for one extent.
+Logging only live pages would tell the provider how many of an extent's entries have left. A rewrite uses `Relocate`, which 0.2.0 applies.
+
+Its price is that a dead extent stays until the window passes it. Rewritten pages also lengthen the window, so a new leader overestimates
+the ages of the entries before them. That was not measured.
+
+## The traced run
+
+The suite's request logs need 26 GB for a million records. The earlier experiment patched the reader and the sealer out of the shard.
+Instead, the mock providers now decrypt each label to its slot and free a share when it is read. The shard code is unchanged, and
+3.75 million records take 13 GB and 14 to 40 minutes on one core. Its profile is flat, so no cheap speed-up is left; a million
+records took 11 to 13 minutes on a loaded machine, which is why CI starts them first.
+
+## Wrong guess: the quiet shard's short delays
+
+The row for confirming a fetch at a load of 1 failed on the records of the initial load. The guess was that a small shard's delays are
+too short. A least delay of 20,000 pages, which fills the pool's memory from the first store, changed nothing: 0.018 against 0.016 on three seeds.
+
+A placebo found the cause. It scores each query against the reads of *another* record's fetch at about the same time. Four seeds, two providers each:
+
+| Null samples | Loaded records with short intervals (3,584 samples): real, placebo | All loaded records (45,328): real, placebo |
+| --- | --- | --- |
+| From any time of the run | 0.015, 0.012 | 0.0086, 0.0078 |
+| **From the nearest 2% of fetches** | 0.002, 0.003 | 0.0019, 0.0013 |
+
+The load puts most pages in a few rounds, so the ages of any round's cover give away its time. The test recognized the time of the fetch,
+which a provider knows anyway. Its limit stayed, and its synthetic leaks still fail it. `BayesAttacker` still draws null samples from
+the whole run, and meets the limit that way.
+
+## Other changes to tests
+
+- **Two fragments in a busy log batch** scored 0.05 to 0.12 against 0.05, which is how often two pages of a batch hold one record. It missed
+  that the early send counted only first fragments. `LogBatchLeakageTest` replaces it; its five cases with other fragments fail without that fix.
+- **The control of relocations** fell from 0.044-0.058 to 0.026-0.068 on four seeds, around its limit of 0.03. With staggering off too it scores 0.088 to 0.116.
+- **Trained pairing of retired labels** has a control again: 0.029 with staggering and 0.159 without. The limit of 0.06 is the busy run's, and was chosen after these results.
+
+## Tried and left
+
+- Waiting for 16 pages of credit before a read round raised the goodput of fetches on a saturated link by about 7%, in one run. It changes
+  the shape of rounds, and the leakage runs had started.
+- The pool's indexes took 15% of the shard thread on a full shard. They now link entries directly; the gain was not measured by itself.
