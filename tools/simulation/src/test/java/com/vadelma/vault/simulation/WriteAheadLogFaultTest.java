@@ -43,8 +43,12 @@ class WriteAheadLogFaultTest {
     closingNodes
         .subList(0, 2)
         .forEach(restartsEmpty ? WriteAheadLogFaultTest::replaceDisk : SimulatedStorageNode::crash);
-// Prevents repairs. One could restore the first copy before the leader sees the second loss.
-closingNodes.subList(0, 2).forEach(node -> cluster.network.blockDirection(node.getName(), closingNodes.getLast().getName()));
+    // Prevents repairs. One could restore the first copy before the leader sees the second loss.
+    closingNodes
+        .subList(0, 2)
+        .forEach(
+            node ->
+                cluster.network.blockDirection(node.getName(), closingNodes.getLast().getName()));
 
     cluster.events.runFor(SECONDS.toNanos(4));
 
