@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.deployment.RevocationAuthority;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.util.List;
@@ -87,5 +88,16 @@ class AuditSearchTest extends FakeClusterTestBase {
                 .header("Vadelma-End-User", "a".repeat(129))),
         400,
         "invalid_header");
+  }
+
+  @Test
+  void memberThatWasRemovedAfterTheStartOfTheRangeIsAWarning() throws Exception {
+    RevocationAuthority authority = cluster.getDeployment().getRevocations();
+    authority.revokeCertificates(List.of("g9"));
+    cluster.getFrontEnd(0).getTls().getRevocations().offerList(authority.readList().getEncoded());
+
+    assertThat(searchAudit("{'ids':['a']}").getLast().get("warnings").toString())
+        .contains("g9: it was removed");
+    assertThat(searchAudit("{'from':'2999-01-01T00:00Z'}").getLast().get("warnings")).isEmpty();
   }
 }

@@ -7,6 +7,7 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.PemFiles;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.deployment.Polling;
@@ -79,6 +80,10 @@ final class FakeCluster implements AutoCloseable {
     return send(
         createRequest(gateway, "/v1/admin/keys/activate")
             .POST(HttpRequest.BodyPublishers.ofByteArray(body)));
+  }
+
+  Deployment getDeployment() {
+    return files.getDeployment();
   }
 
   Path getBundle(String nodeName) {

@@ -39,7 +39,7 @@ public record AuditQuery(
     }
   }
 
-  long parseFromMillis() {
+  public long parseFromMillis() {
     return from == null ? 0 : parseMillis("from", from);
   }
 

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.endpoints;
 
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.RevocationList;
 import com.vadelma.vault.gateway.audit.AuditEntry;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.audit.AuditLog;
@@ -17,9 +18,11 @@ import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -42,11 +45,17 @@ public final class AuditRoutes {
   public record Summary(boolean end, List<String> errors, List<String> warnings) {}
 
   private final Supplier<Membership> membership;
+  private final Supplier<RevocationList> revocations;
   private final PeerCaller peers;
 
   public AuditRoutes(
-      AuditLog log, Supplier<Membership> membership, PeerCaller peers, CallHandlers handlers) {
+      AuditLog log,
+      Supplier<Membership> membership,
+      Supplier<RevocationList> revocations,
+      PeerCaller peers,
+      CallHandlers handlers) {
     this.membership = membership;
+    this.revocations = revocations;
     this.peers = peers;
     var searches = new AuditSearches(log);
     handlers.addHandler(START, searches::startSearch);
@@ -69,7 +78,8 @@ public final class AuditRoutes {
   }
 
   private void writeMatches(AuditQuery query, OutputStream output) throws IOException {
-    var summary = new Summary(true, new ArrayList<>(), new ArrayList<>());
+    var summary =
+        new Summary(true, new ArrayList<>(), new ArrayList<>(describeRemovedMembers(query)));
     var searchIds = new TreeMap<String, CompletableFuture<String>>();
     for (Membership.GatewayMember gateway : membership.get().gateways()) {
       searchIds.put(gateway.name(), peers.callGateway(gateway.name(), START, query));
@@ -92,6 +102,25 @@ public final class AuditRoutes {
               searchId.thenCompose(id -> peers.callGateway(gateway, CANCEL, id)));
     }
     writeLine(summary, output);
+  }
+
+  /**
+   * Each removed member has a revocation, whose time is in whole seconds and which names no role.
+   */
+  private List<String> describeRemovedMembers(AuditQuery query) {
+    Set<String> members = membership.get().listAddresses().keySet();
+    Instant earliest = Instant.ofEpochMilli(query.parseFromMillis()).minusSeconds(1);
+    return revocations.get().getRevocations().stream()
+        .filter(
+            revocation ->
+                !members.contains(revocation.nodeName())
+                    && revocation.revocationTime().isAfter(earliest))
+        .map(
+            revocation ->
+                "%s: it was removed at %s; if it was a gateway, its log was not searched, so read that with 'vadelma audit list'"
+                    .formatted(revocation.nodeName(), revocation.revocationTime()))
+        .sorted()
+        .toList();
   }
 
   /** Takes one page of each search, and moves those that have ended to {@code summary}. */
