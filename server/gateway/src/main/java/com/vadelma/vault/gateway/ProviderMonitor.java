@@ -51,6 +51,11 @@ final class ProviderMonitor implements AutoCloseable {
     long lastProbeTick;
     long lastReplyTick;
     boolean isProbing;
+
+    /** A node that joins has not been silent before, although it may raise the write quorum. */
+    NodeState(long firstTick) {
+      lastReplyTick = firstTick - 1;
+    }
   }
 
   private final Scheduler scheduler;
@@ -183,6 +188,6 @@ final class ProviderMonitor implements AutoCloseable {
   }
 
   private NodeState getState(StorageMember node) {
-    return statesByNodeId.computeIfAbsent(node.id(), _ -> new NodeState());
+    return statesByNodeId.computeIfAbsent(node.id(), _ -> new NodeState(tick));
   }
 }

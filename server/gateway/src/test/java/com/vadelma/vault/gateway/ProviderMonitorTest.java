@@ -25,6 +25,7 @@ class ProviderMonitorTest implements Scheduler {
   private final List<Runnable> timers = new ArrayList<>();
   private final Set<Integer> probedIds = new HashSet<>();
   private final ProviderMonitor monitor;
+  private Membership membership;
   private IntPredicate isSilent = _ -> false;
   private IntUnaryOperator roundTripMillis = _ -> 3;
   private long nowNanos;
@@ -37,7 +38,7 @@ class ProviderMonitorTest implements Scheduler {
                     new StorageMember(
                         id, "n" + id, id / 10, "o", StorageKind.NATIVE, "m", "host", 1, false))
             .toList();
-    var membership = new Membership(1, List.of(), nodes);
+    membership = new Membership(1, List.of(), nodes);
     monitor = new ProviderMonitor(this, this::answerProbe, () -> membership);
     monitor.start();
     runTicks(30);
@@ -99,6 +100,28 @@ class ProviderMonitorTest implements Scheduler {
     assertThat(monitor.getRoundTripMillis()).isEqualTo(3);
     runTicks(40);
     assertThat(monitor.getRoundTripMillis()).isEqualTo(200);
+  }
+
+  @Test
+  void newNodesDoNotCountAsSilent() {
+    List<StorageMember> nodes =
+        IntStream.range(0, 24)
+            .mapToObj(
+                index ->
+                    new StorageMember(
+                        100 + index,
+                        "new" + index,
+                        index / 6,
+                        "o",
+                        StorageKind.NATIVE,
+                        "m" + index,
+                        "host",
+                        1,
+                        false))
+            .toList();
+    membership = new Membership(2, List.of(), nodes);
+
+    assertThat(runTicks(20)).containsOnly(ProviderAccess.CONNECTED);
   }
 
   @Test
