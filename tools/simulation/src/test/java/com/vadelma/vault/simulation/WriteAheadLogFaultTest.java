@@ -36,7 +36,7 @@ class WriteAheadLogFaultTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void logExtentWithOneCopyLeftIsVacatedOrRepairedWithoutRequests(boolean restartsEmpty) {
+  void logExtentWithOneCopyLeftIsVacatedWithoutRequests(boolean restartsEmpty) {
     startCluster(7);
     Extent extent = findLiveLogExtent();
     List<SimulatedStorageNode> closingNodes = listClosingNodes(extent);
@@ -52,16 +52,7 @@ class WriteAheadLogFaultTest {
 
     cluster.events.runFor(SECONDS.toNanos(4));
 
-    int provider = extent.getFormat().logProvider();
-    assertThat(
-            IntStream.range(0, extent.getCapacity())
-                .mapToLong(offset -> Slots.of(extent.getNumber(), offset))
-                .filter(pages::hasLiveEntry)
-                .mapToObj(slot -> cluster.names.computeShareLabel(provider, extent, slot)))
-        .as("the closing shares of the pages that still have a live entry")
-        .allMatch(
-            label ->
-                restartsEmpty && closingNodes.stream().allMatch(node -> node.holdsShare(label)));
+    assertThat(extent.isReferenced()).isFalse();
     replaceLeader();
     assertThat(fetchAllRecords()).noneMatch(LoadedCluster.Answer::isFailure);
   }
