@@ -1,27 +1,33 @@
 package com.vadelma.vault.common;
 
-import com.vadelma.vault.network.PeriodicTasks;
 import java.io.Closeable;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import io.netty.channel.EventLoop;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Repeats checks of a node's files on a thread of its own, and halts the process if one throws. */
 public final class FileMonitor implements Closeable {
-  private static final int CHECK_INTERVAL_MILLIS = 1000;
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
 
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("file-monitor").daemon().factory());
+  private final EventLoop loop = new DefaultEventLoop(new DefaultThreadFactory("file-monitor", true));
+  private final Scheduler scheduler = new EventLoopScheduler(loop);
 
   public FileMonitor(Runnable... checks) {
-    for (Runnable check : checks) {
-      PeriodicTasks.scheduleRepeating(
-          timer, CHECK_INTERVAL_MILLIS, check, EventLoopScheduler::haltProcess);
-    }
+    Arrays.stream(checks).forEach(this::scheduleCheck);
+  }
+
+  private void scheduleCheck(Runnable check) {
+    scheduler.schedule(CHECK_INTERVAL_NANOS, () -> {
+      check.run();
+      scheduleCheck(check);
+    });
   }
 
   @Override
   public void close() {
-    timer.close();
+    loop.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }
