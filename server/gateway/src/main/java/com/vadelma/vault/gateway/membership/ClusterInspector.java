@@ -1,15 +1,19 @@
 package com.vadelma.vault.gateway.membership;
 
+import java.time.Duration;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,10 @@ final class ClusterInspector {
   private final NodeProbe probe;
   private final ErasureTracker erasureTracker;
   private volatile @Nullable ClusterReport lastReport;
+  private final Map<String, String> expiriesByNode = new ConcurrentHashMap<>();
+
+  // The last result of inspectCluster, and when that inspection started.
+  private @Nullable ClusterReport sharedReport;
   private long lastStartNanos;
 
   ClusterInspector(
@@ -46,16 +54,56 @@ final class ClusterInspector {
   ClusterReport inspectCluster() {
     long requestNanos = System.nanoTime();
     synchronized (this) {
-      if (lastReport == null || lastStartNanos - requestNanos < 0) {
+      if (sharedReport == null || lastStartNanos - requestNanos < 0) {
         long startNanos = System.nanoTime();
-        lastReport = collectReport();
+        sharedReport = collectReport(probe::probeNodes);
+        sharedReport.nodes().forEach(node -> recordExpiry(node.name(), node.certificateExpiry()));
+        lastReport = sharedReport;
         lastStartNanos = startNanos;
       }
-      return lastReport;
+      return sharedReport;
     }
   }
 
-  private ClusterReport collectReport() {
+  /** Replaces the last report without a handshake, with the certificates that are known. */
+  synchronized void refreshLastReport() {
+    lastReport =
+        collectReport(
+            nodes -> {
+              var calls = new HashMap<String, CompletableFuture<Optional<NodeProbe.Result>>>();
+              for (Membership.StorageMember node : nodes) {
+                calls.put(
+                    node.name(),
+                    probe
+                        .probeConnection(node, expiriesByNode.get(node.name()))
+                        .thenApply(Optional::of));
+              }
+              return awaitAnswers(calls);
+            });
+  }
+
+  /**
+   * Reads the nodes' certificates in turn, spread over {@code duration}. Simultaneous handshakes
+   * with all nodes take enough CPU time to delay clients.
+   */
+  void refreshCertificates(Duration duration) throws InterruptedException {
+    List<Membership.StorageMember> nodes = membershipSource.get().nodes();
+    for (Membership.StorageMember node : nodes) {
+      var _ =
+          NodeProbe.startProbe(() -> probe.probeNode(node))
+              .thenAccept(result -> recordExpiry(node.name(), result.certificateExpiry()));
+      Thread.sleep(duration.dividedBy(nodes.size()));
+    }
+  }
+
+  private void recordExpiry(String nodeName, @Nullable String expiry) {
+    if (expiry != null) {
+      expiriesByNode.put(nodeName, expiry);
+    }
+  }
+
+  private ClusterReport collectReport(
+      Function<List<Membership.StorageMember>, Map<String, NodeProbe.Result>> probeNodes) {
     Instant start = Instant.now();
     Membership membership = membershipSource.get();
     var statusCalls = new HashMap<String, CompletableFuture<Optional<GatewayStatus>>>();
@@ -72,7 +120,7 @@ final class ClusterInspector {
                       _ -> NodeProbe.startProbe(() -> probe.probeGateway(gateway)))
                   .thenApply(Optional::of)));
     }
-    var probes = new HashMap<>(probe.probeNodes(membership.nodes()));
+    var probes = new HashMap<>(probeNodes.apply(membership.nodes()));
     probes.putAll(awaitAnswers(gatewayProbes));
     var snapshot =
         new ClusterSnapshot(

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterMonitor.class);
   private static final int INSPECTIONS_PER_DEADLINE = 16;
+  private static final int INSPECTIONS_PER_CERTIFICATE_REFRESH = 15;
   private static final int MIN_INTERVAL_SECONDS = 5;
   private static final int MAX_INTERVAL_SECONDS = 60;
 
@@ -60,10 +61,14 @@ public final class ClusterMonitor implements AutoCloseable {
   }
 
   private void inspectUntilClosed(Duration interval) {
-    while (true) {
+    for (long count = 0; ; count++) {
       try {
-        Thread.sleep(interval);
-        inspector.inspectCluster();
+        if (count % INSPECTIONS_PER_CERTIFICATE_REFRESH == 0) {
+          inspector.refreshCertificates(interval);
+        } else {
+          Thread.sleep(interval);
+        }
+        inspector.refreshLastReport();
       } catch (InterruptedException e) {
         return;
       } catch (RuntimeException e) {

@@ -60,9 +60,7 @@ public record NodeProbe(NodeTls tls, StorageTransport transport) {
   public Result probeNode(StorageMember node) {
     // For PostgreSQL, a request follows a failover to another host and checks the server's
     // settings.
-    var response =
-        transport.sendAsync(
-            node, new Request.Probe(), TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
+    var response = sendProbe(node);
     if (node.kind() == StorageKind.POSTGRESQL) {
       return switch (response.join()) {
         case Response.Reply reply ->
@@ -76,6 +74,23 @@ public record NodeProbe(NodeTls tls, StorageTransport transport) {
     return handshake.reachable() && response.join() instanceof Response.Reply reply
         ? new Result(true, handshake.certificateExpiry(), reply.state(), null)
         : handshake;
+  }
+
+  /** Probes {@code node} on the established connection, which needs no handshake. */
+  CompletableFuture<Result> probeConnection(StorageMember node, @Nullable String knownExpiry) {
+    return node.kind() == StorageKind.POSTGRESQL
+        ? startProbe(() -> probeNode(node))
+        : sendProbe(node)
+            .thenApply(
+                response ->
+                    response instanceof Response.Reply reply
+                        ? new Result(true, knownExpiry, reply.state(), null)
+                        : Result.SILENT);
+  }
+
+  private CompletableFuture<Response> sendProbe(StorageMember node) {
+    return transport.sendAsync(
+        node, new Request.Probe(), TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
   }
 
   /** Probes all {@code nodes} at once, and returns the results by name. */
