@@ -13,17 +13,11 @@ public enum TrafficClass {
   /** Larger gets come from a sweep, a refill or a recovery, or carry a large record. */
   static final int MAX_INTERACTIVE_GET_LABELS = 32;
 
-  /** Deletes wait for the backup's log batches, which must therefore not queue behind flushes. */
-  private static final int MAX_INTERACTIVE_BACKUP_BYTES = 128 << 10;
-
   public static TrafficClass of(Request request) {
     boolean isInteractive =
         switch (request) {
           case Request.Probe _ -> true;
-          case Request.Put put ->
-              put.stream() == Request.Put.Stream.LOG
-                  || (put.stream() == Request.Put.Stream.BACKUP
-                      && put.shares().length <= MAX_INTERACTIVE_BACKUP_BYTES);
+          case Request.Put put -> put.stream() == Request.Put.Stream.LOG;
           case Request.Get get ->
               get.mode() == Request.Get.Mode.IMMEDIATE
                   && get.labels().size() <= MAX_INTERACTIVE_GET_LABELS;
