@@ -40,10 +40,10 @@ final class StatusFormat {
                 "STATE",
                 "PROVIDER",
                 "EXTENTS",
-                "CERTIFICATE EXPIRES",
-                "VERSION",
                 "USED MIB",
-                "SPARE MIB"),
+                "SPARE MIB",
+                "CERTIFICATE EXPIRES",
+                "VERSION"),
             report.nodes(),
             StatusFormat::listNodeCells));
     lines.add(
@@ -100,10 +100,10 @@ final class StatusFormat {
             + (node.lowSpace() ? ", low space" : ""),
         node.provider(),
         node.extentCount(),
-        Objects.toString(node.certificateExpiry(), "-"),
-        Objects.toString(node.version(), "-"),
         formatMib(node.usedBytes()),
-        formatMib(node.spareBytes()));
+        formatMib(node.spareBytes()),
+        Objects.toString(node.certificateExpiry(), "-"),
+        Objects.toString(node.version(), "-"));
   }
 
   private static String formatMib(@Nullable Long bytes) {
