@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard;
 
+import java.util.function.BiPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership;
@@ -84,6 +85,7 @@ public final class ShardFixture implements Scheduler {
   public Keyring keyring;
   public ShardReplica replica;
   public Predicate<BackupName> isWriteDropped = _ -> false;
+  public BiPredicate<StorageMember, Request.Put> isReplyDropped = (_, _) -> false;
 
   /** The provider at which every put times out, or -1. */
   public int hangingProvider = -1;
@@ -262,7 +264,7 @@ public final class ShardFixture implements Scheduler {
     Map<Label, Map<Label, byte[]>> extents = disks.get(node);
     return switch (request) {
       case Request.Put put ->
-          handlePut(node, put) ? new Response.Done(state) : new Response.Unreachable("dropped");
+          handlePut(node, put) && !isReplyDropped.test(node, put) ? new Response.Done(state) : new Response.Unreachable("dropped");
       case Request.Get get when get.labels().size() > MAX_REPLY_BYTES / SETTINGS.pageBytes() ->
           new Response.Rejected(state, "the reply is too long");
       case Request.Get get ->

@@ -54,6 +54,7 @@ final class BackupExtent {
   private final List<QuorumWrite> latestWrites = new ArrayList<>();
   private final long creationNanos;
   private long nextBatchIndex;
+  private int sentPageCount;
   private int durablePageCount;
   private int pendingProviderCount;
   private boolean hasFailed;
@@ -170,6 +171,7 @@ final class BackupExtent {
   private void writeShares(List<SortedMap<Label, byte[]>> shares, BooleanConsumer onComplete) {
     long batchIndex = nextBatchIndex++;
     int pageCount = shares.stream().mapToInt(Map::size).max().orElseThrow();
+    sentPageCount += pageCount;
     context.addCount(ShardMetrics.Counter.BACKUP_PAGES, pageCount);
     for (int provider = 0; provider < shares.size(); provider++) {
       missingProviders.set(provider, !shares.get(provider).isEmpty());
@@ -208,9 +210,12 @@ final class BackupExtent {
 
   void checkListing(StorageNode node, Inventory.Listing listing) {
     if (isStoredOn(node)) {
-      if (listing.shareCounts().getOrDefault(name.toItemId(), 0)
-          < expectedPageCounts.getOrDefault(node, 0)) {
+      int shareCount = listing.shareCounts().getOrDefault(name.toItemId(), 0);
+      if (shareCount < expectedPageCounts.getOrDefault(node, 0)) {
         firstMissingBatches.put(node, 0L);
+      } else if (shareCount == sentPageCount) {
+        // Each put that timed out was stored after all.
+        firstMissingBatches.remove(node);
       }
       expectedPageCounts.put(node, durablePageCount);
     }
