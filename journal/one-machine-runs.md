@@ -3,6 +3,91 @@
 [docs/performance.md](../docs/performance.md) has the machine, the commands and the current figures. This page has all the runs.
 Each comparison had its own host. Pairs are fetch / store, and steal is the mean number of cores that the hypervisor withheld.
 
+## Release 0.2.0
+
+### Method
+
+The figures are of commit a82e109 with default settings: three gateways, three shards, and six nodes per provider with 4+2 stripes.
+All 27 nodes and the load generator share one otherwise idle virtual machine with 32 vCPUs (AMD EPYC) and one virtual disk.
+Its host has other tenants.
+
+The benchmark's rules are default settings, at least 300,000 records in steady state, caches and pools within 5% of the record
+bytes, and three open-loop runs of 120 s. A run is void if the hypervisor withheld over one core on average.
+This sequence ran three times, each on a new cluster. No run was void, and none had an error or a wrong answer.
+
+```sh
+./vadelma cluster start --dir DIR --cache-mib 10
+BENCH='./vadelma bench --cluster DIR/cluster.json --records 310000 --http2'
+$BENCH --clients 1024 --warmup 20 --duration 10
+$BENCH --reuse --workload uniform --clients 1024 --warmup 6 --duration 10
+$BENCH --reuse --rate 24000 --warmup 20 --duration 120
+$BENCH --reuse --rate 50000 --warmup 9 --duration 10
+```
+
+### Results
+
+Only the first column follows the benchmark's rules; **the others are short windows**. Cells give each run, or the range of the three.
+Disk writes are the whole device's and stored bytes are all nodes' files, so both include the gateways.
+
+| | `hospital`, 24,000/s | `hospital`, 50,000/s | `hospital`, saturated | `uniform`, saturated |
+| --- | --- | --- | --- | --- |
+| Window | 120 s | 10 s | 10 s | 10 s |
+| Steady state | yes | yes | no | first run only |
+| Thousand operations/s | 23.9–24.0 | 49.6–49.9 | 71.1, 46.3, 47.3 | 25.5, 28.9, 26.2 |
+| Fetch p99, ms | 17.9, 21.1, 19.6 | 20.2, 19.5, 17.9 | 26, 60, 50 | 127, 63, 122 |
+| Store p99, ms | 25.6, 30.9, 29.9 | 28.2, 27.5, 25.5 | 35, 84, 69 | 163, 79, 151 |
+| Fetch p50, ms | 6.2–7.3 | 8.0–8.7 | 12–16 | 28–30 |
+| Store p50, ms | 8.7–10.6 | 10.8–11.7 | 17–24 | 37–41 |
+| Nodes' CPU time per operation, µs | 435–501 | 289–300 | 257–316 | 652–670 |
+| Disk writes per operation, KB | 13.7–14.0 | 11.4–11.6 | 11.0–11.2 | 31.5–31.9 |
+| Network traffic per operation, KB | 18.4–18.6 | 16.7–17.0 | 16.5–16.7 | 47.9–49.0 |
+| Stored bytes per live byte | 27.7–28.6 | 28.6–29.3 | still growing | 26.7–27.4 |
+| Hit rate | 0.78 | 0.77–0.78 | 0.77 | 0.04 |
+
+Loading the records into a cluster that has just started runs at 18,100 to 20,200 records/s.
+
+These figures are from another such machine, and are **all short windows**. Each `hospital` row has three runs, none of them void.
+
+| Figure | Result | Method |
+| --- | --- | --- |
+| `hospital` at 15,000/s | p99 15 ms for fetches and 17–18 ms for stores; 18.7–19.0 KB of disk writes per operation | 10 s, steady state |
+| `hospital` at 1,000/s | The nodes take 2.1–2.5 cores per shard, and write 199–206 KB per operation | 7 s, steady state |
+| A chart of 32 records | p50 14–20 ms; p99 57, 39 and 73 ms | `hospital` with `--rate 25000 --burst-share 0.1 --batch`; 8 s, steady state, 10 s after saturation |
+| `hospital` saturated, with `--nodes-per-provider 3` | 26,400, 22,000 and 27,600 operations/s, at 22.7–23.8 KB each | 10 s, before steady state |
+| Store of 16 MiB | 1.7, 1.1 and 0.9 s; disk writes of 17–20 times its bytes | `curl`, three records on one new, idle cluster with the default cache; writes until 2 s after the reply |
+| Fetch of that record | 1.5, 1.1 and 1.1 s; disk writes of 20–34 times its bytes | The same, 2 s after the store. Its writes may include the store's last flushes. |
+
+The journal has [every run](one-machine-runs.md), with release 0.1.0 side by side, and that release's
+[comparison](peer-comparison.md) with the same split over four PostgreSQL groups.
+
+### What limits the rate
+
+These limits are calculated from the costs in the fastest saturated run of each workload.
+
+| Resource | Capacity | `hospital` operations/s | `uniform` operations/s |
+| --- | --- | --- | --- |
+| Disk, in slow periods | 390 MB/s | 35,000 | 12,000 |
+| Disk, at its fastest | 1,200 MB/s | 108,000 | 38,000 |
+| Shard threads, at 35 and 97 µs per operation | 3 cores, one per leader | 85,000 | 31,000 |
+| CPU with the generator, at 293 and 720 µs | 32 vCPUs | 109,000 | 44,000 |
+
+The disk's capacities are the lowest and highest write rates of the saturated runs on that machine, those of release 0.1.0 included.
+
+- **The shard threads are the nearest limit while the disk is fast.** The fastest runs reach 84% and 93% of it.
+  At 71,100/s the busiest threads take these cores: the providers' network threads 3.9 and data writers 1.4, and the gateways'
+  shard threads 2.5, storage connections 2.4, HTTP 2.3 and flushes 1.2.
+- **The two slower `hospital` runs waited for commits.** Their shard threads took under 2 cores, while 27 to 30% of the fetches took
+  over 20 ms, with 27 to 30 ms in the `commit` stage. This matches the disk's slow periods; the device's latency was not recorded.
+
+A store's p99 is about the same at 24,000 and 50,000/s. A store waits for a log batch to leave, and then for
+two syncs in series. These are the mean milliseconds in each [stage](../docs/monitoring.md) at 24,000/s:
+
+| | `thread` | `round` | `providers` | `commit` |
+| --- | --- | --- | --- | --- |
+| Fetches within 20 ms | 0.1 or less | 0.7 | 0.6 | 4.0–4.9 |
+| Stores within 20 ms | 0.1 or less | 3.1–3.3 | 1.8–2.3 | 2.6–3.6 |
+| The other 1.3 to 2.5% of the stores | 0.1 | 4.6–5.1 | 11.8–16.0 | 9.9–12.5 |
+
 ## The log against release 0.1.0
 
 Three alternating runs of 6c01109 (three nodes per provider, `--cache-mib 8`) and a82e109 (six, `--cache-mib 10`), with 310,000 records.

@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard;
 
-import java.util.function.BiPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership;
@@ -45,6 +44,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -264,7 +264,9 @@ public final class ShardFixture implements Scheduler {
     Map<Label, Map<Label, byte[]>> extents = disks.get(node);
     return switch (request) {
       case Request.Put put ->
-          handlePut(node, put) && !isReplyDropped.test(node, put) ? new Response.Done(state) : new Response.Unreachable("dropped");
+          handlePut(node, put) && !isReplyDropped.test(node, put)
+              ? new Response.Done(state)
+              : new Response.Unreachable("dropped");
       case Request.Get get when get.labels().size() > MAX_REPLY_BYTES / SETTINGS.pageBytes() ->
           new Response.Rejected(state, "the reply is too long");
       case Request.Get get ->

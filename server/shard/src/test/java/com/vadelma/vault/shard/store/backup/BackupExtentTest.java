@@ -1,14 +1,15 @@
 package com.vadelma.vault.shard.store.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.HashSet;
+
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.ShardFixture;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
+import java.time.Duration;
+import java.util.HashSet;
+import org.junit.jupiter.api.Test;
 
 class BackupExtentTest {
   @Test
