@@ -138,6 +138,7 @@ final class Criteria {
           createRow(LOG_VERSIONS, HOT_BUSY, 0.05),
           createRow(LOG_RELOCATION, QUIET, 0.03),
           createRow(LOG_FRAGMENTS, LARGE_QUIET, 0.05),
+          createRow(LOG_FRAGMENTS, LARGE_BUSY, 0.05),
           createRow(LOG_LABELS, QUIET, 0.05),
           createRow(REFILLED_LABELS, FAILOVER, 0.27),
           createRow(BACKUP_LABELS, QUIET, 0.05),

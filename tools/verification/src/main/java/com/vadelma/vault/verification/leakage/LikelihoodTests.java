@@ -204,16 +204,16 @@ final class LikelihoodTests {
   /**
    * Draws a fetch of about the same time, which the provider knows. After a bulk load, the ages of
    * any round's cover give away that time, and would tell a query from a fetch of another time
-   * whatever its record.
+   * whatever its record. A fetch of the same round has the query's reads, so it is excluded.
    */
   private KnownFetch drawOtherFetch(KnownFetch query) {
     int index = Collections.binarySearch(fetchesByRound, query, ROUND_ORDER);
     int neighborCount =
-        Math.max(MIN_NEIGHBOR_COUNT, (int) (NEIGHBOR_FRACTION * fetchesByRound.size()));
+        Math.max(MIN_NEIGHBOR_COUNT + query.ages.length / query.correctReads.cardinality(), (int) (NEIGHBOR_FRACTION * fetchesByRound.size()));
     int start = Math.max(0, index - neighborCount);
     int end = Math.min(fetchesByRound.size(), index + neighborCount + 1);
     return Stream.generate(() -> fetchesByRound.get(random.nextInt(start, end)))
-        .filter(other -> !other.equals(query))
+        .filter(other -> other.firstRound != query.firstRound)
         .findFirst()
         .orElseThrow();
   }
