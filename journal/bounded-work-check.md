@@ -28,6 +28,23 @@ tick, and `PriorityQueue.remove` in the pad pool.
 It does not see `clone`, the zeroing of new arrays, or loops in `java.util.concurrent`. Listings and sliced scans grow until
 their caps, which the smaller shard does not reach, so they count only towards the longest task. The backup's pages are left out.
 
+## Ten million records
+
+One run with `vadelma.workRecords` at 10 million, before the pool's indexes were flattened. **It failed the test's limits**, except for repair tasks.
+
+| Steps per | 100,000 records | 10 million records | Longest task |
+| --- | --- | --- | --- |
+| Operation | 885 | 2,095 | 56,387; 83,333 |
+| Idle second | 29,705 | 61,416 | 4,879; 18,074 |
+| Inherited page | 380 | 478 | 240,277; 276,169 |
+| Repair task | 113,328 | 99,591 | 89,820; 91,816 |
+
+With 100 times the records, totals grew at most 2.4-fold, the longest task under load 1.5-fold, and that of an idle second 3.7-fold. The two
+shards were probably in different phases: the large one opened three times as many pages per operation, swept four times as many, and ran nine times
+as many events while idle. That was not confirmed by a second run, and it does not explain everything. The pad queue's methods and the lookup of a
+pooled entry's extent grew tenfold, and the timing wheel's buckets grow with the pool. So the run shows no scan of the whole shard, but it does
+not show that the two sizes behave alike.
+
 ## Longest tasks at 3.75 million records
 
 From `large-shard` with 32 nodes per provider, in ms of CPU time. These are single runs at load averages of 40 to 90.

@@ -85,6 +85,21 @@ the whole run, and meets the limit that way.
 - **The control of relocations** fell from 0.044-0.058 to 0.026-0.068 on four seeds, around its limit of 0.03. With staggering off too it scores 0.088 to 0.116.
 - **Trained pairing of retired labels** has a control again: 0.029 with staggering and 0.159 without. The limit of 0.06 is the busy run's, and was chosen after these results.
 
+## One failing row
+
+One run of the whole suite failed on popular records within a log batch, at a load of 5: 0.095 against a limit of 0.094 and a chance of 0.081.
+The previous build scored 0.082 there. The evidence points to sampling error, and the limit was not moved.
+
+| Check | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| Gain over chance, on the suite's 4,000 batches | 0.014 | 0.000 | 0.008 |
+| The same, on all 8,000 | 0.007 | 0.001 | 0.000 |
+| The mean of 30 other samples of 4,000 | 0.004 | 0.002 | 0.001 |
+| Chi-square of popular pages by position, 7 degrees of freedom | 13.7 | 4.4 | 2.8 |
+
+The most frequent position differs between the seeds. The limit of three standard errors allows neither for taking the best classifier
+nor for the number of such rows.
+
 ## Tried and left
 
 - Waiting for 16 pages of credit before a read round raised the goodput of fetches on a saturated link by about 7%, in one run. It changes

@@ -209,7 +209,9 @@ final class LikelihoodTests {
   private KnownFetch drawOtherFetch(KnownFetch query) {
     int index = Collections.binarySearch(fetchesByRound, query, ROUND_ORDER);
     int neighborCount =
-        Math.max(MIN_NEIGHBOR_COUNT + query.ages.length / query.correctReads.cardinality(), (int) (NEIGHBOR_FRACTION * fetchesByRound.size()));
+        Math.max(
+            MIN_NEIGHBOR_COUNT + query.ages.length / query.correctReads.cardinality(),
+            (int) (NEIGHBOR_FRACTION * fetchesByRound.size()));
     int start = Math.max(0, index - neighborCount);
     int end = Math.min(fetchesByRound.size(), index + neighborCount + 1);
     return Stream.generate(() -> fetchesByRound.get(random.nextInt(start, end)))
