@@ -31,5 +31,6 @@ Each rule closes a case that the ones above it left open.
 ## Limits
 
 While requests arrive, a provider that keeps reporting losses makes the leader rewrite log pads, about 200 extents a second in the
-run above. They are deleted again, so they cost bandwidth and no space. The doubling pauses end at an hour, so a provider that
-fails batches for ever costs one write window per hour, and writes can stay paused that long after it stops, or until the leader changes.
+run above. They are deleted again, so they cost bandwidth and no space. Pauses that doubled from the start kept writes off for as long as the fault had
+lasted. They now stay at 8 s until the retries have spent a reserve, which at one write window each takes 9 minutes for an empty shard and
+3 hours for a full one. Then they double up to an hour, since the garbage cannot be deleted while the backup fails. A change of leader ends a pause.

@@ -67,7 +67,7 @@ class RejectedWritesTest {
     assertThat(healthyPieceCount).isLessThan(2 * 3 * 8192);
     load.takeAnswers();
     isRejected = (_, _) -> false;
-    assertServiceResumesWithin(300);
+    assertServiceResumesWithin(10);
   }
 
   @ParameterizedTest
