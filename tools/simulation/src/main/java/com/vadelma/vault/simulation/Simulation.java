@@ -313,6 +313,11 @@ final class Simulation {
         pageCount <= computeMaxStoredPages(),
         () -> pageCount + " stored pages for " + estimateLivePages() + " live pages");
     checkLogSpace(computeMaxWindowPages() + countPagesBehindFailedReads());
+    if (!isLogBounded(computeMaxWindowPages())) {
+      // The log needed the exemption for failed reads, so it must be bounded once that ends.
+      cluster.events.runFor(readRetryEndNanos - cluster.events.getNowNanos());
+      checkLogSpace(computeMaxWindowPages());
+    }
   }
 
   /**
@@ -334,11 +339,22 @@ final class Simulation {
   }
 
   private void checkLogSpace(int maxWindowPages) {
-    PageTable pages = cluster.getCommittedDirectory().getPages();
-    int windowPages = pages.getRecentlyRetiredCount();
-    int slotCount = pages.getLogExtents().stream().mapToInt(Extent::getWrittenSlotCount).sum();
     Invariant.LOG_IS_BOUNDED.check(
-        windowPages <= maxWindowPages && slotCount <= maxWindowPages + LOG_SLACK_SLOTS,
-        () -> slotCount + " log slots, and a window of " + windowPages + " pages");
+        isLogBounded(maxWindowPages),
+        () -> countLogSlots() + " log slots, and a window of " + countWindowPages() + " pages");
+  }
+
+  private boolean isLogBounded(int maxWindowPages) {
+    return countWindowPages() <= maxWindowPages
+        && countLogSlots() <= maxWindowPages + LOG_SLACK_SLOTS;
+  }
+
+  private int countWindowPages() {
+    return cluster.getCommittedDirectory().getPages().getRecentlyRetiredCount();
+  }
+
+  private int countLogSlots() {
+    PageTable pages = cluster.getCommittedDirectory().getPages();
+    return pages.getLogExtents().stream().mapToInt(Extent::getWrittenSlotCount).sum();
   }
 }
