@@ -142,8 +142,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One JVM, and so one or two clusters, for every five cores. -->
-          <forkCount>0.2C</forkCount>
+          <!-- One JVM, and so one or two clusters, for every eight cores. -->
+          <forkCount>0.125C</forkCount>
           <!-- The slowest classes, RecoveryTest and PackageTest, start early in this order. -->
           <runOrder>reversealphabetical</runOrder>
           <!-- The JVM encodes the arguments of child processes in the locale's encoding. -->

@@ -74,8 +74,8 @@
             </goals>
             <configuration>
               <groups>faults</groups>
-              <!-- From 32 cores on, three clusters run at once. -->
-              <forkCount>0.1C</forkCount>
+              <!-- One cluster at a time, because the scenarios limit refusals. -->
+              <forkCount>1</forkCount>
             </configuration>
           </execution>
         </executions>

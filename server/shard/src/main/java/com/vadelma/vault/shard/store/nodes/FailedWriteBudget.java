@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
  * Each leaves shares at the other three providers.
  *
  * <p>A failed batch spends its bytes, and a durable one earns a quarter of its bytes. Once the
- * budget is spent, each failure suspends writes for twice as long as the previous one. Suspensions stop growing at 8 s, so that service soon resumes, until the retries have also spent a reserve.
+ * budget is spent, each failure suspends writes for twice as long as the previous one. Suspensions
+ * stop growing at 8 s, so that service soon resumes, until the retries have also spent a reserve.
  */
 public final class FailedWriteBudget {
   /** An outage fails at most one write window of 1,024 slots. */
@@ -20,16 +21,16 @@ public final class FailedWriteBudget {
   private static final long MIN_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SHORT_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(8);
 
-/** The reserve is this multiple of the budget, plus the stored bytes divided by it. */
-private static final int RESERVE_FACTOR = 8;
+  /** The reserve is this multiple of the budget, plus the stored bytes divided by it. */
+  private static final int RESERVE_FACTOR = 8;
 
-private static final long MAX_SUSPENSION_NANOS = TimeUnit.HOURS.toNanos(1);
+  private static final long MAX_SUSPENSION_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final LeaderContext context;
   private final Runnable onChange;
   private final long capacityBytes;
   private long spentBytes;
-private long spentReserveBytes;
+  private long spentReserveBytes;
   private long suspensionNanos = MIN_SUSPENSION_NANOS;
   private boolean isSuspended;
 
@@ -55,22 +56,26 @@ private long spentReserveBytes;
             0,
             capacityBytes);
     spentReserveBytes += spentBytes == capacityBytes ? batchBytes : 0;
-if (spentBytes < capacityBytes / 2) {
-spentReserveBytes = 0;
+    if (spentBytes < capacityBytes / 2) {
+      spentReserveBytes = 0;
       suspensionNanos = MIN_SUSPENSION_NANOS;
     } else if (spentBytes == capacityBytes && !isSuspended) {
       context.schedule(suspensionNanos, () -> setSuspended(false));
-      suspensionNanos = Math.min(2 * suspensionNanos, hasReserve() ? MAX_SHORT_SUSPENSION_NANOS : MAX_SUSPENSION_NANOS);
+      suspensionNanos =
+          Math.min(
+              2 * suspensionNanos,
+              hasReserve() ? MAX_SHORT_SUSPENSION_NANOS : MAX_SUSPENSION_NANOS);
       setSuspended(true);
     }
   }
 
   private boolean hasReserve() {
-long storedBytes = context.pages.getTotals().getWrittenSlotCount() * context.settings.pageBytes();
-return spentReserveBytes < RESERVE_FACTOR * capacityBytes + storedBytes / RESERVE_FACTOR;
-}
+    long storedBytes =
+        context.pages.getTotals().getWrittenSlotCount() * context.settings.pageBytes();
+    return spentReserveBytes < RESERVE_FACTOR * capacityBytes + storedBytes / RESERVE_FACTOR;
+  }
 
-private void setSuspended(boolean suspended) {
+  private void setSuspended(boolean suspended) {
     isSuspended = suspended;
     onChange.run();
   }
