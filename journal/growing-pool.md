@@ -85,7 +85,7 @@ the whole run, and meets the limit that way.
 - **The control of relocations** fell from 0.044-0.058 to 0.026-0.068 on four seeds, around its limit of 0.03. With staggering off too it scores 0.088 to 0.116.
 - **Trained pairing of retired labels** has a control again: 0.029 with staggering and 0.159 without. The limit of 0.06 is the busy run's, and was chosen after these results.
 
-## One failing row
+## Two failing rows
 
 One run of the whole suite failed on popular records within a log batch, at a load of 5: 0.095 against a limit of 0.094 and a chance of 0.081.
 The previous build scored 0.082 there. The evidence points to sampling error, and the limit was not moved.
@@ -99,6 +99,11 @@ The previous build scored 0.082 there. The evidence points to sampling error, an
 
 The most frequent position differs between the seeds. The limit of three standard errors allows neither for taking the best classifier
 nor for the number of such rows.
+
+A review found that null samples included fetches of the query's own round, which hold the true page. Without them the older test confirms a record
+0.001, 0.007 and 0.004 of the time at loads of 1, 5 and 30, and a chart 0.054 at 30. At 100 it scores 0.141 against 0.10. Other seeds gave 0.105, 0.058, 0.072, 0.074.
+It has 185 samples, and few distinct null pairs set its threshold. `BayesAttacker` scores 0.082 to 0.088 on that workload with 4,000.
+The row stays and fails. The next step is to give it as many samples, and to try null samples of the same time in `BayesAttacker` too.
 
 ## Tried and left
 
