@@ -8,8 +8,10 @@
 | [The write-ahead log](write-ahead-log.md#timings) | one, 32 vCPUs | 39 |
 | [Share MACs on the connection's thread](one-machine-runs.md#share-macs-on-the-connections-thread) | one, 32 vCPUs | 11 |
 | [The log against release 0.1.0](one-machine-runs.md#the-log-against-release-010) | one, 32 vCPUs | 38 |
+| [Tuning for one machine](one-machine-tuning.md) | one, 32 vCPUs | 34 |
+| [A full shard against release 0.2.0](one-machine-tuning.md#a-full-shard-against-release-020) | one, 32 vCPUs | 28 |
 
-Together these took about 154 of the 360 minutes allowed after release 0.1.0, builds included.
+Together these took about 216 of the 360 minutes allowed after release 0.1.0, builds included.
 
 ## Separate machines
 

@@ -53,3 +53,18 @@ from every gateway to every node at once, which probably deoptimized the nodes' 
 connections, and spreads the handshakes. The compilers' burst was absent from the six later profiles, though these did not cover every second.
 
 A warm cluster loaded 30,000 records/s at 41 KB each, which is 1.2 GB/s. So 50,000/s needs fewer bytes.
+
+## A full shard against release 0.2.0
+
+0ff9ab8 and a0128ff alternated at 20,000/s; [performance.md](../docs/performance.md#a-shard-of-full-size) has the command and the p99s.
+Loading took longer than guessed, so the timeout of 250 s ended all six runs, four of them inside the window of 30 s. No answer was wrong.
+The cache of 64 MiB is 5.3% of the record bytes, a little over the benchmark's limit.
+
+| | 0ff9ab8 | a0128ff |
+| --- | --- | --- |
+| Window, s, rounded down to 5 | 5, 30, 15 | 30, 20, 15 |
+| Steal, cores | 2.6 (void), 0.5, 0.1 | 0.0, 0.0, 0.1 |
+| Store median, ms | 22.7, 12.5, 11.4 | 7.7, 8.7, 8.4 |
+| Slowest store, ms | 94, 74, 69 | 26, 28, 27 |
+| Nodes' CPU time per operation, µs | 314, 277, 288 | 277, 300, 281 |
+| Loading, records/s | 19,931, 22,810, 20,985 | 22,874, 21,662, 21,233 |
