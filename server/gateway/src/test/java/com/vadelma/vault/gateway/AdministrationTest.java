@@ -156,6 +156,7 @@ class AdministrationTest extends FakeClusterTestBase {
 
   @Test
   void requestsAreRefusedWhileTheAuditLogIsNotWritable() throws IOException {
+    assertThat(cluster.send(cluster.createPut(1, "a", BODY)).statusCode()).isIn(200, 201);
     Path directory = cluster.getConfig(1).auditDirectory();
     Path moved = Files.move(directory, directory.resolveSibling("moved"));
     FakeCluster.waitUntil(() -> cluster.send(cluster.createPut(1, "a", BODY)).statusCode() == 503);
