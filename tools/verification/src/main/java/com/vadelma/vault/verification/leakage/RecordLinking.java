@@ -124,8 +124,7 @@ final class RecordLinking {
     Set<Long> records = findPopularRecords(run);
     var candidates = new Candidates(run.random());
     int query = 0;
-    for (List<Item> batch :
-        run.sampleValues(run.listBatches(Request.Put.Stream.LOG), MAX_QUERY_COUNT)) {
+    for (List<Item> batch : run.listBatches(Request.Put.Stream.LOG)) {
       for (Item item : batch) {
         candidates.addCandidate(
             query, holdsAnyRecord(item, records), describeLogShare(run.view(), item));
