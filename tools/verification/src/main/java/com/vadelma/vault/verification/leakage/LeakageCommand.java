@@ -58,6 +58,12 @@ public final class LeakageCommand implements Callable<Integer> {
   private @Nullable Pattern runPattern;
 
   @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "Run part I of N, so that N machines share the runs (default: ${DEFAULT-VALUE}).")
+  private String partText = "1/1";
+
+  @Option(
       names = "--postgresql",
       description = "Make the observed provider a PostgreSQL server that logs its statements.")
   private boolean usesPostgresql;
@@ -109,9 +115,15 @@ public final class LeakageCommand implements Callable<Integer> {
   private @Nullable Path clusterFile;
 
   @Option(
+      names = "--provider-logs",
+      paramLabel = "DIR",
+      description = "Only run the exact checks on one provider's request logs: a file NODE.jsonl or NODE.jsonl.gz for each node. Repeat it for more providers.")
+  private List<Path> logDirectories = new ArrayList<>();
+
+  @Option(
       names = "--had-faults",
       description =
-          "With --cluster, allow repeated reads and late replicas, as after a fault or change of"
+          "With existing logs, allow repeated reads and late replicas, as after a fault or change of"
               + " leader.")
   private boolean hadFaults;
 
@@ -152,21 +164,36 @@ public final class LeakageCommand implements Callable<Integer> {
           "--deployed-shard excludes --small and --large-shard, and its --workload is traced or"
               + " lying");
     }
+    boolean checksLogs = clusterFile != null || !logDirectories.isEmpty();
+    if (!logDirectories.isEmpty() && (clusterFile != null || usesPostgresql)) {
+      throw new ConfigException("--provider-logs excludes --cluster and --postgresql");
+    }
+    SuitePart part = SuitePart.parse(partText);
+    if (part.count() > 1 && (checksLogs || !workloads.isEmpty())) {
+      throw new ConfigException("--part excludes --cluster, --provider-logs and --workload");
+    }
     // Refuses an invalid --set before any cluster starts.
     overrides.getSettings();
     var report = new Report(specification.commandLine().getOut());
-    if (clusterFile != null) {
-      List<ProviderRequestLog> logs = ProviderRequestLog.readLogs(ClusterFile.read(clusterFile));
-      var checks = new ArrayList<>(RequestLogChecks.checkLogs(logs));
-      checks.addAll(RoundChecks.checkLogs(logs, hadFaults));
-      report.printChecks("Exact checks on the request logs of " + clusterFile, checks);
+    if (checksLogs) {
+      checkExistingLogs(report);
     } else {
-      runClusters(report);
+      runClusters(part, report);
     }
     return report.printSummary() ? 0 : 1;
   }
 
-  private void runClusters(Report report) throws IOException, InterruptedException {
+  private void checkExistingLogs(Report report) {
+    List<ProviderRequestLog> logs =
+        clusterFile != null
+            ? ProviderRequestLog.readLogs(ClusterFile.read(clusterFile))
+            : logDirectories.parallelStream().map(ProviderRequestLog::readDirectory).toList();
+    var checks = new ArrayList<>(RequestLogChecks.checkLogs(logs));
+    checks.addAll(RoundChecks.checkLogs(logs, hadFaults));
+    report.printChecks("Exact checks on the request logs of " + (clusterFile != null ? clusterFile : logDirectories), checks);
+  }
+
+  private void runClusters(SuitePart part, Report report) throws IOException, InterruptedException {
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "vadelma-leakage-");
     // The nodes of the small form run in this process, and their logs would hide the results.
@@ -181,10 +208,10 @@ public final class LeakageCommand implements Callable<Integer> {
             usesPostgresql,
             clusterCount,
             specification.commandLine().getErr())) {
-      if (workloads.isEmpty() && (largeShard || deployedShard || runPattern != null)) {
-        suite.checkRows(selectRows(scale), report);
+      if (workloads.isEmpty() && (largeShard || deployedShard || runPattern != null || part.number() < part.count())) {
+        suite.checkRows(part.selectRows(selectRows(scale)), report);
       } else if (workloads.isEmpty()) {
-        suite.runSuite(scale, report);
+        suite.checkRowsAndMarkers(part.selectRows(selectRows(scale)), report);
       } else {
         suite.measureExperiments(listExperiments(scale), report);
       }
@@ -205,6 +232,7 @@ public final class LeakageCommand implements Callable<Integer> {
   private List<Criteria.Row> selectRows(Scale scale) {
     List<Criteria.Row> rows =
         Criteria.listRows(scale).stream()
+            .filter(row -> !usesPostgresql || row.experiment().workload() != Workload.FAULTY)
             .filter(
                 row ->
                     runPattern == null || runPattern.matcher(row.experiment().getName()).matches())

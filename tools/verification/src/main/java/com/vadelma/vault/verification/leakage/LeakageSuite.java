@@ -47,8 +47,8 @@ final class LeakageSuite implements AutoCloseable {
     executor = Executors.newFixedThreadPool(clusterCount);
   }
 
-  /** Runs the exact checks, every limit and every control. */
-  void runSuite(Scale scale, Report report) throws IOException, InterruptedException {
+  /** Runs the checks of {@link MarkerExperiment} beside those of {@code rows}. */
+  void checkRowsAndMarkers(List<Row> rows, Report report) throws IOException, InterruptedException {
     Future<List<CheckResult>> markerChecks =
         submitRun(
             MarkerExperiment.NAME,
@@ -56,22 +56,18 @@ final class LeakageSuite implements AutoCloseable {
                 usesPostgresql
                     ? MarkerExperiment.runPostgresqlChecks(path, overrides)
                     : MarkerExperiment.runChecks(path, overrides));
-    List<Row> rows =
-        Criteria.listRows(scale).stream()
-            .filter(row -> !usesPostgresql || row.experiment().workload() != Workload.FAULTY)
-            .toList();
-    Map<Experiment, RunResult> results = runExperiments(rows, report);
+    checkRows(rows, report);
     report.printChecks(
         "Exact checks with sequential ids and all-zero records", waitForRun(markerChecks));
-    report.printRunChecks(results);
-    report.printChecks("Controls of the exact checks", List.of(checkReadOnceControl(results)));
-    printScores(rows, results, report);
   }
 
   /** Runs only the experiments of {@code rows}, and checks their limits. */
   void checkRows(List<Row> rows, Report report) throws InterruptedException {
     Map<Experiment, RunResult> results = runExperiments(rows, report);
     report.printRunChecks(results);
+    if (rows.stream().anyMatch(row -> row.experiment().disabledMechanisms().contains(Mechanism.READ_ONCE))) {
+      report.printChecks("Controls of the exact checks", List.of(checkReadOnceControl(results)));
+    }
     printScores(rows, results, report);
   }
 

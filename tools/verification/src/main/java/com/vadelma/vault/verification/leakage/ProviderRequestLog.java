@@ -1,5 +1,14 @@
 package com.vadelma.vault.verification.leakage;
 
+import java.io.BufferedInputStream;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
@@ -29,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ProviderRequestLog(List<Batch> batches, IntSet itemSizes) {
   private static final int LONG_HEX_DIGITS = 16;
+  private static final Pattern FILE_NAME = Pattern.compile("(.+?)(\\.requests)?\\.jsonl(\\.gz)?");
 
   private record Line(
       long timeUs,
@@ -49,19 +59,45 @@ record ProviderRequestLog(List<Batch> batches, IntSet itemSizes) {
         .toList();
   }
 
-  private static ProviderRequestLog readProviderLog(ClusterFile cluster, int provider) {
-    List<ClusterFile.Node> nodes =
-        cluster.nodes().stream().filter(node -> Objects.equals(node.provider(), provider)).toList();
-    List<String> nodeNames = nodes.stream().map(ClusterFile.Node::name).toList();
-    var log = new ProviderRequestLog(new ArrayList<>(), new IntOpenHashSet());
-    for (int index = 0; index < nodes.size(); index++) {
-      Path file = nodes.get(index).requestLog();
-      if (file == null) {
-        throw new ConfigException(
-            "node "
-                + nodeNames.get(index)
-                + " has no request log; start the cluster with --request-log");
+  /** Reads each file in {@code directory} as the log of the node that it is named after. */
+  static ProviderRequestLog readDirectory(Path directory) {
+    var filesByNode = new LinkedHashMap<String, Path>();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.sorted().toList()) {
+        Matcher matcher = FILE_NAME.matcher(file.getFileName().toString());
+        if (!matcher.matches() || filesByNode.put(matcher.group(1), file) != null) {
+          throw new ConfigException(file + " is unexpected; each node needs one file, NODE.jsonl or NODE.jsonl.gz");
+        }
       }
+    } catch (IOException e) {
+      throw new ConfigException("cannot list the request logs in " + directory + ": " + e);
+    }
+    if (filesByNode.isEmpty()) {
+      throw new ConfigException(directory + " has no request log");
+    }
+    return readFiles(filesByNode);
+  }
+
+  private static ProviderRequestLog readProviderLog(ClusterFile cluster, int provider) {
+    var filesByNode = new LinkedHashMap<String, Path>();
+    for (ClusterFile.Node node : cluster.nodes()) {
+      if (Objects.equals(node.provider(), provider)) {
+        Path file = node.requestLog();
+        if (file == null) {
+          throw new ConfigException("node " + node.name() + " has no request log; start the cluster with --request-log");
+        }
+        filesByNode.put(node.name(), file);
+      }
+    }
+    return readFiles(filesByNode);
+  }
+
+  private static ProviderRequestLog readFiles(SequencedMap<String, Path> filesByNode) {
+    List<String> nodeNames = List.copyOf(filesByNode.keySet());
+    List<Path> files = List.copyOf(filesByNode.values());
+    var log = new ProviderRequestLog(new ArrayList<>(), new IntOpenHashSet());
+    for (int index = 0; index < files.size(); index++) {
+      Path file = files.get(index);
       try {
         log.addFile(file, index, nodeNames);
       } catch (JsonProcessingException e) {
@@ -77,11 +113,12 @@ record ProviderRequestLog(List<Batch> batches, IntSet itemSizes) {
 
   private void addFile(Path file, int node, List<String> nodeNames) throws IOException {
     List<Line> lines = new ArrayList<>();
-    try (MappingIterator<Line> iterator =
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(file));
+ MappingIterator<Line> iterator =
         Json.MAPPER
             .readerFor(Line.class)
             .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .readValues(file.toFile())) {
+            .readValues(file.toString().endsWith(".gz") ? new GZIPInputStream(input) : input)) {
       while (iterator.hasNextValue()) {
         Line line = iterator.nextValue();
         if (!lines.isEmpty() && lines.getFirst().batch != line.batch) {

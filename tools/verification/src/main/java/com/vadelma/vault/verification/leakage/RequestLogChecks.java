@@ -1,5 +1,6 @@
 package com.vadelma.vault.verification.leakage;
 
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -16,11 +17,12 @@ final class RequestLogChecks {
   private RequestLogChecks() {}
 
   static List<CheckResult> checkLogs(List<ProviderRequestLog> logs) {
-    return List.of(
-        checkItemSize(logs),
-        checkSharedIdentifiers(logs),
-        checkLabelRandomness(logs),
-        checkLabelOrder(logs));
+    var checks = new ArrayList<>(List.of(checkItemSize(logs)));
+    if (logs.size() > 1) {
+      checks.add(checkSharedIdentifiers(logs));
+    }
+    checks.addAll(List.of(checkLabelRandomness(logs), checkLabelOrder(logs)));
+    return checks;
   }
 
   private static CheckResult checkItemSize(List<ProviderRequestLog> logs) {

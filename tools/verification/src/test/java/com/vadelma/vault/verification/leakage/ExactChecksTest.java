@@ -5,6 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.zip.GZIPOutputStream;
+import picocli.CommandLine;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.deployment.ClusterFile;
 import java.io.IOException;
@@ -83,6 +87,33 @@ class ExactChecksTest {
     appendRequest(1, "get", 512, List.of(firstLabels.get(1)));
     assertThat(findFailures(text -> text))
         .containsExactly(RoundChecks.WRITE_ONCE, RoundChecks.READ_ONCE);
+  }
+
+  @Test
+  void commandFindsARepeatedReadInTheCompressedLogOfOneProvider() throws IOException {
+    // The randomness check needs as many labels as the four providers have together.
+    for (int count = 1; count < logs.size(); count++) {
+      appendRequest(0, "put", 512, drawLabels(this::drawLabel));
+    }
+    assertThat(checkCompressedLog()).contains("All checks passed").doesNotContain(RequestLogChecks.SHARED_IDENTIFIERS);
+    appendRequest(0, "get", 512, List.of(firstLabels.getFirst()));
+    assertThat(checkCompressedLog()).contains("FAIL  " + RoundChecks.READ_ONCE);
+  }
+
+  @Test
+  void refusesADirectoryWithoutLogsOrWithOtherFiles() throws IOException {
+    assertThatThrownBy(() -> ProviderRequestLog.readDirectory(directory)).hasMessageContaining("has no request log");
+    Files.createFile(directory.resolve("notes.txt"));
+    assertThatThrownBy(() -> ProviderRequestLog.readDirectory(directory)).hasMessageContaining("notes.txt is unexpected");
+  }
+
+  private String checkCompressedLog() throws IOException {
+    try (var output = new GZIPOutputStream(Files.newOutputStream(directory.resolve("p0-n0.jsonl.gz")))) {
+      output.write(logs.getFirst().toString().getBytes(US_ASCII));
+    }
+    var report = new StringWriter();
+    new CommandLine(new LeakageCommand()).setOut(new PrintWriter(report)).execute("--provider-logs", directory.toString());
+    return report.toString();
   }
 
   @Test
