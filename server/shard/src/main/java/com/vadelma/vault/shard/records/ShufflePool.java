@@ -6,6 +6,7 @@ import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.shard.api.CacheMemory;
 import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
@@ -39,8 +40,11 @@ public class ShufflePool {
   /** The longest delay of an entry that no client asked for, and that no request time reveals. */
   static final double UNREQUESTED_DELAY = 0.05;
 
-  /** The ready entries and those in flushes add a few flushes to this. */
-  private static final double WAITING_MEMORY_FRACTION = 0.5;
+  /**
+   * Waiting entries get half of the memory, and up to this fraction if the memory is less than the
+   * shard needs. The ready entries and those in flushes add a few flushes.
+   */
+  private static final double MAX_WAITING_MEMORY_FRACTION = 0.65;
 
   /** A flush takes at most the pool's pages divided by this. */
   private static final int FLUSHES_PER_POOL = 10;
@@ -99,9 +103,13 @@ public class ShufflePool {
   }
 
   protected long getMaxWaitingBytes() {
+    long shareBytes = memory.getFairShareBytes();
+    long neededBytes =
+        CacheMemory.computeNeededBytes(context.estimateLivePages() * context.pageCapacity);
     return Math.max(
         (long) context.settings.minShufflePoolSize() * context.pageCapacity / 2,
-        (long) (WAITING_MEMORY_FRACTION * memory.getFairShareBytes()));
+        Math.clamp(
+            neededBytes / 2, shareBytes / 2, (long) (MAX_WAITING_MEMORY_FRACTION * shareBytes)));
   }
 
   /** Returns the pages of a full flush. */

@@ -60,7 +60,8 @@ public final class LeakageCommand implements Callable<Integer> {
   @Option(
       names = "--part",
       paramLabel = "I/N",
-      description = "Run part I of N, so that N machines share the runs (default: ${DEFAULT-VALUE}).")
+      description =
+          "Run part I of N, so that N machines share the runs (default: ${DEFAULT-VALUE}).")
   private String partText = "1/1";
 
   @Option(
@@ -117,14 +118,16 @@ public final class LeakageCommand implements Callable<Integer> {
   @Option(
       names = "--provider-logs",
       paramLabel = "DIR",
-      description = "Only run the exact checks on one provider's request logs: a file NODE.jsonl or NODE.jsonl.gz for each node. Repeat it for more providers.")
+      description =
+          "Only run the exact checks on one provider's request logs: a file NODE.jsonl or"
+              + " NODE.jsonl.gz for each node. Repeat it for more providers.")
   private List<Path> logDirectories = new ArrayList<>();
 
   @Option(
       names = "--had-faults",
       description =
-          "With existing logs, allow repeated reads and late replicas, as after a fault or change of"
-              + " leader.")
+          "With existing logs, allow repeated reads and late replicas, as after a fault or change"
+              + " of leader.")
   private boolean hadFaults;
 
   @Override
@@ -190,7 +193,10 @@ public final class LeakageCommand implements Callable<Integer> {
             : logDirectories.parallelStream().map(ProviderRequestLog::readDirectory).toList();
     var checks = new ArrayList<>(RequestLogChecks.checkLogs(logs));
     checks.addAll(RoundChecks.checkLogs(logs, hadFaults));
-    report.printChecks("Exact checks on the request logs of " + (clusterFile != null ? clusterFile : logDirectories), checks);
+    report.printChecks(
+        "Exact checks on the request logs of "
+            + (clusterFile != null ? clusterFile : logDirectories),
+        checks);
   }
 
   private void runClusters(SuitePart part, Report report) throws IOException, InterruptedException {
@@ -208,7 +214,8 @@ public final class LeakageCommand implements Callable<Integer> {
             usesPostgresql,
             clusterCount,
             specification.commandLine().getErr())) {
-      if (workloads.isEmpty() && (largeShard || deployedShard || runPattern != null || part.number() < part.count())) {
+      if (workloads.isEmpty()
+          && (largeShard || deployedShard || runPattern != null || part.number() < part.count())) {
         suite.checkRows(part.selectRows(selectRows(scale)), report);
       } else if (workloads.isEmpty()) {
         suite.checkRowsAndMarkers(part.selectRows(selectRows(scale)), report);

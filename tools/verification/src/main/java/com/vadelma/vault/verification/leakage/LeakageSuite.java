@@ -65,7 +65,8 @@ final class LeakageSuite implements AutoCloseable {
   void checkRows(List<Row> rows, Report report) throws InterruptedException {
     Map<Experiment, RunResult> results = runExperiments(rows, report);
     report.printRunChecks(results);
-    if (rows.stream().anyMatch(row -> row.experiment().disabledMechanisms().contains(Mechanism.READ_ONCE))) {
+    if (rows.stream()
+        .anyMatch(row -> row.experiment().disabledMechanisms().contains(Mechanism.READ_ONCE))) {
       report.printChecks("Controls of the exact checks", List.of(checkReadOnceControl(results)));
     }
     printScores(rows, results, report);

@@ -1,14 +1,5 @@
 package com.vadelma.vault.verification.leakage;
 
-import java.io.BufferedInputStream;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
@@ -19,15 +10,24 @@ import com.vadelma.vault.deployment.ClusterFile;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,8 @@ record ProviderRequestLog(List<Batch> batches, IntSet itemSizes) {
       for (Path file : files.sorted().toList()) {
         Matcher matcher = FILE_NAME.matcher(file.getFileName().toString());
         if (!matcher.matches() || filesByNode.put(matcher.group(1), file) != null) {
-          throw new ConfigException(file + " is unexpected; each node needs one file, NODE.jsonl or NODE.jsonl.gz");
+          throw new ConfigException(
+              file + " is unexpected; each node needs one file, NODE.jsonl or NODE.jsonl.gz");
         }
       }
     } catch (IOException e) {
@@ -84,7 +85,8 @@ record ProviderRequestLog(List<Batch> batches, IntSet itemSizes) {
       if (Objects.equals(node.provider(), provider)) {
         Path file = node.requestLog();
         if (file == null) {
-          throw new ConfigException("node " + node.name() + " has no request log; start the cluster with --request-log");
+          throw new ConfigException(
+              "node " + node.name() + " has no request log; start the cluster with --request-log");
         }
         filesByNode.put(node.name(), file);
       }
@@ -114,11 +116,11 @@ record ProviderRequestLog(List<Batch> batches, IntSet itemSizes) {
   private void addFile(Path file, int node, List<String> nodeNames) throws IOException {
     List<Line> lines = new ArrayList<>();
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file));
- MappingIterator<Line> iterator =
-        Json.MAPPER
-            .readerFor(Line.class)
-            .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .readValues(file.toString().endsWith(".gz") ? new GZIPInputStream(input) : input)) {
+        MappingIterator<Line> iterator =
+            Json.MAPPER
+                .readerFor(Line.class)
+                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readValues(file.toString().endsWith(".gz") ? new GZIPInputStream(input) : input)) {
       while (iterator.hasNextValue()) {
         Line line = iterator.nextValue();
         if (!lines.isEmpty() && lines.getFirst().batch != line.batch) {

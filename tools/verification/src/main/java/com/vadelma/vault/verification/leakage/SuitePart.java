@@ -13,20 +13,25 @@ record SuitePart(int number, int count) {
   static SuitePart parse(String text) {
     Matcher matcher = FORMAT.matcher(text);
     if (matcher.matches()) {
-      var part = new SuitePart(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
+      var part =
+          new SuitePart(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
       if (part.number <= part.count) {
         return part;
       }
     }
-    throw new ConfigException("--part is " + text + "; it must be I/N with 1 <= I <= N <= 999, for example 2/8");
+    throw new ConfigException(
+        "--part is " + text + "; it must be I/N with 1 <= I <= N <= 999, for example 2/8");
   }
 
   /** Assigns the runs to the parts round-robin, and returns the rows of this part's runs. */
   List<Row> selectRows(List<Row> rows) {
     List<Experiment> runs = rows.stream().map(Row::experiment).distinct().toList();
     if (count > runs.size()) {
-      throw new ConfigException("--part names " + count + " parts, but there are only " + runs.size() + " runs");
+      throw new ConfigException(
+          "--part names " + count + " parts, but there are only " + runs.size() + " runs");
     }
-    return rows.stream().filter(row -> runs.indexOf(row.experiment()) % count == number - 1).toList();
+    return rows.stream()
+        .filter(row -> runs.indexOf(row.experiment()) % count == number - 1)
+        .toList();
   }
 }

@@ -5,13 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.util.zip.GZIPOutputStream;
-import picocli.CommandLine;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.deployment.ClusterFile;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,9 +20,11 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Shows that each exact check passes on correct input and fails on the defect that it names. */
 class ExactChecksTest {
@@ -95,24 +95,31 @@ class ExactChecksTest {
     for (int count = 1; count < logs.size(); count++) {
       appendRequest(0, "put", 512, drawLabels(this::drawLabel));
     }
-    assertThat(checkCompressedLog()).contains("All checks passed").doesNotContain(RequestLogChecks.SHARED_IDENTIFIERS);
+    assertThat(checkCompressedLog())
+        .contains("All checks passed")
+        .doesNotContain(RequestLogChecks.SHARED_IDENTIFIERS);
     appendRequest(0, "get", 512, List.of(firstLabels.getFirst()));
     assertThat(checkCompressedLog()).contains("FAIL  " + RoundChecks.READ_ONCE);
   }
 
   @Test
   void refusesADirectoryWithoutLogsOrWithOtherFiles() throws IOException {
-    assertThatThrownBy(() -> ProviderRequestLog.readDirectory(directory)).hasMessageContaining("has no request log");
+    assertThatThrownBy(() -> ProviderRequestLog.readDirectory(directory))
+        .hasMessageContaining("has no request log");
     Files.createFile(directory.resolve("notes.txt"));
-    assertThatThrownBy(() -> ProviderRequestLog.readDirectory(directory)).hasMessageContaining("notes.txt is unexpected");
+    assertThatThrownBy(() -> ProviderRequestLog.readDirectory(directory))
+        .hasMessageContaining("notes.txt is unexpected");
   }
 
   private String checkCompressedLog() throws IOException {
-    try (var output = new GZIPOutputStream(Files.newOutputStream(directory.resolve("p0-n0.jsonl.gz")))) {
+    try (var output =
+        new GZIPOutputStream(Files.newOutputStream(directory.resolve("p0-n0.jsonl.gz")))) {
       output.write(logs.getFirst().toString().getBytes(US_ASCII));
     }
     var report = new StringWriter();
-    new CommandLine(new LeakageCommand()).setOut(new PrintWriter(report)).execute("--provider-logs", directory.toString());
+    new CommandLine(new LeakageCommand())
+        .setOut(new PrintWriter(report))
+        .execute("--provider-logs", directory.toString());
     return report.toString();
   }
 

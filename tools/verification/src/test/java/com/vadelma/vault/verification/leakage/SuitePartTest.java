@@ -17,15 +17,20 @@ class SuitePartTest {
   @ValueSource(ints = {1, 7, 16})
   void partsHoldEachRowAndRunOnce(int count) {
     List<List<Row>> parts =
-        IntStream.rangeClosed(1, count).mapToObj(number -> SuitePart.parse(number + "/" + count).selectRows(rows)).toList();
+        IntStream.rangeClosed(1, count)
+            .mapToObj(number -> SuitePart.parse(number + "/" + count).selectRows(rows))
+            .toList();
 
     assertThat(parts.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(rows);
-    assertThat(parts.stream().flatMap(part -> part.stream().map(Row::experiment).distinct())).doesNotHaveDuplicates();
+    assertThat(parts.stream().flatMap(part -> part.stream().map(Row::experiment).distinct()))
+        .doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "3", "0/2", "3/2", "1/0", "1/99999999999", "1/999"})
   void invalidPartIsRefused(String text) {
-    assertThatThrownBy(() -> SuitePart.parse(text).selectRows(rows)).isInstanceOf(ConfigException.class).hasMessageContaining("--part");
+    assertThatThrownBy(() -> SuitePart.parse(text).selectRows(rows))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("--part");
   }
 }
