@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * within a minimum and a maximum that the leaders share equally.
  */
 public final class CacheMemory {
-  /** Of the bytes of a shard's entries, half for the shuffle pool and half for the cache. */
-  private static final double LIVE_BYTES_FRACTION = 1.0 / 16;
+  /** Of the bytes of a shard's entries, which is 5% of its bodies at a mean of 2 KB. */
+  private static final double LIVE_BYTES_FRACTION = 0.048;
 
   /** The rest of the heap holds directories, requests and the garbage collector's headroom. */
   private static final int HEAP_DIVISOR = 4;
@@ -34,8 +34,8 @@ public final class CacheMemory {
     return new CacheMemory(minBytes, Math.max(minBytes, heapBytes / HEAP_DIVISOR));
   }
 
-  /** Returns the memory that the pool and the cache of a shard of {@code liveBytes} need. */
-  public static long computeNeededBytes(long liveBytes) {
+  /** Returns the memory with which a shard of {@code liveBytes} meets the limits on leakage. */
+  static long computeNeededBytes(long liveBytes) {
     return (long) (LIVE_BYTES_FRACTION * liveBytes);
   }
 

@@ -6,7 +6,6 @@ import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.directory.Slots;
-import com.vadelma.vault.shard.api.CacheMemory;
 import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
@@ -39,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public class ShufflePool {
   /** The longest delay of an entry that no client asked for, and that no request time reveals. */
   static final double UNREQUESTED_DELAY = 0.05;
+
+  /** With this ratio, the delays meet the limits on leakage. */
+  private static final int LIVE_BYTES_PER_WAITING_BYTE = 32;
 
   /**
    * Waiting entries get half of the memory, and up to this fraction if the memory is less than the
@@ -105,11 +107,10 @@ public class ShufflePool {
   protected long getMaxWaitingBytes() {
     long shareBytes = memory.getFairShareBytes();
     long neededBytes =
-        CacheMemory.computeNeededBytes(context.estimateLivePages() * context.pageCapacity);
+        context.estimateLivePages() * context.pageCapacity / LIVE_BYTES_PER_WAITING_BYTE;
     return Math.max(
         (long) context.settings.minShufflePoolSize() * context.pageCapacity / 2,
-        Math.clamp(
-            neededBytes / 2, shareBytes / 2, (long) (MAX_WAITING_MEMORY_FRACTION * shareBytes)));
+        Math.clamp(neededBytes, shareBytes / 2, (long) (MAX_WAITING_MEMORY_FRACTION * shareBytes)));
   }
 
   /** Returns the pages of a full flush. */

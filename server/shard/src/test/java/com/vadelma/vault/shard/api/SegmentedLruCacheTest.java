@@ -49,7 +49,7 @@ class SegmentedLruCacheTest {
     RecordCache.Reservation own = new SegmentedLruCache(growing).createReservation();
     assertThat(own.getFairShareBytes()).isEqualTo(256_000_000);
 
-    own.setLiveBytes(6_144_000_000L);
+    own.setLiveBytes(8_000_000_000L);
     assertThat(own.getFairShareBytes()).isEqualTo(384_000_000);
     new SegmentedLruCache(growing).createReservation();
     assertThat(own.getFairShareBytes()).isEqualTo(384_000_000);
