@@ -39,3 +39,23 @@ A local cluster had eight nodes per provider, 60,000 records and 2,500 operation
 the shard thread's samples rose from 193 to 317, and 94 of those were in handling replies: MACs, decoding and opening the pages. With
 that work on the transport's threads they rose from 256 to 378 in another run, with 40 in handling replies. No request failed in either run.
 What remains is mostly the sorting of a batch's labels to find a share's stripe, at 33 samples.
+
+## A leader on separate machines
+
+Of 2,025 JFR samples at 13,125/s, 38% applied log entries and their callbacks, 20% sent rounds, 11% packed flushes and drew pads,
+11% handled read replies and 7% started operations. The costliest method was the directory's row lookup, with 9%; no other exceeded 3%.
+`DueHeap.remove`, `findLastPinningExtent` and the fallback of `UnreadPages` are linear in the extents, but were not among the first 50.
+
+## Tried: slicing a backlog
+
+One task started at most 64 operations and one flush. The test was a cold takeover of 100,000 records in virtual time, with 3,000
+waiting operations, three times in one JVM on a shared machine.
+
+| Most in one task | Before | Sliced |
+| --- | --- | --- |
+| Rounds | 5, 5, 5 | 2, 2, 2 |
+| Page reads started | 1,334, 1,302, 1,258 | 931, 938, 1,132 |
+| CPU time, ms | 77, 29, 34 | 34, 33, 31 |
+
+It is not kept. With compiled code the longest task did not shrink; the refill's first batch is the untested suspect. One of the simulation's seeds also failed
+`PADS_SURVIVE_A_LOSS` with it, after several disks had been wiped.
