@@ -15,6 +15,8 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.api.SplitEnvironment;
+import com.vadelma.vault.shard.api.SplitStatus;
 import com.vadelma.vault.shard.records.PoolReplicator;
 import com.vadelma.vault.shard.store.backup.BackupTail;
 import java.io.DataInputStream;
@@ -37,6 +39,7 @@ public final class ShardReplica implements Shard {
   private static final int MAX_DRAINED_SUBMISSIONS = 1024;
 
   private final ShardEnvironment environment;
+  private final SplitEnvironment splitEnvironment;
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final PoolReplicator poolReplicator;
@@ -49,7 +52,13 @@ public final class ShardReplica implements Shard {
 
   private record Submission(Operation operation, Consumer<Outcome> callback, long nanos) {}
 
+  /** Creates a replica of an initial shard that never splits. */
   public ShardReplica(ShardEnvironment environment) {
+    this(environment, SplitEnvironment.NONE);
+  }
+
+  public ShardReplica(ShardEnvironment environment, SplitEnvironment splitEnvironment) {
+    this.splitEnvironment = splitEnvironment;
     this.environment = environment;
     directory = new Directory(PageCodec.getCapacity(environment.settings().pageBytes()));
     poolReplicator =
@@ -137,6 +146,16 @@ public final class ShardReplica implements Shard {
   @Override
   public CompletableFuture<ShardStatus> getStatus() {
     return CompletableFuture.supplyAsync(this::buildStatus, environment.scheduler());
+  }
+
+  @Override
+  public CompletableFuture<SplitStatus> getSplitStatus() {
+    return CompletableFuture.completedFuture(new SplitStatus(!splitEnvironment.isChild(), List.of()));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handleSplitRequest(byte[] request) {
+    return new CompletableFuture<>();
   }
 
   private ShardStatus buildStatus() {
