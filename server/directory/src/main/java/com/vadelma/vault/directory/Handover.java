@@ -1,6 +1,8 @@
 package com.vadelma.vault.directory;
 
-/** The move of the records of {@code hashClass} from a parent shard to the new shard {@code child}. */
+/**
+ * The move of the records of {@code hashClass} from a parent shard to the new shard {@code child}.
+ */
 public record Handover(int child, HashClass hashClass) {
   /**
    * The parent's committed progress. Stored by ordinal: append only.

@@ -18,6 +18,10 @@ import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.shard.api.SplitStatus;
 import com.vadelma.vault.shard.records.PoolReplicator;
+import com.vadelma.vault.shard.split.SplitCodec;
+import com.vadelma.vault.shard.split.SplitReply;
+import com.vadelma.vault.shard.split.SplitRequest;
+import com.vadelma.vault.shard.split.SplitService;
 import com.vadelma.vault.shard.store.backup.BackupTail;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -136,6 +140,8 @@ public final class ShardReplica implements Shard {
           if (outcome instanceof Outcome.Refused refused) {
             tags.completeExceptionally(
                 new IllegalStateException("the shard refused: " + refused.cause()));
+          } else if (directory.getOwnership().findUnfinishedHandover() != null) {
+            tags.completeExceptionally(new IllegalStateException("the shard is being split"));
           } else {
             tags.complete(directory.getRecords().listTags(partition));
           }
@@ -150,12 +156,38 @@ public final class ShardReplica implements Shard {
 
   @Override
   public CompletableFuture<SplitStatus> getSplitStatus() {
-    return CompletableFuture.completedFuture(new SplitStatus(!splitEnvironment.isChild(), List.of()));
+    return CompletableFuture.supplyAsync(
+        () ->
+            SplitService.buildStatus(
+                splitEnvironment, directory.getOwnership(), findSplitService()),
+        environment.scheduler());
+  }
+
+  private @Nullable SplitService findSplitService() {
+    return leader == null ? null : leader.findSplitService();
   }
 
   @Override
   public CompletableFuture<byte[]> handleSplitRequest(byte[] request) {
-    return new CompletableFuture<>();
+    return CompletableFuture.completedFuture(request)
+        .thenApply(SplitCodec::decodeRequest)
+        .thenCompose(this::submitSplitRequest)
+        .thenApply(SplitCodec::encodeReply);
+  }
+
+  private CompletableFuture<SplitReply> submitSplitRequest(SplitRequest request) {
+    var reply = new CompletableFuture<SplitReply>();
+    environment.scheduler().execute(() -> runSplitRequest(request, reply::complete));
+    return reply;
+  }
+
+  private void runSplitRequest(SplitRequest request, Consumer<SplitReply> callback) {
+    SplitService splits = findSplitService();
+    if (leader == null || splits == null) {
+      callback.accept(SplitReply.of(SplitReply.Status.FAILED));
+    } else {
+      leader.runEvent(() -> splits.handleRequest(request, callback));
+    }
   }
 
   private ShardStatus buildStatus() {
@@ -218,6 +250,7 @@ public final class ShardReplica implements Shard {
     leader =
         new Leader(
             environment,
+            splitEnvironment,
             directory,
             backupTail,
             poolReplicator,

@@ -30,6 +30,8 @@ public interface Shard extends LogStateMachine {
 
   CompletableFuture<SplitStatus> getSplitStatus();
 
-  /** Returns the reply to a request that a parent gave to its {@link SplitEnvironment.Transport}. */
+  /**
+   * Returns the reply to a request that a parent gave to its {@link SplitEnvironment.Transport}.
+   */
   CompletableFuture<byte[]> handleSplitRequest(byte[] request);
 }

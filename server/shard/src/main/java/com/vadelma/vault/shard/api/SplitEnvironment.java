@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.api;
 
 import com.vadelma.vault.directory.Handover;
+import com.vadelma.vault.directory.Ownership;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -20,6 +21,11 @@ public record SplitEnvironment(
   /** The environment of an initial shard that never splits. */
   public static final SplitEnvironment NONE =
       new SplitEnvironment(false, List::of, (_, _) -> new CompletableFuture<>());
+
+  /** Returns whether the shard serves, given its directory's {@code ownership}. */
+  public boolean isActive(Ownership ownership) {
+    return !isChild || ownership.isActivated();
+  }
 
   /** Carries a parent's requests, which hold plaintext records, to its children. */
   public interface Transport {
