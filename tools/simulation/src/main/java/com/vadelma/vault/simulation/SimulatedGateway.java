@@ -14,6 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import com.vadelma.vault.shard.split.SplitCodec;
+import com.vadelma.vault.shard.split.SplitRequest;
 
 /** A gateway that runs the production replica of one shard. */
 final class SimulatedGateway implements SimulatedNode {
@@ -99,7 +102,7 @@ final class SimulatedGateway implements SimulatedNode {
                 ? new DelayChecker(cluster)
                 : cluster.observer);
     var replica =
-        new ShardReplica(environment.replaceMechanisms(cluster.mechanisms, environment.cache()));
+        new ShardReplica(environment.replaceMechanisms(cluster.mechanisms, environment.cache()), cluster.splitEnvironment);
     checkPeriodically(process, replica);
     return new Incarnation(process, replica, cluster.log.addMember(name, process, replica));
   }
@@ -143,6 +146,17 @@ final class SimulatedGateway implements SimulatedNode {
   Directory catchUpDirectory() {
     current.member().applyCommittedLogEntries();
     return current.replica().getDirectory();
+  }
+
+  CompletableFuture<byte[]> handleSplitRequest(byte[] request) {
+    long arrivalEventNumber = cluster.events.getEventNumber();
+    SplitRequest.Body body = SplitCodec.decodeRequest(request).body();
+    if (body instanceof SplitRequest.PutRecord put) {
+      cluster.logChecker.onWriteArrived(name, put.tag(), arrivalEventNumber);
+    } else if (body instanceof SplitRequest.RemoveRecord remove) {
+      cluster.logChecker.onWriteArrived(name, remove.tag(), arrivalEventNumber);
+    }
+    return current.replica().handleSplitRequest(request);
   }
 
   void submitOperation(Operation operation, Consumer<Outcome> callback) {
