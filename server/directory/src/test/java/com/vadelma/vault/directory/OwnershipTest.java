@@ -1,6 +1,7 @@
 package com.vadelma.vault.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -25,7 +26,8 @@ class OwnershipTest {
     applyCommand(new Command.ActivateShard());
 
     Ownership restored =
-        new Directory(new DataInputStream(new ByteArrayInputStream(writeSnapshot()))).getOwnership();
+        new Directory(new DataInputStream(new ByteArrayInputStream(writeSnapshot())))
+            .getOwnership();
     assertThat(restored.isActivated()).isTrue();
     assertThat(restored.getState(HANDOVER)).isEqualTo(Handover.State.FROZEN);
     assertThat(restored.isRelinquished(MOVED_TAG)).isTrue();
@@ -59,8 +61,10 @@ class OwnershipTest {
   }
 
   private Result applyCommand(Command command) {
-    byte[] bytes = LogEntryCodec.encodeLogEntry(new LogEntry(1, 1, nextSequence++, 0, List.of(command)));
-    return Objects.requireNonNull(directory.applyLogEntry(1, LogEntryCodec.decodeLogEntry(bytes))).getFirst();
+    byte[] bytes =
+        LogEntryCodec.encodeLogEntry(new LogEntry(1, 1, nextSequence++, 0, List.of(command)));
+    return Objects.requireNonNull(directory.applyLogEntry(1, LogEntryCodec.decodeLogEntry(bytes)))
+        .getFirst();
   }
 
   private byte[] writeSnapshot() throws IOException {

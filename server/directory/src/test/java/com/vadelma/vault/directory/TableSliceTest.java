@@ -1,10 +1,11 @@
 package com.vadelma.vault.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class TableSliceTest {
@@ -29,7 +30,8 @@ class TableSliceTest {
     }
   }
 
-  private static Map<CompactTable.Row, Integer> collectSliceIndexes(CompactTable table, int sliceCount) {
+  private static Map<CompactTable.Row, Integer> collectSliceIndexes(
+      CompactTable table, int sliceCount) {
     var sliceIndexes = new HashMap<CompactTable.Row, Integer>();
     for (int index = 0; index < sliceCount; index++) {
       var slice = new TableSlice(index, sliceCount);

@@ -83,7 +83,11 @@ final class FaultInjector {
         cluster.drawElement(
             cluster.random.nextBoolean()
                 ? List.of(Fault.values())
-                : List.of(Fault.CRASH_LEADER, Fault.PAUSE_LEADER, Fault.ISOLATE_LEADER, Fault.FORCE_ELECTION)));
+                : List.of(
+                    Fault.CRASH_LEADER,
+                    Fault.PAUSE_LEADER,
+                    Fault.ISOLATE_LEADER,
+                    Fault.FORCE_ELECTION)));
   }
 
   private void injectFault(Fault fault) {

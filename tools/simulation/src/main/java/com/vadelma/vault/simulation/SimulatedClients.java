@@ -16,14 +16,14 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Runs the {@link Workload} against the gateways' shard replicas and records the history. */
 final class SimulatedClients {
@@ -46,7 +46,10 @@ final class SimulatedClients {
   }
 
   /** {@code listShards} gives the shards that a request tries in turn, until one owns its tag. */
-  SimulatedClients(SimulatedCluster cluster, HistoryRecorder recorder, String idPrefix,
+  SimulatedClients(
+      SimulatedCluster cluster,
+      HistoryRecorder recorder,
+      String idPrefix,
       Function<RecordTag, List<SimulatedCluster>> listShards) {
     this.listShards = listShards;
     this.cluster = cluster;
@@ -167,12 +170,14 @@ final class SimulatedClients {
     submitOperation(attempt, operation, listShards.apply(operation.tag()));
   }
 
-  private static void submitOperation(Attempt attempt, Operation operation, List<SimulatedCluster> shards) {
+  private static void submitOperation(
+      Attempt attempt, Operation operation, List<SimulatedCluster> shards) {
     SimulatedGateway gateway = shards.getFirst().drawLeader();
     gateway.submitOperation(
         operation,
         outcome -> {
-          if (shards.size() > 1 && outcome.equals(new Outcome.Refused(Outcome.RefusalCause.WRONG_SHARD))) {
+          if (shards.size() > 1
+              && outcome.equals(new Outcome.Refused(Outcome.RefusalCause.WRONG_SHARD))) {
             submitOperation(attempt, operation, shards.subList(1, shards.size()));
             return;
           }

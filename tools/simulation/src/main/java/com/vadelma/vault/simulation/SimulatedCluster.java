@@ -10,6 +10,7 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.shard.store.backup.BackupRestorer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -22,7 +23,6 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import com.vadelma.vault.shard.api.SplitEnvironment;
 
 /** Creates and connects the nodes, the network, the log and the checkers of one seed. */
 final class SimulatedCluster {

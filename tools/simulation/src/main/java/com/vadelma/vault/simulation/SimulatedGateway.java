@@ -10,13 +10,13 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardObserver;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
 import com.vadelma.vault.shard.split.SplitCodec;
 import com.vadelma.vault.shard.split.SplitRequest;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway that runs the production replica of one shard. */
 final class SimulatedGateway implements SimulatedNode {
@@ -102,7 +102,9 @@ final class SimulatedGateway implements SimulatedNode {
                 ? new DelayChecker(cluster)
                 : cluster.observer);
     var replica =
-        new ShardReplica(environment.replaceMechanisms(cluster.mechanisms, environment.cache()), cluster.splitEnvironment);
+        new ShardReplica(
+            environment.replaceMechanisms(cluster.mechanisms, environment.cache()),
+            cluster.splitEnvironment);
     checkPeriodically(process, replica);
     return new Incarnation(process, replica, cluster.log.addMember(name, process, replica));
   }

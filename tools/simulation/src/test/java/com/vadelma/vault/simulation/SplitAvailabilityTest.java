@@ -1,12 +1,13 @@
 package com.vadelma.vault.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.CompletableFuture;
+
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 
 class SplitAvailabilityTest {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -22,15 +23,26 @@ class SplitAvailabilityTest {
           root,
           transport ->
               (child, request) ->
-                  isChildReachable ? transport.sendRequest(child, request) : new CompletableFuture<>());
-  private final SimulatedClients clients = new SimulatedClients(root, recorder, "r", cluster::listShards);
+                  isChildReachable
+                      ? transport.sendRequest(child, request)
+                      : new CompletableFuture<>());
+  private final SimulatedClients clients =
+      new SimulatedClients(root, recorder, "r", cluster::listShards);
 
   private static Scenario createScenario() {
     var settings =
-        new ShardSettings(512, 3, 6000, 86_400, 60, 64, 16, 0, 1, ShardSettings.DEFAULT_PAD_POOL_FRACTION);
+        new ShardSettings(
+            512, 3, 6000, 86_400, 60, 64, 16, 0, 1, ShardSettings.DEFAULT_PAD_POOL_FRACTION);
     return new Scenario(
-        Scenario.Kind.NO_FAULTS, settings, 3, 3, RECORD_COUNT, 12, 8,
-        TimeUnit.MILLISECONDS.toNanos(3), TimeUnit.MILLISECONDS.toNanos(20));
+        Scenario.Kind.NO_FAULTS,
+        settings,
+        3,
+        3,
+        RECORD_COUNT,
+        12,
+        8,
+        TimeUnit.MILLISECONDS.toNanos(3),
+        TimeUnit.MILLISECONDS.toNanos(20));
   }
 
   @Test

@@ -1,18 +1,18 @@
 package com.vadelma.vault.simulation;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.HashClass;
-import java.util.stream.IntStream;
-import java.util.List;
 import com.vadelma.vault.directory.Ownership;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.SplitEnvironment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Four simulated shards on one clock. Shard 0 splits into three, and its first child then splits

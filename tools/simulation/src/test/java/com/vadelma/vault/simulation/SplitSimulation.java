@@ -2,13 +2,13 @@ package com.vadelma.vault.simulation;
 
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.history.Rule;
+import com.vadelma.vault.history.Violation;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import java.io.IOException;
 import java.util.List;
-import com.vadelma.vault.history.Rule;
-import com.vadelma.vault.shard.api.SplitEnvironment;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
-import com.vadelma.vault.history.Violation;
 
 /**
  * One deterministic run of a {@link SplitCluster}'s three handovers under load. Depending on the

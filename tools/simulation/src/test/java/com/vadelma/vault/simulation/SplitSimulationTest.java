@@ -3,19 +3,19 @@ package com.vadelma.vault.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.concurrent.CompletableFuture;
 import com.vadelma.vault.history.HistoryRecorder;
-import java.util.List;
-import java.util.stream.LongStream;
-import com.vadelma.vault.shard.split.SplitCodec;
 import com.vadelma.vault.shard.api.SplitEnvironment;
+import com.vadelma.vault.shard.split.SplitCodec;
 import com.vadelma.vault.shard.split.SplitReply;
 import com.vadelma.vault.shard.split.SplitRequest;
-import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SplitSimulationTest {
   /** {@code -Dsplit.seedMultiplier=10} runs ten times as many seeds. */

@@ -2,20 +2,21 @@ package com.vadelma.vault.shard.split;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import java.util.Arrays;
+
+import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.IdempotencyKey;
-import java.util.List;
-import java.util.Map;
-import com.vadelma.vault.crypto.MediaType;
-import com.vadelma.vault.shard.api.Operation;
-import com.vadelma.vault.shard.api.Outcome;
-import java.util.random.RandomGenerator;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
-import com.vadelma.vault.shard.api.SplitEnvironment;
-import java.util.SplittableRandom;
 import com.vadelma.vault.directory.TableSlice;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.SplitEnvironment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class SplitCodecTest {
@@ -34,7 +35,8 @@ class SplitCodecTest {
             .isEqualTo(request);
         for (int length = 0; length < bytes.length; length++) {
           byte[] truncated = Arrays.copyOf(bytes, length);
-          assertThatIllegalArgumentException().isThrownBy(() -> SplitCodec.decodeRequest(truncated));
+          assertThatIllegalArgumentException()
+              .isThrownBy(() -> SplitCodec.decodeRequest(truncated));
         }
       }
     }
@@ -66,13 +68,16 @@ class SplitCodecTest {
     var key = new IdempotencyKey(random.nextLong(), random.nextInt(), random.nextLong());
     byte[] body = new byte[random.nextInt(50)];
     random.nextBytes(body);
-    var mediaType = MediaType.fromText(List.of("", "application/json", "x/y").get(random.nextInt(3)));
+    var mediaType =
+        MediaType.fromText(List.of("", "application/json", "x/y").get(random.nextInt(3)));
     return List.of(
         new SplitRequest.OpenSession(),
         new SplitRequest.ListVersions(new TableSlice(random.nextInt(100), 100)),
-        new SplitRequest.PutRecord(tag, new Outcome.Found(random.nextLong(), new byte[] {1}, body, mediaType)),
+        new SplitRequest.PutRecord(
+            tag, new Outcome.Found(random.nextLong(), new byte[] {1}, body, mediaType)),
         new SplitRequest.RemoveRecord(tag),
-        new SplitRequest.PutResults(List.of(new Command.ImportResult(key, Result.Status.CREATED, random.nextLong()))),
+        new SplitRequest.PutResults(
+            List.of(new Command.ImportResult(key, Result.Status.CREATED, random.nextLong()))),
         new SplitRequest.Activate());
   }
 }
