@@ -2,6 +2,7 @@ package com.vadelma.vault.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
@@ -27,7 +28,7 @@ class SplitAvailabilityTest {
                       ? transport.sendRequest(child, request)
                       : new CompletableFuture<>());
   private final SimulatedClients clients =
-      new SimulatedClients(root, recorder, "r", cluster::listShards);
+      new SimulatedClients(root, recorder, "r", cluster::listOwners);
 
   private static Scenario createScenario() {
     var settings =

@@ -69,7 +69,8 @@ final class SplitCluster {
     return owners;
   }
 
-  private List<SimulatedCluster> listOwners(RecordTag tag) {
+  /** Returns the shards that own {@code tag} at some time, each parent before its child. */
+  List<SimulatedCluster> listOwners(RecordTag tag) {
     var owners = new ArrayList<>(List.of(root));
     for (Edge edge : EDGES) {
       if (isSplitPlanned && edge.handover().hashClass().containsTag(tag)) {
