@@ -1,7 +1,6 @@
 package com.vadelma.vault.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.network.ShardHash;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -24,12 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final int SHARD_MASK = 0xffff;
 
-  private record RoutingTable(int[] leaderByShard, List<ChildShard> children) {}
-
   private final List<Gateway> gateways;
   private final int[] shardCache;
 
-  private volatile RoutingTable table = new RoutingTable(new int[0], List.of());
+  private volatile int[] leaderByShard = {};
   private volatile @Nullable ThreadLocal<ShardHash> shardHashes;
 
   Router(List<Gateway> gateways, int cacheSize) {
@@ -75,8 +72,7 @@ final class Router {
 
   /** Returns the index of the gateway that leads the shard of {@code id}, or -1 if unknown. */
   int findLeader(@Nullable String id) {
-    RoutingTable current = table;
-    int[] leaders = current.leaderByShard();
+    int[] leaders = leaderByShard;
     if (id == null || leaders.length == 0 || shardCache.length == 0) {
       return -1;
     }
@@ -85,9 +81,7 @@ final class Router {
         hashes == null
             ? findCachedShard(id)
             : ShardHash.selectShard(
-                hashes.get().computeHash(id.getBytes(StandardCharsets.UTF_8)),
-                leaders.length - current.children().size(),
-                current.children());
+                hashes.get().computeHash(id.getBytes(StandardCharsets.UTF_8)), leaders.length);
     return shard >= 0 && shard < leaders.length ? leaders[shard] : -1;
   }
 
@@ -117,18 +111,7 @@ final class Router {
       shardHashes = ThreadLocal.withInitial(() -> new ShardHash(HexFormat.of().parseHex(hexKey)));
     }
     List<String> urls = gateways.stream().map(gateway -> gateway.url.toString()).toList();
-    int[] leaders =
+    leaderByShard =
         routing.path("leaders").valueStream().mapToInt(url -> urls.indexOf(url.asText())).toArray();
-    table =
-        new RoutingTable(
-            leaders, routing.path("children").valueStream().map(Router::parseChild).toList());
-  }
-
-  private static ChildShard parseChild(JsonNode child) {
-    return new ChildShard(
-        child.path("shard").asInt(),
-        child.path("parent").asInt(),
-        child.path("residue").asInt(),
-        child.path("modulus").asInt());
   }
 }

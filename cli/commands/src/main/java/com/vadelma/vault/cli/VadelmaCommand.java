@@ -45,7 +45,6 @@ public final class VadelmaCommand {
           ExternalCommand.Gateway.class,
           ExternalCommand.Provider.class,
           MembershipCommand.class,
-          ShardsCommand.class,
           SafeToStopCommand.class,
           CertificatesCommand.class,
           UpgradeCommand.class,

@@ -10,11 +10,8 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardObserver;
-import com.vadelma.vault.shard.split.SplitCodec;
-import com.vadelma.vault.shard.split.SplitRequest;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,9 +99,7 @@ final class SimulatedGateway implements SimulatedNode {
                 ? new DelayChecker(cluster)
                 : cluster.observer);
     var replica =
-        new ShardReplica(
-            environment.replaceMechanisms(cluster.mechanisms, environment.cache()),
-            cluster.splitEnvironment);
+        new ShardReplica(environment.replaceMechanisms(cluster.mechanisms, environment.cache()));
     checkPeriodically(process, replica);
     return new Incarnation(process, replica, cluster.log.addMember(name, process, replica));
   }
@@ -148,17 +143,6 @@ final class SimulatedGateway implements SimulatedNode {
   Directory catchUpDirectory() {
     current.member().applyCommittedLogEntries();
     return current.replica().getDirectory();
-  }
-
-  CompletableFuture<byte[]> handleSplitRequest(byte[] request) {
-    long arrivalEventNumber = cluster.events.getEventNumber();
-    SplitRequest.Body body = SplitCodec.decodeRequest(request).body();
-    if (body instanceof SplitRequest.PutRecord put) {
-      cluster.logChecker.onWriteArrived(name, put.tag(), arrivalEventNumber);
-    } else if (body instanceof SplitRequest.RemoveRecord remove) {
-      cluster.logChecker.onWriteArrived(name, remove.tag(), arrivalEventNumber);
-    }
-    return current.replica().handleSplitRequest(request);
   }
 
   void submitOperation(Operation operation, Consumer<Outcome> callback) {

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param writeFaults those of the shards that this gateway leads
  */
 public record Readiness(
+    int shardCount,
     List<Router> routers,
     ClusterDocuments documents,
     AuditLog auditLog,
@@ -35,12 +36,12 @@ public record Readiness(
    * too.
    */
   public boolean isReady() {
-    return listGatewayProblems().isEmpty() && countUnavailableShards() < countShards();
+    return listGatewayProblems().isEmpty() && countUnavailableShards() < shardCount;
   }
 
   /** Returns the number of shards whose operations this gateway would refuse now. */
   public long countUnavailableShards() {
-    return IntStream.range(0, countShards())
+    return IntStream.range(0, shardCount)
         .filter(shard -> !streamStatuses().allMatch(status -> status.acceptsOperations(shard)))
         .count();
   }
@@ -59,7 +60,7 @@ public record Readiness(
                 problems.add(
                     "gateway %s runs a release that is incompatible with %s, so upgrade all gateways to the same one"
                         .formatted(gateway, Release.VERSION)));
-    for (int index = 0; index < countShards(); index++) {
+    for (int index = 0; index < shardCount; index++) {
       int shard = index;
       streamStatuses()
           .map(status -> status.describeProblem(shard))
@@ -109,10 +110,6 @@ public record Readiness(
       problems.add("too few gateways are reachable to confirm its credentials");
     }
     return problems;
-  }
-
-  private int countShards() {
-    return documents.getShardMap().get().countShards();
   }
 
   private Stream<RouterStatus> streamStatuses() {

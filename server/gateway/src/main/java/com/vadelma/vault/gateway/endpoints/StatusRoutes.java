@@ -2,7 +2,6 @@ package com.vadelma.vault.gateway.endpoints;
 
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.Release;
-import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditLog;
@@ -14,7 +13,6 @@ import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.LeaderClaim;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.ShardTable;
-import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.shard.api.RecordLocator;
 import io.netty.util.NetUtil;
 import java.util.ArrayList;
@@ -39,7 +37,6 @@ public record StatusRoutes(
   private record Routing(
       int shardCount,
       List<@Nullable String> leaders,
-      List<ChildShard> children,
       @Nullable String routingKey,
       int requestsPerSecond) {}
 
@@ -85,9 +82,8 @@ public record StatusRoutes(
 
   private Routing collectRouting(Caller caller) {
     Map<Integer, LeaderClaim> claims = router.getLeaders();
-    ShardMap map = shards.getShardMap();
     var leaders = new ArrayList<@Nullable String>();
-    for (int shard = 0; shard < map.countShards(); shard++) {
+    for (int shard = 0; shard < shards.getShardCount(); shard++) {
       LeaderClaim claim = claims.get(shard);
       leaders.add(claim == null ? null : findUrl(claim.gateway()));
     }
@@ -96,8 +92,7 @@ public record StatusRoutes(
         caller.mayReadAllIds()
             ? HexFormat.of().formatHex(RecordLocator.deriveRoutingKey(documents.getKeyring().get()))
             : null;
-    return new Routing(
-        map.countShards(), leaders, map.children(), routingKey, caller.getRequestsPerSecond());
+    return new Routing(shards.getShardCount(), leaders, routingKey, caller.getRequestsPerSecond());
   }
 
   private @Nullable String findUrl(String gateway) {

@@ -26,7 +26,6 @@ public final class MembershipRoutes {
   public MembershipRoutes(
       GatewayConfig config,
       ReplicatedDocument<Membership> membership,
-      ShardSplitter splitter,
       PeerCaller caller,
       NodeTls tls,
       StorageTransport transport) {
@@ -34,7 +33,7 @@ public final class MembershipRoutes {
     replicaCount = config.replicaCount();
     erasureDeadlineSeconds = config.shardSettings().erasureDeadlineSeconds();
     probe = new NodeProbe(tls, transport);
-    inspector = new ClusterInspector(config, membership, splitter, caller, probe);
+    inspector = new ClusterInspector(config, membership, caller, probe);
   }
 
   /** Starts periodic inspections, whose results appear in {@code metrics}. */

@@ -95,8 +95,7 @@ final class TestCluster {
                     null)));
     statuses.keySet().removeAll(stoppedNames);
     probes.keySet().removeAll(stoppedNames);
-    return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes)
-        .createReport(now, null, List.of());
+    return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes).createReport(now, null);
   }
 
   private GatewayStatus createStatus(String name) {

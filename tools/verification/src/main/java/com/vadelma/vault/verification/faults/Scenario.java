@@ -28,8 +28,7 @@ public enum Scenario {
   TWO_WIPED_DISKS(ScenarioSteps::wipeTwoDisksOfEachProvider),
   MIXED(ScenarioSteps::mixFaults),
   ROLLED_BACK_PROVIDER(ScenarioSteps::rollBackProvider),
-  HALF_OF_GATEWAYS_DOWN(4, ScenarioSteps::loseHalfOfGateways),
-  SHARD_SPLIT(4, ScenarioSteps::splitShards);
+  HALF_OF_GATEWAYS_DOWN(4, ScenarioSteps::loseHalfOfGateways);
 
   private final int gatewayCount;
 
