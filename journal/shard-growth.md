@@ -1,6 +1,7 @@
 # Growing beyond the initial number of shards
 
-**This is a design. None of it is built, and its times are computed, not measured.**
+**Splitting is not in the product.** It is in the history up to commit 5ba6d31d, with its gateway side, command and docs, and ffc14e21 reverts it exactly.
+Until it returns, a cluster that expects to grow should set `shards` to its final number of gateways at `init`.
 
 ## Problem
 
@@ -13,71 +14,75 @@ hashes. And a page may be read only once, so two leaders cannot share it.
 
 ## Options
 
+Only the last one was built. The other verdicts are reasoned, not measured.
+
 | Option | Verdict |
 | --- | --- |
-| Set `shards = 16` at `init`, on 3 gateways | Works today: `membership apply` spreads the leaders as gateways join. But each shard pays the floor of every round and has its own pad pool and backup, and fewer requests in a round hide each other less. It does not help an existing cluster. |
-| An encrypted export into a new cluster | Works today, without plaintext on a disk. It needs a write outage and twice the space, and changes every ETag. |
+| Set `shards = 16` at `init`, on 3 gateways | Each shard pays the floor of every round and has its own pad pool and backup, and fewer requests in a round hide each other less. It does not help an existing cluster. |
+| An encrypted export into a new cluster | It needs a write outage and twice the space, and changes every ETag. |
 | Fork the directory, and let both halves share the old extents | Instant, and rejected. Both halves would read the same page, which breaks "read once" and shows which pages are live. Both would draw the same unused pads. Release, repair and recovery would need agreement between two Raft groups. |
-| Move one hash partition at a time, by fetching and storing its records | Simple, and rejected. It reads exactly the live pages, in an order that follows the hash, and each page once for every partition in it. Writes to a partition stop while it moves. |
-| **Freeze a hash class in the parent, serve it from an empty child, and let the sweep move it** | Chosen. Extents never change owner, providers see an ordinary sweep, and no transaction spans two groups. |
+| Stop writes to one hash partition at a time, and move it | Each partition has a write outage as long as its copy, and ownership changes hundreds of times. |
+| Freeze a hash class in the parent, serve it from an empty child, and let the sweep move it | The first design, dropped before any code. The child must read through to its parent, carry a base version in each write and keep tombstones. It changes the shuffle pool, the sweep, the fetch path and the write applier. An unavailable parent or child degrades the other for the whole move, and fragments of one record arrive hours apart. Its advantage is that it reads each page once, with no cover. |
+| **Copy a hash class with ordinary fetches and stores while the parent serves it, then cut over** | Chosen. One shard decides each request alone, a failed child costs clients nothing before the cutover, and providers see the rounds, cover and delays of client traffic. |
+
+The first design rejected fetching because it "reads exactly the live pages, in an order that follows the hash". That was a wrong
+guess in part: the hash is keyed, and a fetch has the cover and the decoy of any miss. The order would still repeat in an export, so the
+scan starts at a random slice and shuffles each one.
 
 ## Design
 
-A *shard map* replaces the count: shard `s` owns the hashes equal to `r` modulo `m`, at first `(s, shards)`. A split by `k`
-leaves the parent `(r, km)` and gives the children `(r + im, km)`. Splitting each of 3 shards by 5 gives 15 equal shards, and the
-sixteenth gateway is a standby. The map is a replicated document that is backed up like the membership. It is only a routing hint:
-each directory holds its own class, and refuses a tag outside it.
+A *handover* moves the hashes that equal `r` modulo `m` from a parent to a new child. The parent's leader runs its handovers one at a
+time, with no coordinator. The shard map only says which handovers are planned; the two directories decide who serves.
 
 | Step | Commit | Effect |
 | --- | --- | --- |
-| 1. Prepare | The map names the children, as inactive | Their groups start empty and write pads. Aborting is still free. |
-| 2. Freeze | Parent: `Freeze(classes)` | Applying it rejects every later store or delete in those classes. Their records in the parent are now immutable. |
-| 3. Activate | Child: `Activate(parent, unexpired idempotency keys)`, once the freeze is backed up | The child serves its class. Routers hold requests between steps 2 and 3, as for a change of leader. |
-| 4. Move | Child: `Adopt(tag, version, pages)`; parent: `Drop(tags)` | The parent's extents become urgent, as after a key rotation. When a frozen entry's delay in the shuffle pool ends, it goes to its child instead of a flush. |
-| 5. Finish | Parent: `Release(classes)` once it has none of their records; then child: `Finish` | The child forgets its parent and its tombstones. |
+| 1. Open | | The child's leader issues a session, and ends all earlier ones. The parent revokes any earlier freeze. |
+| 2. Copy | Child: ordinary stores with the parent's version, deletes, `ImportResult` | The parent compares the two directories in slices of about 512 records, and copies what differs and what clients change. Then it copies the results of idempotency keys. |
+| 3. Drain | | The parent refuses new writes of the class, and copies the rest. After 1 s it accepts them again, and retries 5 s later. |
+| 4. Freeze | Parent: `FROZEN` | The parent refuses the class. |
+| 5. Activate | Child: `ActivateShard`, once the freeze is backed up | The child serves the class. |
+| 6. Drop | Parent: `DROPPING`, once the activation is backed up; deletes; `FINISHED` | The sweep frees the parent's space as after any deletes. |
 
-Until step 5, the child decides each request as follows:
-
-- If it has the tag, or a tombstone for it, it answers alone.
-- Otherwise a fetch goes to the parent. The child looks again after the reply and its own barrier, and prefers what it then has. A
-  parent's "absent" is safe, because `Drop` follows `Adopt`.
-- A write first asks the parent for the frozen version, which needs no page. The command carries that as its *base version*, and
-  the directory uses it for preconditions and for 200 against 201 only if the tag is still unknown. A delete leaves a tombstone.
-- `Adopt` keeps the version, and so the ETag. It has no effect if the child has the tag or a tombstone; the parent drops its copy either way.
-
-Every write is thus ordered by one log, and what the parent supplies cannot change. That gives linearizability without a lock.
-
-## Cost
-
-Take 3 shards of 3.75 million records of 2 KB, each split by 5. A parent reads about 5 million pages once, and sends 3 million records,
-or 6 GB, to its children. At 2,000 pages a second, which is a guess at what a loaded shard can spare, that takes 42 minutes. Old extents
-are released in order, but only once no page uses their pads, so plan for the parent's space and its children's at once. Splitting one parent
-at a time limits that to 27% more disk for the cluster.
+Sessions and the set of changed tags are only in the leaders' memory. After a change of either leader or a recovery, step 1 starts again,
+and the comparison finds what is missing. So the copy needs no durable progress, and no order between the two backups.
 
 ## Hazards
 
 | Hazard | Rule |
 | --- | --- |
-| `recover` loses a child's last second, after the parent dropped the record | `Drop` waits until the child's `Adopt` is backed up. `Finish` waits until `Release` is. |
-| `recover` restores a parent from before its freeze | `Activate` waits until the freeze is backed up. |
-| A late or repeated `Adopt` revives a deleted record | Tombstones stay until `Finish`, after which the directory rejects `Adopt`. Their number is capped, and further deletes are refused. |
-| A deleted record survives in the parent | The child sends it for `Drop` at once. A frozen entry is never flushed again. The erasure time stands still until `Finish`. |
-| A child repeats an ETag of its parent | Versions must be unique across the two, not only within a shard. Check this first: the pool's copy also assumes that a version is unique within a page. |
-| A retried write is applied in both | The child inherits the idempotency keys. They are hashes that do not name a tag, so it takes all of them, in slices. |
-| A large record has fragments in many pages | Adopt them as staged fragments, and publish with the last. The parent serves the record until then. |
-| A child's page dates a fetch from the parent | An entry leaves only at its due time, and gets a new delay in the child. |
-| A small child has a small pool, and so hides less | Size its delays and pads for its final share from step 1. |
-| A child is down, and the parent's pool fills | The sweep's credit stops it. Fetches that miss then wait too, so an unavailable child degrades its parent. |
-| An old gateway or client routes by the count | Refuse a split until all gateways know the map. `/v1/routing` keeps `shard_count` and adds the map; a wrong guess costs one hop. |
-| Counting a class scans the directory | Count in slices after the freeze, and maintain the count in `Drop`. |
+| A recovery restores a parent from before its freeze, or a child from before its activation | Steps 5 and 6 wait for the backup. |
+| A deposed parent activates the child after its successor revoked the freeze | An attempt commits its own freeze after it opened its session, and a freeze is revoked only after a newer session is open. |
+| A delayed request overwrites its own retry | Each timeout raises the session's generation, and the child rejects lower ones. It runs one write of a tag at a time. |
+| A proposed write cannot be refused | The leader drains accepted writes before it proposes the freeze, so the directory never rejects one. |
+| A retried write is applied in both shards | The child gets the saved results. A key does not name its record, so it gets all of them. |
+| A retried copy puts one version into the child's shuffle pool twice | The pool indexes an entry once, so the live one would never be flushed. The child refuses the retry until the dead entries are gone. Found by reading the pool's code. |
+| The child fails, and only it can end a freeze | It must commit a log entry during the drain. If it fails after that, its class is unavailable until it returns, as it would be a moment later. |
+| A record's page is quarantined | Its copy is retried and counted in the status. The cutover waits until it is readable, overwritten or deleted. |
+| A gateway of release 0.2.0 reads a snapshot | A shard writes the new snapshot version only once a split has changed it. |
 
-## Order of work
+## Cost
 
-1. The shard map in routing, placement, export partitions, `recover` and the erasure time, with no split. An export fails if the map changes.
-2. A simulation of several shards, with two checkers: one shard accepts writes for each hash, and a restore of any combination of
-   backups holds every record.
-3. The commands, and reading through the child.
-4. Moving by the sweep, then `vadelma shards split` and its progress in `status`.
-5. The fault suite with a kill at each step, and the leakage suite during a move.
+These figures are computed. At most 64 copies of the scan are in progress. If a fetch and a store take 60 ms together, that is about 1,000
+records a second, or 50 minutes for a parent of 3.75 million records that is split by 5. Each copy costs the parent a cache miss and the child
+a store. Until the cutover, each write of the class is also made in the child. The drop scans one slice in 50 ms, which is 6 minutes for each child of such a parent.
 
-Until then, a cluster that expects to grow should set `shards` to its final number of gateways at `init`.
+## Checks
+
+`SplitSimulationTest` runs four shards and three handovers, one of them from a child, under the checkers of a single shard and the history
+checker. It injects a fault after each committed step, or recovers a random subset of the shards at one step. A child that ignores each kind of request, and
+an activation without a freeze, each violate the expected rule. Each simulated shard has its own provider nodes.
+
+Not done: a split of a full shard, and the leakage suite during a split. A provider can see that a split runs, and can count the child's log pages, from
+which it learns about how much data moves. A new child is a small shard, and hides as little as one until it has grown.
+
+175 seeds passed: 15 without faults, 80 with faults and 80 with a recovery. `SplitAvailabilityTest` splits 2,000 records with an 8 s outage of
+the child, which refuses no request. It first failed, because its clients asked a child that had no leader yet: a router must ask the parent first.
+
+## What is left
+
+1. Revert the revert, and keep this file. Run the whole test suite, which has never run with these commits.
+2. Pass `ShardSplitTest` and the fault scenario `shard-split` on real clusters, and grow one from 3 to 16 gateways.
+3. Add mutations that remove the two waits for the backup, the generation check and the pool's check for duplicates. No test is yet known to fail without them.
+4. Have the code reviewed independently, including the exemption of a parent's drops from `WRITE_FOLLOWS_CONTACT`.
+5. Count a split's operations apart from clients' in the metrics.
+6. Measure a split of a full shard, and run the leakage suite during one.
