@@ -32,3 +32,33 @@ read-backs ended in the provider's outage and were repeated. 15,476 records had 
 Not traced: periods of 10 to 60 s with a p99 of 700 ms and refusals, the waits of 13 s that began 45 s after the provider machines
 were destroyed, and one task of 406 ms at a takeover. Some gateways had 0.6 to 0.75 cores of steal time, and one node's puts went unanswered.
 Pauses, packet loss, distant providers and partial partitions were not run.
+
+## What moves the p99
+
+Every machine recorded its CPU, steal time, disk and TCP counters each second, and every gateway its metrics each 2 s. One shard ran
+8b1d7d8 at 13,125/s, with no emulated delay and a median round trip of 4.8 ms under load. Three runs of 120 s gave 49 / 60, 54 / 71
+and 92 / 125. The table groups their seconds.
+
+| Steal time on the leader, cores | Seconds | Median p99 of all operations, ms | Seconds over 50 ms |
+| --- | --- | --- | --- |
+| under 0.1 | 47 | 38 | 2 |
+| 0.1 to 0.25 | 74 | 41 | 13 |
+| 0.25 to 0.5 | 61 | 44 | 14 |
+| 0.5 to 1 | 72 | 50 | 37 |
+| over 1 | 106 | 67 | 97 |
+
+The p99 correlates with the leader's steal time at 0.73, with its sweep rate at 0.10, and with its garbage collections at 0.08 or less.
+A run of 300 s before them (43 / 56) gave 0.71, 0.24 and 0.06. So the sweep, the first suspect, was a wrong guess. Providers' counters
+were not correlated, and no run had dedicated cores, so steal is the best predictor rather than a proven cause. The product has only
+12 ms of margin without it.
+
+The machines use BBR, whose pacing was another suspect. The run of 300 s switched all established connections between BBR and CUBIC
+every 20 s. The mean p99 of a second was 41, 39, 68, 39, 50, 43, 46 and 40 with BBR, and 37, 40, 65, 47, 37, 41, 49 and 34 with CUBIC.
+That is no gain.
+
+The rows for pauses, packet loss and distant providers in scaling.md are from this shard and build, at 6,560/s. A run without faults just
+before them gave 48 / 60. At 30 ms the fetch p99 is over four round trips; a record's fragments are read in successive rounds, which is the suspect.
+
+Four shards of that build, on five gateways and 12 nodes per provider (8+2), gave 101 / 113 and 86 / 115 at 52,500/s, for 40 s each;
+a profiler ran in the second. Shard threads were 57 to 77% busy, their longest tasks took 14 to 38 ms, and leaders lost 0.2 to 1.1 cores.
+Most nodes were 35 to 70% busy, three quarters of it in the kernel. The slice misses the limit, so no run at full size followed.
