@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,6 @@ final class ScaledShard {
   private static final int SHARD_COUNT = 16;
   private static final long LOADING_GAP_NANOS = SECONDS.toNanos(1) / 30_000;
   private static final int LOADING_BURST = 16;
-  private static final long COMMIT_NANOS = MILLISECONDS.toNanos(2);
   private static final long STATUS_PERIOD_NANOS = MILLISECONDS.toNanos(200);
   private static final double CACHE_PAGES_PER_RECORD = 0.05;
 
@@ -62,6 +62,9 @@ final class ScaledShard {
 
   /** Receives each outcome with its latency in nanoseconds, outside the shard thread's tasks. */
   ObjLongConsumer<Outcome> outcomeListener = (_, _) -> {};
+
+  /** The time from the proposal of a log entry to its commit. */
+  long commitNanos = MILLISECONDS.toNanos(2);
 
   private final int recordCount;
   private final SplittableRandom random;
@@ -173,7 +176,7 @@ final class ScaledShard {
 
   private void commitLogEntry(long term, byte[] logEntry, Runnable onFailure) {
     events.schedule(
-        COMMIT_NANOS, () -> taskRunner.execute(() -> replica.applyLogEntry(term, logEntry)));
+        commitNanos, () -> taskRunner.execute(() -> replica.applyLogEntry(term, logEntry)));
   }
 
   /** Freezes the directory on the shard thread, as a checkpoint does. */
@@ -209,6 +212,16 @@ final class ScaledShard {
     }
   }
 
+  /** Fetches a uniformly drawn record. {@link #outcomeListener} does not receive the outcome. */
+  void fetchRandomRecord(Consumer<Outcome> onOutcome) {
+    RecordTag tag = locator.computeTag(encodeId(random.nextInt(recordCount)));
+    replica.submit(new Operation.Fetch(tag, Precondition.NONE, false), onOutcome);
+  }
+
+  private static byte[] encodeId(int recordIndex) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(recordIndex).array();
+  }
+
   private void submitLoadingStore(int storeCount, int recordIndex) {
     if (storeCount % LOADING_BURST == 0) {
       events.runFor(LOADING_BURST * LOADING_GAP_NANOS);
@@ -217,7 +230,7 @@ final class ScaledShard {
   }
 
   private void submitOperation(int recordIndex, boolean isFetch) {
-    byte[] id = ByteBuffer.allocate(Integer.BYTES).putInt(recordIndex).array();
+    byte[] id = encodeId(recordIndex);
     RecordTag tag = locator.computeTag(id);
     long startNanos = events.getNowNanos();
     replica.submit(
