@@ -10,6 +10,6 @@ public enum ProviderAccess {
    * #CUT_OFF}.
    */
   UNSTABLE,
-  /** All providers reply, and none has been unreachable for some seconds. */
+  /** All providers have replied without a gap for some seconds. */
   CONNECTED
 }

@@ -42,11 +42,6 @@ final class ProviderMonitor implements AutoCloseable {
   private static final int RECOVERY_TICKS = 30;
 
   /**
-   * The same after a silence that was too short to be an outage. A cut-off leader waits this long.
-   */
-  private static final int SHORT_RECOVERY_TICKS = 3;
-
-  /**
    * Limits the probes of further nodes, because hundreds of handshakes at once would delay the
    * rounds of the shards that this gateway leads.
    */
@@ -71,7 +66,7 @@ final class ProviderMonitor implements AutoCloseable {
   private final List<RoundTripWindow> roundTrips =
       Stream.generate(RoundTripWindow::new).limit(Membership.PROVIDER_COUNT).toList();
   private long tick;
-  private long firstStableTick = RECOVERY_TICKS;
+  private long lastUnstableTick;
   private volatile ProviderAccess access = ProviderAccess.UNSTABLE;
   private volatile List<Integer> unreachableProviders = List.of();
   private volatile long roundTripMillis;
@@ -116,9 +111,7 @@ final class ProviderMonitor implements AutoCloseable {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       long silentTicks = probeProvider(provider);
       if (silentTicks >= UNSTABLE_AFTER_TICKS) {
-        int recoveryTicks =
-            silentTicks >= CUT_OFF_AFTER_TICKS ? RECOVERY_TICKS : SHORT_RECOVERY_TICKS;
-        firstStableTick = Math.max(firstStableTick, tick + recoveryTicks);
+        lastUnstableTick = tick;
       }
       if (silentTicks >= CUT_OFF_AFTER_TICKS) {
         unreachable.add(provider);
@@ -131,7 +124,7 @@ final class ProviderMonitor implements AutoCloseable {
     if (!unreachable.isEmpty()) {
       access = ProviderAccess.CUT_OFF;
     } else {
-      boolean isStable = tick >= firstStableTick;
+      boolean isStable = tick - lastUnstableTick >= RECOVERY_TICKS;
       access = isStable ? ProviderAccess.CONNECTED : ProviderAccess.UNSTABLE;
     }
     scheduler.schedule(TICK_NANOS, this::runTick);

@@ -125,15 +125,6 @@ class ProviderMonitorTest implements Scheduler {
   }
 
   @Test
-  void shortSilenceDelaysATakeoverOnlyBriefly() {
-    isSilent = id -> id / 10 == 2;
-    assertThat(runTicks(9)).endsWith(ProviderAccess.UNSTABLE);
-
-    isSilent = _ -> false;
-    assertThat(runTicks(6)).endsWith(ProviderAccess.CONNECTED);
-  }
-
-  @Test
   void lossOfTheProbedNodesIsNoFaultWhileOthersReply() {
     isSilent = id -> id % 10 < 3;
 
