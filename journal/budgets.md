@@ -21,6 +21,6 @@ Together these took about 216 of the 360 minutes allowed after release 0.1.0, bu
 | [Seeds, power loss](write-ahead-log.md#checks) and the [full-size leakage runs](log-leakage.md) of the write-ahead log | up to 21 with 8 cores | 83 |
 | [One shard, four and sixteen shards of full size](full-size-runs.md); leakage runs; 2,000 seeds on d86adef, of which none failed | up to 256, with 480 cores | 806 |
 | [Four shards with traces](full-size-runs.md#what-moves-the-p99); idle for about half of the time | 54, with 96 cores | 114 |
-| One shard with traces, and the leakage suite | up to 68, with 316 cores | about 210 |
+| One shard with traces, and the leakage suite | up to 68, with 316 cores | about 225 |
 
-Of the 2,000 core-hours allowed after release 0.1.0, about 1,220 are used.
+Of the 2,000 core-hours allowed after release 0.1.0, about 1,230 are used.

@@ -43,3 +43,5 @@ The experiment raised that minimum in `RoundPlanner.planReads` for rounds with d
 
 The quota does set the fetch p99 and the chart time. Four fragments exceed the leakage limit. Two meet it in these runs, but are not
 the default: the rows for large records, other loads and chart confirmation were not run with them.
+
+The shorter wait after a provider silence (fa8c4ba) was reverted, because the fault suite had not run on it.
