@@ -166,7 +166,7 @@ option, so only large differences mean anything. Rows marked † are switches in
 
 The † options change nothing that a gateway sends, so the leakage suite was not run with them or with
 the early log entry. [unlinkability.md](unlinkability.md), [pages-per-operation.md](pages-per-operation.md),
-[erasure-coding.md](erasure-coding.md) and [write-forwarding.md](write-forwarding.md) have the others' effects.
+[stripes.md](stripes.md#three-copies-or-erasure-coding) and [write-forwarding.md](write-forwarding.md) have the others' effects.
 
 ## Sustained runs before decoy reads
 

@@ -37,7 +37,7 @@ saves nothing.
 
 ## Checks
 
-All 19 fault scenarios and the small leakage suite pass with forwarding. `erasure-coding.md` has the
+All 19 fault scenarios and the small leakage suite pass with forwarding. `stripes.md` has the
 leakage figures of both options.
 
 In virtual time, with each node in turn paused for 500 ms, no request takes 100 ms. That test fails

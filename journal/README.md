@@ -1,0 +1,105 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are those of
+the commit at the time. [The README](../README.md) and `docs/` describe the product as it is.
+
+## What providers learn
+
+- [Unlinkability: what each mechanism gains and costs](unlinkability.md)
+- [Unlinkability between quiet and busy](moderate-load.md)
+- [Tests that confirm a fetch, and a limit for every row](confirmation-tests.md)
+- [Leakage of the log, the shuffle pool and stripes](log-leakage.md)
+- [The leakage runs of release 0.2.0](leakage-of-0.2.0.md)
+- [A shuffle pool that grows with the shard, and that no provider can empty](growing-pool.md)
+- [What retries tell a faulty provider](faulty-providers.md)
+- [An oblivious page store](oblivious-store.md)
+- [Seeded shares](seeded-shares.md)
+- [Ciphers that tolerate a repeated slot](synthetic-iv.md)
+
+## Pages, the log and the shard
+
+- [Page format and page size](page-format.md)
+- [Fewer pages per operation](pages-per-operation.md)
+- [Rounds, pools and the sweep](rounds-and-pools.md)
+- [Measurements before the new write path](write-path-measurements.md)
+- [The write-ahead log and the shuffle pool](write-ahead-log.md)
+- [The write-ahead log under congestion and faults](log-review.md)
+- [Making the sweep converge](sweep-convergence.md)
+- [Why the sweep's rate varies](sweep-rate.md)
+- [The record cache's policy](record-cache.md)
+- [Large records on a saturated shard](large-records.md)
+- [Maintained state of extents, and redundancy by machines](extent-state.md)
+- [Pads and the stripe index of a full shard](pad-pool-and-stripe-index.md)
+- [Cache misses and tasks on the shard thread](shard-thread-cost.md)
+- [Splitting the shard into packages](shard-packages.md)
+
+## Providers and their faults
+
+- [The provider's storage engine](storage-engine.md)
+- [Write streams](write-streams.md)
+- [Stripes](stripes.md)
+- [Fan-out or forwarding](write-forwarding.md)
+- [PostgreSQL as a provider](postgresql-provider.md)
+- [Repair after the loss of a machine](repair.md)
+- [Slow, distant and silent nodes](slow-nodes.md)
+- [Stores while a provider is late](late-providers.md)
+- [What one lying node could do](lying-nodes.md)
+- [An extent whose replicas are all unreachable](unreachable-extents.md)
+- [Writes that a provider makes useless](write-budgets.md)
+- [Using the providers' disks](full-disks.md)
+- [Files that disappear under a running node](lost-files.md)
+- [Power loss on separate machines](power-loss.md)
+
+## Directory, failover and recovery
+
+- [The directory's tables](directory.md)
+- [The Raft library](raft-library.md)
+- [Failover from a silent gateway](failover.md)
+- [Unknown outcomes and slow nodes](unknown-outcomes.md)
+- [Checkpoints and full backups of a large shard](large-checkpoints.md)
+- [The directory backup](directory-backup.md)
+- [Recovery with saved bundles](recovery-with-saved-bundles.md)
+- [Replicating credentials, keys and membership](replicated-documents.md)
+- [Growing beyond the initial number of shards](shard-growth.md)
+
+## Interfaces and operations
+
+- [Requests without a valid token](anonymous-requests.md)
+- [The audit log](audit-log.md)
+- [Fetching several records in one request](batch-get.md)
+- [The FHIR endpoint](fhir.md)
+- [The client's transport](client-transport.md)
+- [Request forwarding and the memory of a gateway](request-forwarding.md)
+- [Damaged imports and incomplete exports](import-export-integrity.md)
+- [Deployment and membership](deployment-and-membership.md)
+- [Certificate revocation](certificate-revocation.md)
+- [Upgrading from 0.1.0](upgrades.md)
+- [A class path for each program](class-paths.md)
+- [Dependencies and their advisories](dependencies.md)
+
+## Performance
+
+- [The first working version and the baseline](milestones.md)
+- [Finding the bottleneck on one machine](throughput.md)
+- [Runs on one machine](one-machine-runs.md)
+- [Tuning for one machine after release 0.2.0](one-machine-tuning.md)
+- [Scaling out](scaling.md)
+- [Shards of full size on separate machines](full-size-runs.md)
+- [The latency of a round across machines](round-latency.md)
+- [Tail latency in virtual time](tail-latency.md)
+- [The CPU time and latency of the HTTP threads](http-cost.md)
+- [The cost of `get` and `import`](command-line-cost.md)
+- [JIT warm-ups or the AOT cache](warm-ups.md)
+- [Comparison with a store built from PostgreSQL](peer-comparison.md)
+- [Checking answers in the load generator](load-generator.md)
+- [Time on measurement machines](budgets.md)
+
+## Testing
+
+- [How the fault suites are built](fault-testing.md)
+- [Bugs that the fault suites found](bugs-found.md)
+- [Checking the fixes to release 0.1.0](fault-fix-checks.md)
+- [Faults that never end, in the simulation](lasting-faults.md)
+- [Checking that the shard thread's work is bounded](bounded-work-check.md)
+- [Keeping the mutations alive](mutations.md)
+- [Running every fault scenario and leakage control in CI](test-schedule.md)

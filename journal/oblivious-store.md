@@ -1,0 +1,163 @@
+# An oblivious page store
+
+## Problem
+
+The shuffle pool [bounds what a provider learns](growing-pool.md) and does not end it. A model described a store whose traffic
+depends only on volumes: three pads in secretly permuted arrays, and the closing share in a Ring ORAM. It predicted 1.6 to 1.8 times
+the disk bytes for `hospital`, twice for `uniform`, and 17 s for a change of leader on 4 million records.
+
+## Verdict
+
+**The log with its shuffle pool stays the default.** The model's costs were right for `hospital` and low for `uniform`. With 5% memory
+the oblivious store writes 1.8 and 2.4 times the bytes, and saturates at 0.8 and 0.6 times the rate; in the quietest pair of runs, at 0.66 and 0.41.
+The default already misses its speed goals, and it has failover and repair. The gap is small enough to reconsider once
+a confirmed fetch of a chart is unacceptable, since the attacker does no better than chance on it.
+One of two comparisons of traces [fails without a known cause](#leakage-tests), and must be explained first.
+
+## What was built
+
+Commit d6bc6ce4 has the store that was timed, and 6a32a72c its tests. The next commit reverts both.
+`VADELMA_OBLIVIOUS` selects it through `Mechanisms`. It uses the real write-ahead log, Raft, backup, 4+2 stripes and unchanged provider nodes.
+
+| Part | Implementation |
+| --- | --- |
+| `ObliviousPool` | A write-back cache in the shuffle pool's place. An entry becomes blocks of 1 KiB when it is evicted or leaves the log window. |
+| `BlockStore` | 64 trees of depth 3 and fan-out 4, and 256 pad arrays per provider. The shard thread updates positions, and workers move the bytes of up to 16 rebuilds. |
+| `ArrayStorage`, `SlotCipher` | One extent per generation, in the order of its AES labels; AES-GCM per slot; spare pads from a SHA-256 chain |
+
+These omissions favor it:
+
+- Positions and keys exist only in the leader's memory. Each round and rebuild waits for a real commit, which carries no labels or bindings.
+- There is no failover, repair, hedging, key rotation or erasure on an idle shard.
+- Rebuilds in flight (up to about 20 MB of slots per shard), the position map, and written-back bodies that the successor's copy still holds are outside the memory limit.
+
+## Timings
+
+`tools/bench/oblivious-comparison` ran three times on each store, alternating, on one machine with 32 vCPUs (AMD EPYC): three shards,
+six nodes per provider, HTTP/2 and `--cache-mib 10`. The default is commit 8b1d7d88. Memory is 10% with 155,000 records and 5% with 310,000, so
+the two also differ in size. **Windows are 5 s for saturation and 3 s for rates, before steady state.** No operation failed and no byte was wrong.
+The hypervisor withheld 1.1 cores during the default's first run, which voids it; it is the first figure of each cell.
+
+With 1,024 clients; single figures are medians of the three runs:
+
+| Workload, memory | Store | Thousand operations/s | Disk KB/op | Network KB/op | Nodes' CPU µs/op | Stored bytes per live byte | Hit rate |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `hospital`, 5% | Default | 45.2, 52.7, 67.3 | 11.3 | 18.2 | 319 | 24 | 0.75 |
+| | Oblivious | 37.9, 42.6, 44.4 | 19.8 | 30.9 | 506 | 30 | 0.76 |
+| `hospital`, 10% | Default | 40.5, 55.2, 68.3 | 9.8 | 15.7 | 306 | 29 | 0.80 |
+| | Oblivious | 36.3, 42.6, 46.1 | 17.6 | 26.8 | 481 | 43 | 0.80 |
+| `uniform`, 5% | Default | 17.9, 20.3, 30.3 | 38.1 | 62.4 | 909 | 23 | 0.04 |
+| | Oblivious | 8.9, 12.3, 12.4 | 89.6 | 134.0 | 1,876 | 28 | 0.03 |
+| `uniform`, 10% | Default | 14.5, 19.2, 23.8 | 33.3 | 52.9 | 1,154 | 24 | 0.07 |
+| | Oblivious | 12.9, 14.3, 15.2 | 69.0 | 105.2 | 1,573 | 42 | 0.06 |
+
+Open loop, fetch / store p99 in ms:
+
+| Workload | Store | Offered | 5% memory | 10% memory |
+| --- | --- | --- | --- | --- |
+| `hospital` | Default | 12,000 | 21/24, 18/23, 16/18 | 26/34, 22/29, 16/18 |
+| | | 20,000 | 20/26, 17/22, 17/22 | 20/25, 20/25, 15/17 |
+| | | 30,000 | 24/30, 21/28, 16/20 | 24/32, 20/27, 15/18 |
+| | Oblivious | 3,000 | 15/17, 14/16, 15/17 | 16/19, 16/20, 14/18 |
+| | | 6,000 | 16/18, 18/24, 15/18 | 17/22, 16/22, 15/21 |
+| | | 12,000 | 15/20, 15/19, 16/20 | 18/24, 14/17, 18/18 |
+| `uniform` | Default | 2,500 | 25/22, 23/22, 23/22 | 34/38, 24/21, 24/18 |
+| | | 8,000 | 20/22, 20/23, 19/19 | 33/45, 21/25, 20/20 |
+| | Oblivious | 1,000 | 18/17, 15/14, 26/31 | 20/17, 17/26, 17/18 |
+| | | 2,500 | 18/17, 17/16, 20/21 | 19/19, 17/17, 16/16 |
+
+Storing the 310,000 records ran at 27,000 to 32,000 a second by default, and 11,000 to 12,000 on the oblivious store.
+
+The guess that a commit before each miss would break 25 ms was wrong on one machine, so the oblivious rates were chosen too low, and only bound
+its limit from below. Across machines that commit adds a round trip, which was not measured.
+
+## Making it cheaper
+
+Each option alone in the model, for `hospital` on a shard of 103,000 records. Space is per share set, before parity.
+
+| Option | Disk KB/op | Random reads/op | Space |
+| --- | --- | --- | --- |
+| As built | 16.9 | 2.36 | 3.47 |
+| Blocks of 512 bytes; of 3,072 | 15.1; 28.8 | 4.26; 1.13 | 3.21; 4.97 |
+| Slack of 2 standard deviations for 4, which defers a block in 4,600 steps | 15.7 | 2.36 | 3.30 |
+| Half as many rebuilds of pad arrays | 15.9 | 2.36 | 5.00 |
+| Leaves without dummy slots | 16.1 | 2.36 | 3.35 |
+| 32 trees; 16 | 16.9; 17.7 | 2.36 | 3.38; 3.28 |
+| Depth 2 and fan-out 8 | 19.3 | 1.97 | 3.31 |
+| A cache of 1.5% for 2.5%, and a larger stash | 18.4 | 2.98 | 3.65 |
+| 10% memory, a cache of 3%, depth 2 and fan-out 5 | 13.7 | 1.90 | 3.62 |
+
+The runs with 10% memory kept the parameters of 5%, so they lack the last row's gain. Three savings that the model lacks were built, and not
+measured alone: a rebuild reads only unread slots, a round reads a generation from memory until it is stored, and trees use the nodes' short-lived
+stream, so that they share no segment with pad arrays.
+
+## Leakage tests
+
+`ObliviousConfirmationTest` runs the suite's `BayesAttacker` in virtual time, on 200,000 records at 30 operations per round, with one seed.
+The default [scores 0.082 to 0.099](growing-pool.md) for a chart at that size. The tests of `LikelihoodTests` need pages as ground truth, and were not run.
+
+| Test | Samples | Chance | Oblivious | Control without dummy reads |
+| --- | --- | --- | --- | --- |
+| Confirming a fetch | 83,876 | 0.001 | 0.0011 | 0.0014 |
+| Confirming a chart | 1,912 | 0.001 | 0.0016 | 0.026 |
+| The same, at 1% false positives | 1,912 | 0.01 | 0.014 | 0.124 |
+| Naming a chart's previous access | 4,000 | 0.0009 | 0.0009 | 0.0051 |
+
+`ObliviousTraceTest` compares the four providers' pooled traces with those of a scan, over 10,000 rounds of 16 fetches and 5 stores without a cache.
+The score is the largest chi-square statistic, as a standard normal score, of ages, intervals, labels and reads per generation. Its limit of 4.5 was set beforehand.
+
+| Workload | Defect | Slots read in rounds | Equal writes | Score |
+| --- | --- | --- | --- | --- |
+| The same 21 records | None | 959,011 | Yes | 2.0 |
+| | A read keeps its position | 468,158 | Yes | 250 |
+| | A stash hit reads a random path | 958,979 | Yes | 27 |
+| | Sizes follow occupancy | 950,475 | No | 28 |
+| | No dummy reads | 13,300 | Yes | 308 |
+| Random among 1,000 records | None | 715,539 | No | **155** |
+
+So a scan and 21 busy records could not be told apart, but **the test fails on its second workload, and the cause was not found.** That trace has
+three quarters of the expected 960,000 reads, and other writes, which depend only on the count and time of steps. This suggests that the test did not produce equal
+volumes, but a leak is not excluded. Outside the arrays, the three workloads deleted 5,708, 5,740 and 5,700 extents of the log and the backup.
+
+## The model's argument
+
+It holds for the arrays: a position is uniform and revealed once, a label is uniform among the unread ones, and writes follow from counts.
+Building it showed what the argument leaves out:
+
+| Gap | State |
+| --- | --- |
+| Rebuilds are not atomic. A round that waited for a rebuild only if it held the real share would show that in its timing. | A round waits for every array that it touches. |
+| An eviction between two reads of a round needs that round's results. | Steps follow all reads of a round. |
+| Releasing a log page when its block leaves the stash shows the block's tree. | Release waits for a whole cycle of evictions. A deferred block then has no durable copy; none was deferred in any timed window. |
+| The log and the backup are outside the argument. They show the rates of stores and deletes, and a log extent is deleted earlier if its records were overwritten. | Open. The window needs a fixed length. |
+| Volumes depend on the cache. A provider that knows when a record is fetched on a quiet shard sees whether it was cached, and its size above 8 blocks. | Open. Only a constant rate of rounds hides it. |
+| A pad keeps its value across generations, so stolen keys link all its copies. Erasure waits for a rebuild, and an idle shard has none. | Open. It needs cover steps. |
+
+## A change of leader in 3 s, on paper
+
+A shard of 4 million records has 8.2 GB of bodies and 10 million blocks. A cold leader reads four shares of a log window of 0.82 GB, which is 3.3 GB.
+It also repeats one cycle of evictions: 400,000 steps at about 16 slots each, or 6.7 GB. That takes 10 s at 1 GB/s, so reading faster cannot reach 3 s.
+
+| Step | Cost |
+| --- | --- |
+| Commit each round's blocks and random choices, so that followers apply the same positions and slot states. | About 16 bytes per step, and 160 MB per replica |
+| Stream the stash and the dirty records to the successor, as the [shuffle pool is](failover.md). | At most 410 MB of its memory; about 1 KB per operation |
+| Detect the failure, elect and begin the epoch. | Assumed: 2 s |
+| Repeat every round and rebuild that the stream has not confirmed, dummies included, under new generation numbers. | 50 ms at 13,000 operations/s is 360 steps, and at most about two rebuilds of 40 MB: 0.2 s at 1 GB/s |
+
+That is about 2.2 s. At 110 MB/s the rebuilds take 1.8 s, so they must run behind requests. Without a warm successor it remains 10 s or more. Unlike the
+default's refill, no miss can be served early, since a miss that waited would show that its block was in the stash.
+
+## What it would take to be the default
+
+1. Positions, slot states and chain links in the directory, its checkpoints and its backup, with erasure of old links.
+2. The change of leader above, a durable copy of deferred blocks, and a log window of fixed length.
+3. Inventory, repair, quorum writes and hedged reads for generations, all treating dummies like real slots.
+4. Rebuilds in slices: on a full shard one has about 40,000 slots, which the shard thread now plans in one task.
+5. Cover steps for erasure, key rotation, a migration from pages, and checkers in the simulation.
+6. Twice the providers' write bandwidth, and a run on separate machines.
+
+## Mistakes
+
+- The first build skipped the sweep's periodic update, which also renews the idle write budget. Stores stopped seconds after the load.
+- `MemoryProviders` ignores the owner of a listing, so in virtual time the leader logs the arrays as extents that no gateway wrote. Real nodes do not list them.
