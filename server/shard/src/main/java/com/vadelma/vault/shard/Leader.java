@@ -108,6 +108,7 @@ final class Leader {
             proposer,
             store.getBackup(),
             poolReplicator.getCopy(),
+            store.getBlockStore(),
             () -> {
               poolReplicator.dropCopy();
               onFailure.run();

@@ -4,6 +4,7 @@ import com.vadelma.vault.directory.RecordTag;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class SegmentedLruCache implements RecordCache {
   private final CacheMemory memory;
   private Segment probationary = new Segment();
   private Segment protectedSegment = new Segment();
+  private Consumer<RecordTag> evictionListener = _ -> {};
   private long poolBytes;
   private long liveBytes;
 
@@ -68,6 +70,8 @@ public final class SegmentedLruCache implements RecordCache {
     if (computeWeight(record) <= memory.getFairShareBytes(liveBytes) / MAX_RECORD_DIVISOR) {
       segment.addRecord(tag, record);
       evictRecords();
+    } else {
+      evictionListener.accept(tag);
     }
   }
 
@@ -94,7 +98,7 @@ public final class SegmentedLruCache implements RecordCache {
         var oldest = protectedSegment.removeOldest();
         probationary.addRecord(oldest.getKey(), oldest.getValue());
       } else if (probationary.weight + protectedSegment.weight > capacityBytes) {
-        probationary.removeOldest();
+        evictionListener.accept(probationary.removeOldest().getKey());
       } else {
         return;
       }
@@ -109,6 +113,11 @@ public final class SegmentedLruCache implements RecordCache {
 
   private final class PoolReservation implements Reservation {
     private boolean hasWarned;
+
+    @Override
+    public void setEvictionListener(Consumer<RecordTag> listener) {
+      evictionListener = listener;
+    }
 
     @Override
     public void setLiveBytes(long byteCount) {

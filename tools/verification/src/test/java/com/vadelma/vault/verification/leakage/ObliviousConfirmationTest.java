@@ -1,0 +1,159 @@
+package com.vadelma.vault.verification.leakage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.ShardReplica;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.store.oblivious.ObliviousSettings;
+import com.vadelma.vault.simulation.VirtualShard;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs {@link BayesAttacker} on the traced workload of 200,000 records. Needs 8 GB of heap. */
+final class ObliviousConfirmationTest {
+  private static final int BLOCK_BYTES = 170;
+  private static final int SCORED_PERIODS = 3;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NONE", "NO_DUMMY_READS"})
+  void attackerBeatsChanceOnlyWithDefect(String defect) {
+    var experiment = new Experiment(Workload.TRACED, Scale.FULL, Set.of(), 30);
+    ShardSettings settings =
+        Scale.FULL
+            .createSettings(Workload.TRACED, new SettingsOverrides(new TreeMap<>()))
+            .toSettings();
+    var shard = new VirtualShard(1, new SplittableRandom(1), 6);
+    shard.useObliviousStore(
+        ObliviousSettings.parseSettings("block_bytes=" + BLOCK_BYTES + ",defect=" + defect));
+    var generator = new WorkloadGenerator(Workload.TRACED, Scale.FULL, 1);
+    var recorder = new Recorder(new TraceRecorder(generator, new SlotDecoder(shard.getKeyring())));
+    ShardReplica leader =
+        shard.startLeader(
+            settings,
+            experiment.getCacheBytes(),
+            Set.of(),
+            ShardMetrics.NONE,
+            recorder,
+            transport ->
+                (node, request, timeoutNanos, callback) -> {
+                  recorder.recordRequest(node.provider(), request);
+                  transport.send(node, request, timeoutNanos, callback);
+                });
+    var client = new VirtualClient(experiment, settings, generator, shard, leader, recorder);
+    int periodOperations = Scale.FULL.getPeriodOperations(Workload.TRACED);
+    client.loadRecords();
+    client.runOperations(periodOperations);
+    ReadTrace trace = recorder.accesses.trace;
+    trace.firstRound = trace.getRoundCount() + 1;
+    client.runOperations(SCORED_PERIODS * periodOperations);
+    boolean beatsChance = false;
+    for (LinkingTest test :
+        List.of(
+            LinkingTest.BAYES_FETCH,
+            LinkingTest.BAYES_CHART,
+            LinkingTest.BAYES_CHART_LENIENT,
+            LinkingTest.CHART_LINKING)) {
+      Score score = test.traceFunction.apply(trace, new Random(1));
+      System.out.println("defect=" + defect + " " + test.name() + " " + score);
+      beatsChance |=
+          score.success() > score.chance() + 4 * Math.sqrt(score.chance() / score.guessCount());
+    }
+    assertEquals(!defect.equals("NONE"), beatsChance);
+  }
+
+  private record ObservedPut(int provider, int round, boolean isPadArray, long[] labels) {}
+
+  private static final class Recorder implements ShardObserver, VirtualClient.Listener {
+    final TraceRecorder accesses;
+    private final Map<RecordTag, Integer> recordsByTag = new HashMap<>();
+    private final Long2ObjectOpenHashMap<ObservedPut> putsByLabel = new Long2ObjectOpenHashMap<>();
+    private final Map<Label, List<ObservedPut>> putsByExtent = new HashMap<>();
+    private final Map<Integer, List<ReadTrace.LabelRead>> readsByProvider = new HashMap<>();
+    private int readCount;
+
+    /** The rebuilds of pad arrays take the role of the sweep on the attacker's clock. */
+    private int sweptRound;
+
+    Recorder(TraceRecorder accesses) {
+      this.accesses = accesses;
+    }
+
+    void recordRequest(int provider, Request request) {
+      if (request instanceof Request.Put put
+          && put.shares().length == (BLOCK_BYTES + 16) * put.labels().size()) {
+        var observed =
+            new ObservedPut(
+                provider,
+                accesses.trace.getRoundCount(),
+                put.stream() == Request.Put.Stream.DATA,
+                put.labels().stream().mapToLong(Label::low).toArray());
+        Arrays.stream(observed.labels()).forEach(label -> putsByLabel.put(label, observed));
+        putsByExtent.computeIfAbsent(put.extent(), _ -> new ArrayList<>()).add(observed);
+      } else if (request instanceof Request.Delete delete) {
+        for (Label extent : delete.extents()) {
+          for (ObservedPut put : putsByExtent.getOrDefault(extent, List.of())) {
+            Arrays.stream(put.labels()).forEach(label -> putsByLabel.remove(label));
+            sweptRound = Math.max(sweptRound, put.isPadArray() ? put.round() : 0);
+          }
+          putsByExtent.remove(extent);
+        }
+      }
+    }
+
+    @Override
+    public void onFetchSubmitted(int record, RecordTag tag) {
+      recordsByTag.put(tag, record);
+      accesses.onFetchSubmitted(record, tag);
+    }
+
+    @Override
+    public void onStoreApplied(int record, boolean isInitial) {
+      accesses.onStoreApplied(record, isInitial);
+    }
+
+    @Override
+    public void onSlotRead(Label label, @Nullable RecordTag tag, boolean isClosing) {
+      ObservedPut put = putsByLabel.get(label.low());
+      int fetchIndex =
+          tag == null
+              ? ReadTrace.NONE
+              : accesses.recordMiss(Objects.requireNonNull(recordsByTag.get(tag)));
+      readsByProvider
+          .computeIfAbsent(put.provider(), _ -> new ArrayList<>())
+          .add(new ReadTrace.LabelRead(put.round(), false, isClosing, fetchIndex));
+      readCount++;
+    }
+
+    @Override
+    public void onRoundStarted(int shard, long round) {
+      if (readsByProvider.isEmpty()) {
+        return;
+      }
+      for (int provider = 0;
+          provider < Membership.PROVIDER_COUNT && accesses.trace.isScoring();
+          provider++) {
+        accesses.trace.addRequest(readsByProvider.getOrDefault(provider, List.of()));
+      }
+      readsByProvider.clear();
+      accesses.trace.endRound(readCount, sweptRound);
+    }
+  }
+}
