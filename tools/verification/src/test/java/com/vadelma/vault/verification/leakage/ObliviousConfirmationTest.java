@@ -2,6 +2,7 @@ package com.vadelma.vault.verification.leakage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.directory.RecordTag;
