@@ -57,12 +57,6 @@ public final class PageCodec {
     return plaintext.array();
   }
 
-  /** Returns the shortest plaintext that holds {@code entry}. */
-  public static byte[] encodeEntry(PageEntry entry) {
-    return encodeEntries(
-        List.of(entry), HEADER_BYTES + entry.getEncodedSize() + PageCipher.TAG_BYTES);
-  }
-
   /** Returns the entries of a page that has authenticated. */
   public static List<PageEntry> decodeEntries(byte[] bytes) {
     var plaintext = ByteBuffer.wrap(bytes);

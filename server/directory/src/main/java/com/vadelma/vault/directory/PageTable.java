@@ -453,16 +453,10 @@ public final class PageTable {
 
   /** Counts a live entry in an unread page. */
   void addLiveEntry(long slot) {
-    if (slot == Slots.BLOCK_STORE) {
-      return;
-    }
     getExtentOf(slot).liveEntryCounts[Slots.getOffset(slot)]++;
   }
 
   void removeLiveEntry(long slot) {
-    if (slot == Slots.BLOCK_STORE) {
-      return;
-    }
     Extent extent = getExtentOf(slot);
     int offset = Slots.getOffset(slot);
     if (--extent.liveEntryCounts[offset] == 0 && !extent.isUnreadPage(offset)) {

@@ -124,7 +124,7 @@ public final class RecordTable {
   }
 
   boolean relocateEntry(RecordTag tag, long version, int fragmentIndex, long slot) {
-    if (slot != Slots.BLOCK_STORE && !pages.isUnreadPage(slot)) {
+    if (!pages.isUnreadPage(slot)) {
       return false;
     }
     Row row = findEntryRow(tag, version, fragmentIndex);
@@ -133,8 +133,7 @@ public final class RecordTable {
       table.put(new Row(row.keyHigh(), row.keyLow(), row.small(), row.first(), slot));
       pages.addLiveEntry(slot);
       pages.removeLiveEntry(row.second());
-      removalListener.onEntryRemoved(
-          row.second(), version, fragmentIndex, slot == Slots.BLOCK_STORE ? Slots.NONE : slot);
+      removalListener.onEntryRemoved(row.second(), version, fragmentIndex, slot);
     }
     return true;
   }

@@ -10,10 +10,6 @@ package com.vadelma.vault.directory;
  */
 public final class Slots {
   public static final long NONE = -1;
-
-  /** The address of every entry in the oblivious block store. No extent has this slot. */
-  public static final long BLOCK_STORE = 1L << 36;
-
   public static final int SHARE_COUNT = 4;
   private static final int OFFSET_BITS = 12;
   public static final int MAX_EXTENT_SLOTS = 1 << OFFSET_BITS;

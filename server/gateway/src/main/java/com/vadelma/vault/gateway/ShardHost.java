@@ -15,7 +15,7 @@ import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageEventLoops;
 import com.vadelma.vault.shard.LeaderWarmUp;
-import com.vadelma.vault.shard.ObliviousMechanisms;
+import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardReplica;
 import com.vadelma.vault.shard.api.CacheMemory;
@@ -121,7 +121,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
             new SegmentedLruCache(cacheMemory),
             metrics,
             instrumentation.observer(),
-            ObliviousMechanisms.selectMechanisms(),
+            Mechanisms.DEFAULT,
             task ->
                 Thread.ofPlatform()
                     .daemon()

@@ -108,7 +108,6 @@ final class Leader {
             proposer,
             store.getBackup(),
             poolReplicator.getCopy(),
-            store.getBlockStore(),
             () -> {
               poolReplicator.dropCopy();
               onFailure.run();

@@ -8,21 +8,17 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.MemoryProviders;
-import com.vadelma.vault.shard.ObliviousMechanisms;
 import com.vadelma.vault.shard.ShardEnvironment;
 import com.vadelma.vault.shard.ShardReplica;
 import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
-import com.vadelma.vault.shard.store.oblivious.BlockStore;
-import com.vadelma.vault.shard.store.oblivious.ObliviousSettings;
 import com.vadelma.vault.simulation.SimulatedCluster.SeededSecureRandom;
 import com.vadelma.vault.simulation.controls.ControlMechanisms;
 import com.vadelma.vault.simulation.controls.Mechanism;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 
 /** Hosts one production shard in virtual time, with a log and providers that never fail. */
@@ -44,12 +40,6 @@ public final class VirtualShard {
     membership = SimulatedCluster.createMembership(nodesPerProvider);
     keyring = Keyring.generate(new SeededSecureRandom(new SplittableRandom(keySeed)));
     this.random = random;
-  }
-
-  /** Makes later leaders use the oblivious store. */
-  public void useObliviousStore(ObliviousSettings settings) {
-    Executor worker = task -> events.schedule(0, task);
-    mechanisms = new ObliviousMechanisms(settings, new BlockStore.Workers(worker, worker));
   }
 
   public Keyring getKeyring() {

@@ -1,7 +1,6 @@
 package com.vadelma.vault.shard.api;
 
 import com.vadelma.vault.directory.RecordTag;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +18,6 @@ public interface RecordCache {
 
     /** Shrinks or grows the cache, so that it leaves {@code byteCount} bytes to the pool. */
     void setUsedBytes(long byteCount);
-
-    /** Sets who is told of each record that the cache evicts or does not admit. */
-    default void setEvictionListener(Consumer<RecordTag> listener) {}
 
     void cancel();
   }

@@ -4,7 +4,6 @@ import com.vadelma.vault.directory.RecordTag;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,6 @@ public final class SegmentedLruCache implements RecordCache {
   private final CacheMemory memory;
   private Segment probationary = new Segment();
   private Segment protectedSegment = new Segment();
-  private Consumer<RecordTag> evictionListener = _ -> {};
   private long poolBytes;
   private long liveBytes;
 
@@ -70,8 +68,6 @@ public final class SegmentedLruCache implements RecordCache {
     if (computeWeight(record) <= memory.getFairShareBytes(liveBytes) / MAX_RECORD_DIVISOR) {
       segment.addRecord(tag, record);
       evictRecords();
-    } else {
-      evictionListener.accept(tag);
     }
   }
 
@@ -98,7 +94,7 @@ public final class SegmentedLruCache implements RecordCache {
         var oldest = protectedSegment.removeOldest();
         probationary.addRecord(oldest.getKey(), oldest.getValue());
       } else if (probationary.weight + protectedSegment.weight > capacityBytes) {
-        evictionListener.accept(probationary.removeOldest().getKey());
+        probationary.removeOldest();
       } else {
         return;
       }
@@ -113,11 +109,6 @@ public final class SegmentedLruCache implements RecordCache {
 
   private final class PoolReservation implements Reservation {
     private boolean hasWarned;
-
-    @Override
-    public void setEvictionListener(Consumer<RecordTag> listener) {
-      evictionListener = listener;
-    }
 
     @Override
     public void setLiveBytes(long byteCount) {

@@ -25,7 +25,6 @@ public interface ShardMetrics {
     COVER_READS,
     SWEEP_READS,
     ADOPTED_PAGES,
-    DEFERRED_BLOCKS,
     INCOMPLETE_POOL_COPIES,
     ENTRY_BYTES_WRITTEN,
     HEDGES,

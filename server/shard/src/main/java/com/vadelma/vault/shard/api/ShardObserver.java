@@ -3,7 +3,6 @@ package com.vadelma.vault.shard.api;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Receives the ground truth that the leakage suite and the simulation score against. It sees what
@@ -44,9 +43,6 @@ public interface ShardObserver {
 
   /** An entry becomes ready for a flush; {@code remainingDelay} is positive if that is early. */
   default void onDelayEnded(int shard, double remainingDelay) {}
-
-  /** A round of the oblivious store reads {@code label}; {@code tag} is null for a dummy. */
-  default void onSlotRead(Label label, @Nullable RecordTag tag, boolean isClosing) {}
 
   /** A page is read; {@code requestedTags} names the records that clients wait for, if any. */
   default void onPageRead(int shard, long slot, List<RecordTag> requestedTags, boolean swept) {}

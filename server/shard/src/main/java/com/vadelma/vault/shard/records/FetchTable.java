@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -168,20 +167,8 @@ public final class FetchTable {
    * @param fragmentQuota the most pages that one record may request
    */
   public void requestPages(int fragmentQuota, PageRequester requester) {
-    requestEntries(
-        fragmentQuota,
-        requester::canRequestPage,
-        (tag, version, fragmentIndex) ->
-            requester.requestPage(records.findEntrySlot(tag, version, fragmentIndex), tag));
-  }
-
-  interface EntryRequester {
-    void requestEntry(RecordTag tag, long version, int fragmentIndex);
-  }
-
-  void requestEntries(int fragmentQuota, BooleanSupplier canRequest, EntryRequester requester) {
     var served = new ArrayList<RecordRead>();
-    while (canRequest.getAsBoolean()) {
+    while (requester.canRequestPage()) {
       removeFinishedReads();
       if (queue.isEmpty()) {
         break;
@@ -196,8 +183,7 @@ public final class FetchTable {
       read.enterStage(Stage.PROVIDERS);
       read.skipAvailableEntries();
       for (int count = 0; count < fragmentQuota && read.hasUnrequestedEntries(); count++) {
-        requester.requestEntry(
-            read.tag, read.location.version(), read.toFragmentIndex(read.nextIndex++));
+        requester.requestPage(read.findSlot(read.nextIndex++), read.tag);
         read.skipAvailableEntries();
       }
     }

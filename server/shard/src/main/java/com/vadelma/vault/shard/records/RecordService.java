@@ -8,11 +8,9 @@ import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.core.DirectoryBackup;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
-import com.vadelma.vault.shard.store.oblivious.BlockStore;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collections;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Connects the parts of one leader that know records, and hands each operation to its part. */
 public final class RecordService {
@@ -60,15 +58,11 @@ public final class RecordService {
       Proposer proposer,
       DirectoryBackup backup,
       PoolCopy copy,
-      @Nullable BlockStore blockStore,
       Runnable onIncompleteCopy) {
     RecordTable records = directory.getRecords();
     var writes = new WriteProposer(context, directory, proposer);
     tracker = factory.createTracker(context, records);
-    pool =
-        blockStore != null
-            ? new ObliviousPool(context, records, proposer, cache.createReservation(), blockStore)
-            : factory.createShufflePool(context, records, proposer, cache.createReservation());
+    pool = factory.createShufflePool(context, records, proposer, cache.createReservation());
     fetches = new FetchTable(context, records, cache, writeCauses, tracker, pool, copy);
     stores =
         new StoreQueue(

@@ -4,11 +4,8 @@ import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Pacer;
 import com.vadelma.vault.shard.core.ProviderHealth;
-import com.vadelma.vault.shard.core.RequestSizes;
 import com.vadelma.vault.shard.records.FetchTable;
-import com.vadelma.vault.shard.records.ObliviousPool;
 import com.vadelma.vault.shard.records.OperationTracker;
-import com.vadelma.vault.shard.records.PoolCredit;
 import com.vadelma.vault.shard.records.PoolInheritance;
 import com.vadelma.vault.shard.records.RecordService;
 import com.vadelma.vault.shard.records.ShufflePool;
@@ -68,9 +65,6 @@ public final class RoundScheduler {
     rewrites = new RewriteBatches(context, store.getLog(), pool, tracker);
     flushes = new Flushes(context, planner, store.getFlushWriter(), pool);
     backgroundReads = new BackgroundReads(context, store, records);
-    if (pool instanceof ObliviousPool oblivious) {
-      pool.getCredit().setPagesInFlight(PoolCredit.Source.SWEEP, oblivious::getWriteBackCount);
-    }
     readPacer = new Pacer(context);
     batchPacer = new Pacer(context);
     probePacer = new Pacer(context);
@@ -106,7 +100,7 @@ public final class RoundScheduler {
     if (isReachable) {
       backgroundReads.sendRereads();
     }
-    if (providers.isWritable() && !isTransferring && !(pool instanceof ObliviousPool)) {
+    if (providers.isWritable() && !isTransferring) {
       backgroundReads.sendSweepRequests(
           RoundPlanner.isQuiet(meanRecordsPerRound) || !tracker.hasRecentArrival());
       flushes.sendDueFlushes();
@@ -130,16 +124,11 @@ public final class RoundScheduler {
             && (batches.isFull()
                 || batchPacer.pollDueWithin(
                     batches.needsNoCover() ? context.roundDelay.getHalfNanos() : 0));
-    boolean sendsReads =
-        pool instanceof ObliviousPool oblivious
-            ? fetches.size() > 0
-                && oblivious.canSendReads()
-                && (fetches.size() >= RequestSizes.FULL_REQUEST_PAGES || readPacer.pollDue())
-            : reads.hasWork() && (isReadRoundFull() || readPacer.pollDue());
+    boolean sendsReads = reads.hasWork() && (isReadRoundFull() || readPacer.pollDue());
     if (!sendsBatch && !sendsReads) {
       return false;
     }
-    if (!(pool instanceof ObliviousPool) && planner.hidesOperationType(meanRecordsPerRound)) {
+    if (planner.hidesOperationType(meanRecordsPerRound)) {
       sendsBatch = batches.canSendBatch();
       sendsReads = true;
     }
@@ -152,11 +141,7 @@ public final class RoundScheduler {
       batchPacer.recordEvent(context.roundDelay.getNanos());
     }
     if (sendsReads) {
-      if (pool instanceof ObliviousPool oblivious) {
-        oblivious.sendReads(fetches);
-      } else {
-        reads.sendReads(planner.planShape(measureLoad()));
-      }
+      reads.sendReads(planner.planShape(measureLoad()));
       readPacer.recordEvent(context.roundDelay.getNanos());
     }
     meanRecordsPerRound += (recordCount - meanRecordsPerRound) / LOAD_SMOOTHING;

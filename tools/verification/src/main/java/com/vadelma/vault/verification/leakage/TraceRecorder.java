@@ -167,7 +167,7 @@ final class TraceRecorder implements ShardObserver, VirtualClient.Listener {
    * Returns the index of the fetch that needs {@code record}, or ReadTrace.NONE if it is not
    * scored.
    */
-  int recordMiss(int record) {
+  private int recordMiss(int record) {
     int unit = generator.findUnit(record);
     if (hasNewFetch[unit]) {
       hasNewFetch[unit] = false;

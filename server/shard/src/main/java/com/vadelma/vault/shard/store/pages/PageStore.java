@@ -25,7 +25,6 @@ import com.vadelma.vault.shard.store.extents.Repairer;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
 import com.vadelma.vault.shard.store.extents.StripeIndexLoader;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
-import com.vadelma.vault.shard.store.oblivious.BlockStore;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -38,12 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class PageStore {
   /** Creates the parts that hide which shares form a page, and why a page is read. */
   public interface Factory extends BackupPadPool.Factory {
-    /** Returns null unless an oblivious block store replaces the data extents. */
-    default @Nullable BlockStore createBlockStore(
-        LeaderContext context, StorageNodes nodes, Proposer proposer) {
-      return null;
-    }
-
     default PadPool createPadPool(LeaderContext context, Inventory inventory) {
       return new PadPool(context, inventory);
     }
@@ -75,7 +68,6 @@ public final class PageStore {
   private final FlushWriter flushWriter;
   private final Sweeper sweeper;
   private final LogInspector logInspector;
-  private final @Nullable BlockStore blockStore;
 
   /**
    * Creates the store of one leader.
@@ -96,7 +88,6 @@ public final class PageStore {
     nodes =
         new StorageNodes(
             context, environment.shardCount(), environment.membership(), environment.transport());
-    blockStore = factory.createBlockStore(context, nodes, proposer);
     keys = new ShardKeys(context.shard, environment.keyring());
     inventory = new Inventory(context, nodes, keys, proposer, backupTail::isBeyondPosition);
     backup =
@@ -139,10 +130,6 @@ public final class PageStore {
     inventory.addListener(
         new OrphanCollector(context, nodes, keys, inventory, repairer, backup)::deleteOrphans);
     nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));
-  }
-
-  public @Nullable BlockStore getBlockStore() {
-    return blockStore;
   }
 
   public ProviderHealth getProviders() {
@@ -210,7 +197,7 @@ public final class PageStore {
 
   /** Returns whether pages can be logged, flushed and backed up. */
   public boolean isReady() {
-    return (blockStore == null ? padPool.getAvailablePages() > 0 : blockStore.isInitialized())
+    return padPool.getAvailablePages() > 0
         && (nodes.isSpaceLow() || !context.pages.getLogExtents().isEmpty())
         && !backup.isInterrupted();
   }
@@ -246,9 +233,7 @@ public final class PageStore {
       sweeper.releaseExtents();
     }
     padPool.updateTargetSize(allowedPages);
-    if (blockStore == null) {
-      flushWriter.openExtents(allowedPages);
-    }
+    flushWriter.openExtents(allowedPages);
     // Leaves the nodes' reserve to relocation, which does not use the log.
     if (!nodes.isSpaceLow()) {
       logExtents.openExtents();
@@ -260,13 +245,7 @@ public final class PageStore {
   public void maintainSpace(boolean hasRecentRequest) {
     inventory.listUnverifiedNodes();
     padPool.resumePads();
-    if (blockStore == null) {
-      sweeper.updateBudget(hasRecentRequest);
-    } else {
-      nodes
-          .getIdleBudget()
-          .checkTrustedEvents(hasRecentRequest, keys.getKeyring().getCurrentGeneration());
-    }
+    sweeper.updateBudget(hasRecentRequest);
   }
 
   public void releaseExtents() {
