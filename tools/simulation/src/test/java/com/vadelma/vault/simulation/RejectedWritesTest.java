@@ -3,6 +3,8 @@ package com.vadelma.vault.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.protocol.Label;
+import java.util.HashSet;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -28,6 +30,9 @@ class RejectedWritesTest {
 
   /** The pieces that provider 0 has been sent. */
   private long healthyPieceCount;
+
+  /** The extents for which provider 0 has been sent log pads. */
+  private final Set<Label> logPadExtents = new HashSet<>();
 
   @Test
   void rejectingProviderStopsAllWritesUntilItRecovers() {
@@ -87,12 +92,7 @@ class RejectedWritesTest {
   void padsThatAProviderKeepsLosingDoNotAccumulate() {
     startCluster(3);
 
-    cluster
-        .getProviderNodes(FAULTY_PROVIDER)
-        .forEach(
-            node ->
-                node.setLies(
-                    Set.of(ReplyForger.Lie.WRONG_CONTENTS, ReplyForger.Lie.FALSE_RESTARTS)));
+    reportLossesRepeatedly();
 
     fetchOncePerSecond(3);
     long initialBytes = cluster.storageNodes.getFirst().getUsedBytes();
@@ -101,6 +101,27 @@ class RejectedWritesTest {
 
     // Without a budget, the node grows by 5 MB per second.
     assertThat(cluster.storageNodes.getFirst().getUsedBytes() - initialBytes).isLessThan(4 << 20);
+  }
+
+  /** The budget is 4 extents per second, and 4 slots for each logged page. */
+  @Test
+  void logPadsThatAProviderKeepsLosingStayWithinTheirBudgetDespiteRequests() {
+    startCluster(3);
+    reportLossesRepeatedly();
+    fetchOncePerSecond(10);
+    logPadExtents.clear();
+
+    fetchOncePerSecond(10);
+
+    assertThat(logPadExtents.size()).isLessThanOrEqualTo(64);
+    cluster.getProviderNodes(FAULTY_PROVIDER).forEach(node -> node.setLies(Set.of()));
+    cluster.events.runFor(SECONDS.toNanos(5));
+    load.takeAnswers();
+    assertServiceResumesWithin(5);
+  }
+
+  private void reportLossesRepeatedly() {
+    cluster.getProviderNodes(FAULTY_PROVIDER).forEach(node -> node.setLies(Set.of(ReplyForger.Lie.WRONG_CONTENTS, ReplyForger.Lie.FALSE_RESTARTS)));
   }
 
   private void fetchOncePerSecond(int seconds) {
@@ -160,6 +181,9 @@ class RejectedWritesTest {
     return (node, request, timeoutNanos, callback) -> {
       if (request instanceof Request.Put put) {
         healthyPieceCount += node.provider() == 0 ? put.labels().size() : 0;
+        if (node.provider() == 0 && put.stream() == Request.Put.Stream.LOG_PADS) {
+          logPadExtents.add(put.extent());
+        }
       }
       boolean isWrite =
           request instanceof Request.Put

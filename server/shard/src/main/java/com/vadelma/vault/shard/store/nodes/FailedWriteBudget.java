@@ -29,13 +29,20 @@ public final class FailedWriteBudget {
   private final LeaderContext context;
   private final Runnable onChange;
   private final long capacityBytes;
+  private final long retryBytes;
   private long spentBytes;
   private long spentReserveBytes;
   private long suspensionNanos = MIN_SUSPENSION_NANOS;
   private boolean isSuspended;
 
-  /** Creates a budget. {@code onChange} runs when {@link #isSuspended} has changed. */
-  public FailedWriteBudget(LeaderContext context, Runnable onChange) {
+  /**
+   * Creates a budget.
+   *
+   * @param retryShares how many shares may fail after a suspension before the next one begins
+   * @param onChange runs when {@link #isSuspended} has changed
+   */
+  public FailedWriteBudget(LeaderContext context, int retryShares, Runnable onChange) {
+    retryBytes = (long) retryShares * context.settings.pageBytes();
     this.context = context;
     this.onChange = onChange;
     capacityBytes =
@@ -60,13 +67,19 @@ public final class FailedWriteBudget {
       spentReserveBytes = 0;
       suspensionNanos = MIN_SUSPENSION_NANOS;
     } else if (spentBytes == capacityBytes && !isSuspended) {
-      context.schedule(suspensionNanos, () -> setSuspended(false));
+      context.schedule(suspensionNanos, this::endSuspension);
       suspensionNanos =
           Math.min(
               2 * suspensionNanos,
               hasReserve() ? MAX_SHORT_SUSPENSION_NANOS : MAX_SUSPENSION_NANOS);
       setSuspended(true);
     }
+  }
+
+  private void endSuspension() {
+    spentBytes = Math.max(0, spentBytes - retryBytes);
+    spentReserveBytes += retryBytes;
+    setSuspended(false);
   }
 
   private boolean hasReserve() {

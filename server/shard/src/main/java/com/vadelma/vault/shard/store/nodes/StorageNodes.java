@@ -87,7 +87,7 @@ public final class StorageNodes implements ProviderHealth {
     firstFormatCode = ShareCode.of(context.settings.dataPieces());
     writeMonitor = new WriteMonitor(context, this);
     failureBudgets =
-        Stream.generate(() -> new FailedWriteBudget(context, this::summarizeHealth))
+        Stream.generate(() -> new FailedWriteBudget(context, 0, this::summarizeHealth))
             .limit(Membership.PROVIDER_COUNT)
             .toList();
     idleBudget = new IdleWriteBudget(context);

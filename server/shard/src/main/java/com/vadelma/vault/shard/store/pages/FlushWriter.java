@@ -74,7 +74,8 @@ public final class FlushWriter {
     this.padPool = padPool;
     this.sender = sender;
     this.proposer = proposer;
-    replenishmentBudget = new FailedWriteBudget(context, () -> {});
+    // Each retry may fill the pool, because no page can use the pads of a nearly empty one.
+    replenishmentBudget = new FailedWriteBudget(context, padPool.getMinSize(), () -> {});
   }
 
   /** Proposes new extents until enough are ready. */

@@ -51,6 +51,7 @@ final class LogExtents {
   private final BatchSender sender;
   private final Proposer proposer;
   private final ExtentScanner scanner;
+  private final LogPadBudget budget;
   private final Queue<OpenExtent> extentsWithoutPads = new ArrayDeque<>();
   private final Queue<OpenExtent> readyExtents = new ArrayDeque<>();
 
@@ -80,21 +81,24 @@ final class LogExtents {
     this.sender = sender;
     this.proposer = proposer;
     scanner = new ExtentScanner(context, context.pages.getLogExtents());
+    budget = new LogPadBudget(context.nanoTime());
     releaseNanos = context.nanoTime();
     nextProvider = context.random.nextInt(Membership.PROVIDER_COUNT);
   }
 
-  /** Proposes new extents until enough are ready. */
+  /** Proposes new extents until enough are ready, as far as the budget allows. */
   void openExtents() {
+    budget.advanceTime(context.nanoTime());
     int missingCount = READY_EXTENTS_PER_PROVIDER * preparingCounts.length - readyExtents.size();
     for (int preparingCount : preparingCounts) {
       missingCount -= preparingCount;
     }
     for (; missingCount > 0; nextProvider = (nextProvider + 1) % preparingCounts.length) {
       if (countExtentsOf(nextProvider) < READY_EXTENTS_PER_PROVIDER) {
-        if (!allocator.tryOpenExtent(computeCapacity(), nextProvider, extentsWithoutPads::add)) {
+        if (!budget.allowsExtent() || !allocator.tryOpenExtent(computeCapacity(), nextProvider, extentsWithoutPads::add)) {
           return;
         }
+        budget.onExtentOpened();
         preparingCounts[nextProvider]++;
         missingCount--;
       }
@@ -189,6 +193,11 @@ final class LogExtents {
       }
     }
     return target.beginBatch(pageCount);
+  }
+
+  /** Only durable batches earn budget, since a provider can cause any number of failed ones. */
+  void onBatchDurable(SlotRange range) {
+    budget.onPagesLogged(range.slotCount(), range.extent().getCapacity());
   }
 
   void abandonExtents(Predicate<Extent> isUrgent) {

@@ -165,6 +165,7 @@ public final class WriteAheadLog {
 
     private void proposePages(SentBatch batch) {
       if (batch.tryBeginCommit()) {
+        extents.onBatchDurable(range);
         proposer.expediteLogEntry();
         proposer.enqueueCommand(
             new Command.AddLogPages(range.getSlot(0), range.slotCount()),
