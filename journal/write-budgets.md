@@ -34,3 +34,12 @@ While requests arrive, a provider that keeps reporting losses makes the leader r
 run above. They are deleted again, so they cost bandwidth and no space. Pauses that doubled from the start kept writes off for as long as the fault had
 lasted. They now stay at 8 s until the retries have spent a reserve, which at one write window each takes 9 minutes for an empty shard and
 3 hours for a full one. Then they double up to an hour, since the garbage cannot be deleted while the backup fails. A change of leader ends a pause.
+
+## Log pads under requests
+
+Requests restore the idle budget, and lost log pads are durable writes, so no budget covered them. With false restarts and one fetch per
+second, a healthy provider got the pads of 1,898 log extents in 10 s of virtual time. With `LogPadBudget` it gets 30. Doubling pauses were
+rejected without a run, because an honest rolling restart of a quiet shard also wastes log pads, and stores would then wait.
+
+The test's check of recovery found an older fault. After each pause, the replenishment of data pads wrote one flush, here of 16 slots, and
+paused again, so requests were still refused 40 s after the lies ended. A retry may now fill the least pad pool, and service is back within 10 s.
