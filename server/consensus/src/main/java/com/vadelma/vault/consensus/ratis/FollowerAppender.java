@@ -1,5 +1,6 @@
 package com.vadelma.vault.consensus.ratis;
 
+import com.vadelma.vault.consensus.ratis.AppendPipeline.SentRequest;
 import com.vadelma.vault.consensus.transport.PeerConnection;
 import com.vadelma.vault.consensus.transport.PeerConnection.FrameType;
 import com.vadelma.vault.consensus.transport.PeerNetwork;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replicates the leader's log to one follower, one batch at a time, on a thread of its own.
+ * Replicates the leader's log to one follower, on a thread of its own. Requests are pipelined while
+ * commits depend on this follower; otherwise it gets one batch at a time.
  *
  * <p>Unlike the appenders of Ratis it does not assume that a follower keeps what it acknowledged:
  * after a lost connection or a rejected request it forgets the match index, and goes back as far as
@@ -63,7 +65,14 @@ public final class FollowerAppender extends LogAppenderBase {
   private volatile boolean isLogUnreadable;
   private volatile long ignoredTerm;
   private volatile long lastReplyNanos = System.nanoTime();
+  private final AppendPipeline pipeline =
+      new AppendPipeline(this::sendPipelinedEntries, this::closeConnection);
+
+  /** Used by the thread that {@link #pipeline} allows to write. */
   private long lastCommitNanos = System.nanoTime();
+
+  /** Whether the last entries that the follower acknowledged were uncommitted until then. */
+  private boolean isInQuorum;
 
   FollowerAppender(
       RaftServer.Division division,
@@ -112,6 +121,7 @@ public final class FollowerAppender extends LogAppenderBase {
 
   @Override
   public void run() throws InterruptedException {
+    Thread.ofPlatform().name("raft-pipeline-" + shard).daemon().start(pipeline::runSender);
     try {
       while (isRunning()) {
         try {
@@ -133,6 +143,7 @@ public final class FollowerAppender extends LogAppenderBase {
         }
       }
     } finally {
+      pipeline.close();
       closeConnection();
     }
   }
@@ -142,6 +153,7 @@ public final class FollowerAppender extends LogAppenderBase {
   public void notifyLogAppender() {
     if (getRaftLog().isOpened() && hasAppendEntries()) {
       wakeUps.release();
+      pipeline.notifySender();
     }
   }
 
@@ -221,37 +233,90 @@ public final class FollowerAppender extends LogAppenderBase {
 
   private void sendEntries(@Nullable TermIndex previous, List<LogEntryProto> entries)
       throws IOException, InterruptedException {
-    FollowerInfo follower = getFollower();
     byte[] request = createRequest(previous, entries).toByteArray();
-    if (!isRunning() || (previous == null && entries.isEmpty())) {
+    TermIndex lastEntry = entries.isEmpty() ? previous : TermIndex.valueOf(entries.getLast());
+    if (!isRunning() || lastEntry == null) {
       return;
     }
-    long sentNanos = System.nanoTime();
-    var reply = AppendEntriesReplyProto.parseFrom(sendRequest(FrameType.APPEND_ENTRIES, request));
-    switch (reply.getResult()) {
-      case SUCCESS -> {
-        long matchIndex = (previous == null ? -1 : previous.getIndex()) + entries.size();
-        boolean wasRedundant =
-            !entries.isEmpty() && getRaftLog().getLastCommittedIndex() >= matchIndex;
-        follower.setNextIndex(matchIndex + 1);
-        follower.updateCommitIndex(reply.getFollowerCommit());
-        if (follower.updateMatchIndex(matchIndex)) {
-          getLeaderState().onFollowerSuccessAppendEntries(follower);
-        }
-        if (wasRedundant) {
-          Thread.sleep(REDUNDANT_FOLLOWER_DELAY.minusNanos(System.nanoTime() - sentNanos));
-        }
-      }
-      case INCONSISTENCY ->
-          rewindFollower(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
-      default -> {
-        if (!onFollowerTerm(reply.getTerm())
-            && getLeaderState().isFollowerBootstrapping(follower)) {
-          ignoredTerm = reply.getTerm();
-        }
-        Thread.sleep(RETRY_DELAY);
+    PeerConnection current = getConnectionUnlessStopped();
+    var sent = new SentRequest(lastEntry, !entries.isEmpty(), System.nanoTime());
+    current.writeRequest(FrameType.APPEND_ENTRIES, shard, request, PeerNetwork.REQUEST_TIMEOUT);
+    pipeline.addFirstRequest(sent, isInQuorum);
+    try {
+      receiveReplies(current, sent);
+    } finally {
+      // An unread reply would be taken for that of the next request on this connection.
+      if (pipeline.discardRequests() > 1) {
+        closeConnection();
       }
     }
+  }
+
+  /** Runs on the pipeline's sender thread. */
+  private @Nullable SentRequest sendPipelinedEntries(TermIndex previous) throws IOException {
+    PeerConnection current = connection;
+    List<LogEntryProto> entries = readBatch(previous.getIndex() + 1);
+    if (current == null || entries.isEmpty()) {
+      return null;
+    }
+    byte[] request = createRequest(previous, entries).toByteArray();
+    var sent = new SentRequest(TermIndex.valueOf(entries.getLast()), true, System.nanoTime());
+    return isRunning() && !isStopped && current.tryWritePipelinedAppend(shard, request)
+        ? sent
+        : null;
+  }
+
+  /** Handles replies until the pipeline is empty or the follower rejects a request. */
+  private void receiveReplies(PeerConnection current, SentRequest firstRequest)
+      throws IOException, InterruptedException {
+    SentRequest request = firstRequest;
+    while (request != null) {
+      wakeUps.drainPermits();
+      if (getRaftLog().getNextIndex() > request.lastEntry().getIndex() + 1) {
+        pipeline.notifySender();
+      }
+      var reply = AppendEntriesReplyProto.parseFrom(current.readReply(PeerNetwork.REQUEST_TIMEOUT));
+      recordReply();
+      if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+        pipeline.disableSender();
+        handleRejection(reply);
+        return;
+      }
+      handleSuccess(request, reply);
+      SentRequest next = pipeline.completeRequest();
+      if (next == null && request.hasEntries() && !isInQuorum) {
+        Thread.sleep(REDUNDANT_FOLLOWER_DELAY.minusNanos(System.nanoTime() - request.sentNanos()));
+      }
+      request = next;
+    }
+  }
+
+  private void handleSuccess(SentRequest request, AppendEntriesReplyProto reply) {
+    FollowerInfo follower = getFollower();
+    long matchIndex = request.lastEntry().getIndex();
+    if (request.hasEntries()) {
+      isInQuorum = getRaftLog().getLastCommittedIndex() < matchIndex;
+    }
+    if (!isInQuorum) {
+      pipeline.disableSender();
+    }
+    follower.setNextIndex(matchIndex + 1);
+    follower.updateCommitIndex(reply.getFollowerCommit());
+    if (follower.updateMatchIndex(matchIndex)) {
+      getLeaderState().onFollowerSuccessAppendEntries(follower);
+    }
+  }
+
+  private void handleRejection(AppendEntriesReplyProto reply) throws InterruptedException {
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+      rewindFollower(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+      return;
+    }
+    if (!onFollowerTerm(reply.getTerm())
+        && getLeaderState().isFollowerBootstrapping(getFollower())) {
+      ignoredTerm = reply.getTerm();
+    }
+    Thread.sleep(RETRY_DELAY);
   }
 
   private AppendEntriesRequestProto createRequest(
@@ -271,6 +336,7 @@ public final class FollowerAppender extends LogAppenderBase {
 
   /** Forgets the match index. Setting the snapshot index is the only way to lower it in Ratis. */
   private void rewindFollower(long nextIndex) {
+    isInQuorum = false;
     if (getFollower().getMatchIndex() >= 0) {
       getFollower().setSnapshotIndex(-1);
     }
@@ -286,15 +352,22 @@ public final class FollowerAppender extends LogAppenderBase {
     return current;
   }
 
-  private byte[] sendRequest(FrameType type, byte[] payload) throws IOException {
+  private PeerConnection getConnectionUnlessStopped() throws IOException {
     PeerConnection current = getOrOpenConnection();
     if (isStopped) {
       throw new IOException(this + " has stopped");
     }
-    byte[] reply = current.sendRequest(type, shard, payload, PeerNetwork.REQUEST_TIMEOUT);
+    return current;
+  }
+
+  private void sendRequest(FrameType type, byte[] payload) throws IOException {
+    getConnectionUnlessStopped().sendRequest(type, shard, payload, PeerNetwork.REQUEST_TIMEOUT);
+    recordReply();
+  }
+
+  private void recordReply() {
     lastReplyNanos = System.nanoTime();
     getFollower().updateLastRpcResponseTime();
-    return reply;
   }
 
   private void closeConnection() {

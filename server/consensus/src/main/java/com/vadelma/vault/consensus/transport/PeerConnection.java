@@ -14,6 +14,8 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CRLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
@@ -21,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * A blocking TLS connection between two gateways, with one request at a time. One thread reads and
- * writes; any thread may close it.
+ * A blocking TLS connection between two gateways. It carries one request at a time, except that
+ * consecutive APPEND_ENTRIES requests may be pipelined. After the first reply one thread may read
+ * while another writes; any thread may close it.
  *
  * <pre>
  * frame: | version (1) = 2 | type (1) | shard (4) | length (4) | payload |
@@ -37,6 +40,10 @@ public final class PeerConnection implements AutoCloseable {
 
   private static final int MAX_PAYLOAD_BYTES = 8 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final int MAX_MERGED_REQUEST_COUNT = 4;
+
+  /** Exceeds the TLS record of an alert or a key update, neither of which starts a frame. */
+  private static final int MAX_TLS_CONTROL_BYTES = 64;
 
   /** The frame types. The ordinal is the wire code, so only append. */
   public enum FrameType {
@@ -105,12 +112,34 @@ public final class PeerConnection implements AutoCloseable {
   /** Sends any new revocation list, then a request, and returns the payload of its reply. */
   public byte[] sendRequest(FrameType type, int shard, byte[] payload, Duration timeout)
       throws IOException {
+    writeRequest(type, shard, payload, timeout);
+    return readReply();
+  }
+
+  /** Sends any new revocation list, then a request. No earlier request may be unanswered. */
+  public void writeRequest(FrameType type, int shard, byte[] payload, Duration timeout)
+      throws IOException {
     setTimeout(timeout);
-    if (!revocations.getList().equals(sentList)) {
+    if (hasUnsentRevocations()) {
       exchangeRevocations();
     }
     writeFrame(type, shard, payload);
-    return readReply();
+  }
+
+  /**
+   * Sends an append that continues an unanswered one. Returns false and sends nothing while a new
+   * revocation list waits, so that the pipeline drains and {@link #writeRequest} sends the list.
+   */
+  public boolean tryWritePipelinedAppend(int shard, byte[] payload) throws IOException {
+    if (hasUnsentRevocations()) {
+      return false;
+    }
+    writeFrame(FrameType.APPEND_ENTRIES, shard, payload);
+    return true;
+  }
+
+  private boolean hasUnsentRevocations() {
+    return !revocations.getList().equals(sentList);
   }
 
   /** Leaves both gateways with the newer of their revocation lists. */
@@ -124,6 +153,23 @@ public final class PeerConnection implements AutoCloseable {
   public byte[] answerRevocations(byte[] payload) throws IOException {
     offerRevocations(payload);
     return revocations.getList().getEncoded();
+  }
+
+  /** Reads one request and, after an append, the pipelined requests that have already arrived. */
+  List<Frame> readRequests() throws IOException {
+    var requests = new ArrayList<Frame>();
+    do {
+      requests.add(readFrame());
+    } while (requests.getLast().type() == FrameType.APPEND_ENTRIES
+        && requests.size() < MAX_MERGED_REQUEST_COUNT
+        && socket.getInputStream().available() > MAX_TLS_CONTROL_BYTES);
+    return requests;
+  }
+
+  /** Returns the payload of the reply to the oldest unanswered request. */
+  public byte[] readReply(Duration timeout) throws IOException {
+    setTimeout(timeout);
+    return readReply();
   }
 
   byte[] readReply() throws IOException {

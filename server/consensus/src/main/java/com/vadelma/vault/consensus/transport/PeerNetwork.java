@@ -16,6 +16,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -206,18 +207,15 @@ public final class PeerNetwork implements AutoCloseable {
       var tlsSocket = (SSLSocket) factory.createSocket(socket, null, true);
       tlsSocket.setNeedClientAuth(true);
       connection = registerConnection(socket, tlsSocket);
-      Frame request = connection.readFrame();
+      List<Frame> requests = connection.readRequests();
       removeHandshake(socket);
       while (true) {
         connection.setTimeout(IDLE_TIMEOUT);
-        try {
-          connection.writeFrame(
-              FrameType.REPLY, request.shard(), handler.handleRequest(request, connection));
-        } catch (IOException | RuntimeException e) {
-          connection.writeFrame(
-              FrameType.ERROR, request.shard(), e.toString().getBytes(StandardCharsets.UTF_8));
+        Frame reply = computeReply(AppendMerger.mergeFrames(requests), connection, handler);
+        for (Frame request : requests) {
+          connection.writeFrame(reply.type(), request.shard(), reply.payload());
         }
-        request = connection.readFrame();
+        requests = connection.readRequests();
       }
     } catch (IOException e) {
       LOG.debug("the connection from {} ended", socket.getRemoteSocketAddress(), e);
@@ -226,6 +224,16 @@ public final class PeerNetwork implements AutoCloseable {
       if (connection != null) {
         connections.remove(connection);
       }
+    }
+  }
+
+  private static Frame computeReply(Frame request, PeerConnection connection, Handler handler) {
+    try {
+      return new Frame(
+          FrameType.REPLY, request.shard(), handler.handleRequest(request, connection));
+    } catch (IOException | RuntimeException e) {
+      return new Frame(
+          FrameType.ERROR, request.shard(), e.toString().getBytes(StandardCharsets.UTF_8));
     }
   }
 

@@ -1,0 +1,109 @@
+package com.vadelma.vault.consensus.ratis;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.Semaphore;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The unanswered append requests to one follower. While the appender's thread waits for a reply, a
+ * sender thread writes newer entries to the same connection, so they commit after one round trip
+ * instead of up to two. Replies arrive in request order.
+ *
+ * <p>The appender's thread writes only while the pipeline is empty, and the sender thread only
+ * while it is not.
+ */
+final class AppendPipeline {
+  static final int MAX_REQUEST_COUNT = 4;
+
+  /** A request after which the follower's log ends with {@code lastEntry}. */
+  record SentRequest(TermIndex lastEntry, boolean hasEntries, long sentNanos) {}
+
+  @FunctionalInterface
+  interface Sender {
+    /** Writes a request with the entries after {@code previous}; null if it writes none. */
+    @Nullable SentRequest sendEntriesAfter(TermIndex previous) throws IOException;
+  }
+
+  private final Sender sender;
+  private final Runnable onSendFailure;
+  private final Semaphore wakeUps = new Semaphore(0);
+
+  /** Guarded by this. */
+  private final ArrayDeque<SentRequest> requests = new ArrayDeque<>();
+
+  private volatile boolean isEnabled;
+  private volatile boolean isClosed;
+
+  AppendPipeline(Sender sender, Runnable onSendFailure) {
+    this.sender = sender;
+    this.onSendFailure = onSendFailure;
+  }
+
+  /** Records the request that the appender's thread wrote, which others may follow if enabled. */
+  synchronized void addFirstRequest(SentRequest request, boolean enablesSender) {
+    requests.add(request);
+    isEnabled = enablesSender;
+  }
+
+  /** Stops further requests until the next {@link #addFirstRequest}. */
+  void disableSender() {
+    isEnabled = false;
+  }
+
+  /** Removes the oldest request, and returns the next, or null if the pipeline is then empty. */
+  synchronized @Nullable SentRequest completeRequest() {
+    requests.remove();
+    if (requests.isEmpty()) {
+      disableSender();
+    }
+    return requests.peek();
+  }
+
+  /** Empties the pipeline, and returns the number of requests that it held. */
+  synchronized int discardRequests() {
+    int requestCount = requests.size();
+    requests.clear();
+    disableSender();
+    return requestCount;
+  }
+
+  /** Signals that the log may have unsent entries. Never blocks; any thread may call it. */
+  void notifySender() {
+    if (isEnabled) {
+      wakeUps.release();
+    }
+  }
+
+  /** The body of the sender thread. Returns after {@link #close}. */
+  void runSender() {
+    while (!isClosed) {
+      wakeUps.acquireUninterruptibly();
+      wakeUps.drainPermits();
+      sendNextRequest();
+    }
+  }
+
+  synchronized void sendNextRequest() {
+    if (!isEnabled || requests.size() >= MAX_REQUEST_COUNT) {
+      return;
+    }
+    try {
+      SentRequest request = sender.sendEntriesAfter(requests.getLast().lastEntry());
+      if (request != null) {
+        requests.add(request);
+      }
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(AppendPipeline.class).debug("a pipelined append failed", e);
+      disableSender();
+      onSendFailure.run();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    wakeUps.release();
+  }
+}
