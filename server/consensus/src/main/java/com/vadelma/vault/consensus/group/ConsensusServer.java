@@ -6,6 +6,7 @@ import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.ReplicaHost;
+import com.vadelma.vault.consensus.ratis.AppendMerger;
 import com.vadelma.vault.consensus.ratis.GroupStorage;
 import com.vadelma.vault.consensus.ratis.MemberState;
 import com.vadelma.vault.consensus.transport.PeerConnection;
@@ -30,7 +31,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 
@@ -64,7 +64,7 @@ public final class ConsensusServer implements AutoCloseable {
     // a report as one with an empty log.
     updateGroups();
     try {
-      network.startListening(this::handleRequest);
+      network.startListening(this::handleRequests);
     } catch (IOException e) {
       groups.values().forEach(GroupMember::startClosing);
       throw e;
@@ -200,14 +200,16 @@ public final class ConsensusServer implements AutoCloseable {
     }
   }
 
-  private byte[] handleRequest(Frame request, PeerConnection connection) throws IOException {
+  private byte[] handleRequests(List<Frame> requests, PeerConnection connection)
+      throws IOException {
+    Frame request = requests.getFirst();
     byte[] payload = request.payload();
     return switch (request.type()) {
       case STATUS -> Json.MAPPER.writeValueAsBytes(createReport());
       case APPEND_ENTRIES ->
           getGroup(request.shard())
               .getRunningMember()
-              .appendEntries(AppendEntriesRequestProto.parseFrom(payload))
+              .appendEntries(AppendMerger.mergeFrames(requests))
               .toByteArray();
       case REQUEST_VOTE ->
           getGroup(request.shard())

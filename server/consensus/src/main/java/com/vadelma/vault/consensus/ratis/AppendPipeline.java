@@ -34,7 +34,9 @@ final class AppendPipeline {
   /** Guarded by this. */
   private final ArrayDeque<SentRequest> requests = new ArrayDeque<>();
 
-  private volatile boolean isEnabled;
+  /** The last index sent, or {@code Long.MAX_VALUE} while the sender thread may not write. */
+  private volatile long sentIndex = Long.MAX_VALUE;
+
   private volatile boolean isClosed;
 
   AppendPipeline(Sender sender, Runnable onSendFailure) {
@@ -45,20 +47,13 @@ final class AppendPipeline {
   /** Records the request that the appender's thread wrote, which others may follow if enabled. */
   synchronized void addFirstRequest(SentRequest request, boolean enablesSender) {
     requests.add(request);
-    isEnabled = enablesSender;
-  }
-
-  /** Stops further requests until the next {@link #addFirstRequest}. */
-  void disableSender() {
-    isEnabled = false;
+    setEnabled(enablesSender);
   }
 
   /** Removes the oldest request, and returns the next, or null if the pipeline is then empty. */
-  synchronized @Nullable SentRequest completeRequest() {
+  synchronized @Nullable SentRequest completeRequest(boolean enablesSender) {
     requests.remove();
-    if (requests.isEmpty()) {
-      disableSender();
-    }
+    setEnabled(enablesSender);
     return requests.peek();
   }
 
@@ -66,13 +61,13 @@ final class AppendPipeline {
   synchronized int discardRequests() {
     int requestCount = requests.size();
     requests.clear();
-    disableSender();
+    setEnabled(false);
     return requestCount;
   }
 
-  /** Signals that the log may have unsent entries. Never blocks; any thread may call it. */
-  void notifySender() {
-    if (isEnabled) {
+  /** Wakes the sender if it may send up to {@code lastLogIndex}. Never blocks; thread-safe. */
+  void notifySender(long lastLogIndex) {
+    if (lastLogIndex > sentIndex) {
       wakeUps.release();
     }
   }
@@ -87,19 +82,25 @@ final class AppendPipeline {
   }
 
   synchronized void sendNextRequest() {
-    if (!isEnabled || requests.size() >= MAX_REQUEST_COUNT) {
+    if (sentIndex == Long.MAX_VALUE) {
       return;
     }
     try {
       SentRequest request = sender.sendEntriesAfter(requests.getLast().lastEntry());
       if (request != null) {
         requests.add(request);
+        setEnabled(true);
       }
     } catch (IOException | RuntimeException e) {
       LoggerFactory.getLogger(AppendPipeline.class).debug("a pipelined append failed", e);
-      disableSender();
+      setEnabled(false);
       onSendFailure.run();
     }
+  }
+
+  private void setEnabled(boolean isEnabled) {
+    boolean canSend = isEnabled && !requests.isEmpty() && requests.size() < MAX_REQUEST_COUNT;
+    sentIndex = canSend ? requests.getLast().lastEntry().getIndex() : Long.MAX_VALUE;
   }
 
   void close() {

@@ -153,7 +153,7 @@ public final class FollowerAppender extends LogAppenderBase {
   public void notifyLogAppender() {
     if (getRaftLog().isOpened() && hasAppendEntries()) {
       wakeUps.release();
-      pipeline.notifySender();
+      pipeline.notifySender(getRaftLog().getNextIndex() - 1);
     }
   }
 
@@ -245,10 +245,14 @@ public final class FollowerAppender extends LogAppenderBase {
     try {
       receiveReplies(current, sent);
     } finally {
-      // An unread reply would be taken for that of the next request on this connection.
-      if (pipeline.discardRequests() > 1) {
-        closeConnection();
-      }
+      discardRequests();
+    }
+  }
+
+  /** An unread reply would be taken for that of the next request on the same connection. */
+  private void discardRequests() {
+    if (pipeline.discardRequests() > 1) {
+      closeConnection();
     }
   }
 
@@ -272,18 +276,16 @@ public final class FollowerAppender extends LogAppenderBase {
     SentRequest request = firstRequest;
     while (request != null) {
       wakeUps.drainPermits();
-      if (getRaftLog().getNextIndex() > request.lastEntry().getIndex() + 1) {
-        pipeline.notifySender();
-      }
+      pipeline.notifySender(getRaftLog().getNextIndex() - 1);
       var reply = AppendEntriesReplyProto.parseFrom(current.readReply(PeerNetwork.REQUEST_TIMEOUT));
       recordReply();
       if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
-        pipeline.disableSender();
+        discardRequests();
         handleRejection(reply);
         return;
       }
       handleSuccess(request, reply);
-      SentRequest next = pipeline.completeRequest();
+      SentRequest next = pipeline.completeRequest(isInQuorum);
       if (next == null && request.hasEntries() && !isInQuorum) {
         Thread.sleep(REDUNDANT_FOLLOWER_DELAY.minusNanos(System.nanoTime() - request.sentNanos()));
       }
@@ -296,9 +298,6 @@ public final class FollowerAppender extends LogAppenderBase {
     long matchIndex = request.lastEntry().getIndex();
     if (request.hasEntries()) {
       isInQuorum = getRaftLog().getLastCommittedIndex() < matchIndex;
-    }
-    if (!isInQuorum) {
-      pipeline.disableSender();
     }
     follower.setNextIndex(matchIndex + 1);
     follower.updateCommitIndex(reply.getFollowerCommit());

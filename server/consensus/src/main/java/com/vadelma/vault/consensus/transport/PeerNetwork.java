@@ -46,7 +46,11 @@ public final class PeerNetwork implements AutoCloseable {
   /** Answers requests. An exception becomes an ERROR frame. */
   @FunctionalInterface
   public interface Handler {
-    byte[] handleRequest(Frame request, PeerConnection connection) throws IOException;
+    /**
+     * Returns the reply to each of {@code requests}, which are one request, or an append and the
+     * pipelined requests that arrived behind it.
+     */
+    byte[] handleRequests(List<Frame> requests, PeerConnection connection) throws IOException;
   }
 
   /**
@@ -211,7 +215,7 @@ public final class PeerNetwork implements AutoCloseable {
       removeHandshake(socket);
       while (true) {
         connection.setTimeout(IDLE_TIMEOUT);
-        Frame reply = computeReply(AppendMerger.mergeFrames(requests), connection, handler);
+        Frame reply = computeReply(requests, connection, handler);
         for (Frame request : requests) {
           connection.writeFrame(reply.type(), request.shard(), reply.payload());
         }
@@ -227,13 +231,13 @@ public final class PeerNetwork implements AutoCloseable {
     }
   }
 
-  private static Frame computeReply(Frame request, PeerConnection connection, Handler handler) {
+  private static Frame computeReply(
+      List<Frame> requests, PeerConnection connection, Handler handler) {
+    int shard = requests.getFirst().shard();
     try {
-      return new Frame(
-          FrameType.REPLY, request.shard(), handler.handleRequest(request, connection));
+      return new Frame(FrameType.REPLY, shard, handler.handleRequests(requests, connection));
     } catch (IOException | RuntimeException e) {
-      return new Frame(
-          FrameType.ERROR, request.shard(), e.toString().getBytes(StandardCharsets.UTF_8));
+      return new Frame(FrameType.ERROR, shard, e.toString().getBytes(StandardCharsets.UTF_8));
     }
   }
 

@@ -53,9 +53,13 @@ final class ListStateMachine implements LogStateMachine, WarmState {
 
   /** Returns whether the entry is known to be committed. */
   boolean appendValue(long value, int entryBytes) {
+    return proposeValue(value, entryBytes).join();
+  }
+
+  CompletableFuture<Boolean> proposeValue(long value, int entryBytes) {
     Leadership current = leadership;
     if (current == null) {
-      return false;
+      return CompletableFuture.completedFuture(false);
     }
     var result = new CompletableFuture<Boolean>();
     proposals.put(value, result);
@@ -65,7 +69,7 @@ final class ListStateMachine implements LogStateMachine, WarmState {
             current.term(),
             ByteBuffer.allocate(entryBytes).putLong(value).array(),
             () -> result.complete(false));
-    return result.completeOnTimeout(false, 5, TimeUnit.SECONDS).join();
+    return result.completeOnTimeout(false, 5, TimeUnit.SECONDS);
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -43,6 +44,7 @@ final class TestCluster implements AutoCloseable {
 
   final List<Node> nodes = new CopyOnWriteArrayList<>();
   final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  final List<DelayingProxy> proxies = new ArrayList<>();
   long checkpointIntervalBytes = 64 << 10;
   Duration erasureDeadline = Duration.ofDays(1);
 
@@ -124,6 +126,16 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Proposes one entry to shard 0 at {@code leader}. The result is true if it commits. */
+  CompletableFuture<Boolean> proposeValue(Node leader, int entryBytes) {
+    long value = nextValue.incrementAndGet();
+    return leader
+        .replicas
+        .get(0)
+        .proposeValue(value, entryBytes)
+        .thenApply(isCommitted -> isCommitted && acknowledged.add(value));
+  }
+
   /** Returns the acknowledged values that the running members of shard 0 lack, once they agree. */
   List<Long> findLostValues() throws Exception {
     appendValues(1);
@@ -162,6 +174,7 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     nodes.forEach(Node::stop);
+    proxies.forEach(DelayingProxy::close);
     closedPort.close();
     assertThat(fatalErrors).isEmpty();
   }
@@ -200,6 +213,7 @@ final class TestCluster implements AutoCloseable {
     volatile Duration loadDelay = Duration.ZERO;
     volatile long providerRoundTripMillis = 1;
     private final int port = findFreePort();
+    private volatile int advertisedPort = port;
     private final NodeTls tls;
     private volatile boolean isInMembership = true;
     private volatile boolean isDraining;
@@ -226,6 +240,14 @@ final class TestCluster implements AutoCloseable {
     void start() throws IOException {
       replicas.clear();
       server = ConsensusServer.start(createConfig(tls), this);
+    }
+
+    /** Routes the connections that other nodes open from now on through the returned proxy. */
+    DelayingProxy addProxy() throws IOException {
+      var proxy = new DelayingProxy(port);
+      proxies.add(proxy);
+      advertisedPort = proxy.getPort();
+      return proxy;
     }
 
     void stop() {
@@ -304,7 +326,9 @@ final class TestCluster implements AutoCloseable {
                           HOST,
                           0,
                           0,
-                          blockedPeers.contains(node) ? closedPort.getLocalPort() : node.port,
+                          blockedPeers.contains(node)
+                              ? closedPort.getLocalPort()
+                              : node.advertisedPort,
                           node.isDraining))
               .toList();
       return new Membership(membershipVersion.get(), gateways, List.of());

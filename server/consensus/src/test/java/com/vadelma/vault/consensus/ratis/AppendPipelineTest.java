@@ -23,7 +23,7 @@ class AppendPipelineTest {
     }
     assertThat(sentIndexes).containsExactly(2L, 3L, 4L);
 
-    assertThat(pipeline.completeRequest()).isEqualTo(createRequest(2));
+    assertThat(pipeline.completeRequest(true)).isEqualTo(createRequest(2));
     pipeline.sendNextRequest();
     assertThat(sentIndexes).containsExactly(2L, 3L, 4L, 5L);
   }
@@ -31,7 +31,7 @@ class AppendPipelineTest {
   @Test
   void sendsNothingWhileEmptyOrDisabled() {
     pipeline.addFirstRequest(createRequest(1), true);
-    assertThat(pipeline.completeRequest()).isNull();
+    assertThat(pipeline.completeRequest(true)).isNull();
     pipeline.sendNextRequest();
     pipeline.addFirstRequest(createRequest(2), true);
     assertThat(pipeline.discardRequests()).isEqualTo(1);

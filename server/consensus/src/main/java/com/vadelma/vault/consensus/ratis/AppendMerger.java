@@ -1,4 +1,4 @@
-package com.vadelma.vault.consensus.transport;
+package com.vadelma.vault.consensus.ratis;
 
 import com.vadelma.vault.consensus.transport.PeerConnection.Frame;
 import com.vadelma.vault.consensus.transport.PeerConnection.FrameType;
@@ -13,7 +13,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * reply to the merged request answers each of them, because the leader derives the match index from
  * its own request.
  */
-final class AppendMerger {
+public final class AppendMerger {
   private AppendMerger() {}
 
   /**
@@ -21,11 +21,8 @@ final class AppendMerger {
    *
    * @throws ProtocolException if a frame is not an append that continues the one before it
    */
-  static Frame mergeFrames(List<Frame> frames) throws IOException {
+  public static AppendEntriesRequestProto mergeFrames(List<Frame> frames) throws IOException {
     Frame first = frames.getFirst();
-    if (frames.size() == 1) {
-      return first;
-    }
     var merged = AppendEntriesRequestProto.parseFrom(first.payload()).toBuilder();
     for (Frame frame : frames.subList(1, frames.size())) {
       if (frame.type() != FrameType.APPEND_ENTRIES || frame.shard() != first.shard()) {
@@ -47,6 +44,6 @@ final class AppendMerger {
       merged.addAllEntries(next.getEntriesList());
       merged.setLeaderCommit(Math.max(merged.getLeaderCommit(), next.getLeaderCommit()));
     }
-    return new Frame(first.type(), first.shard(), merged.build().toByteArray());
+    return merged.build();
   }
 }

@@ -1,4 +1,4 @@
-package com.vadelma.vault.consensus.transport;
+package com.vadelma.vault.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,10 +16,10 @@ import org.junit.jupiter.api.Test;
 class AppendMergerTest {
   @Test
   void joinsConsecutiveEntriesAndKeepsTheHighestCommitIndex() throws IOException {
-    Frame merged =
+    AppendEntriesRequestProto merged =
         AppendMerger.mergeFrames(
             List.of(createAppend(2, 5, 5, 3), createAppend(2, 5, 7, 4), createAppend(2, 7, 8, -1)));
-    assertThat(merged.payload()).isEqualTo(createAppend(2, 5, 8, 4).payload());
+    assertThat(merged.toByteArray()).isEqualTo(createAppend(2, 5, 8, 4).payload());
   }
 
   @Test
