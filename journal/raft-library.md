@@ -27,8 +27,8 @@ not built or measured.
 | A leader that loses its majority does not stand again for 10 s; a pause of 60 s closes the server. | 1 s, and never. |
 | `submitClientRequestAsync` hops to a thread pool and joins it. | We call the division directly, under its monitor, which also makes the term check atomic. |
 
-The transport is one blocking TLS socket per follower and group. It has no pipelining: entries that arrive during a
-round trip share the next batch. Pipelining could save up to half a round trip on slow networks, and was not tried.
+The transport is one blocking TLS socket per follower and group. It was first built without pipelining; see
+[append-pipelining.md](append-pipelining.md).
 
 ## The vote floor
 

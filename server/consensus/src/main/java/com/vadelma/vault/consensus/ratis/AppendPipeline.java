@@ -57,12 +57,10 @@ final class AppendPipeline {
     return requests.peek();
   }
 
-  /** Empties the pipeline, and returns the number of requests that it held. */
-  synchronized int discardRequests() {
-    int requestCount = requests.size();
+  /** Empties the pipeline. A connection with unread replies refuses the next first request. */
+  synchronized void discardRequests() {
     requests.clear();
     setEnabled(false);
-    return requestCount;
   }
 
   /** Wakes the sender if it may send up to {@code lastLogIndex}. Never blocks; thread-safe. */

@@ -245,14 +245,7 @@ public final class FollowerAppender extends LogAppenderBase {
     try {
       receiveReplies(current, sent);
     } finally {
-      discardRequests();
-    }
-  }
-
-  /** An unread reply would be taken for that of the next request on the same connection. */
-  private void discardRequests() {
-    if (pipeline.discardRequests() > 1) {
-      closeConnection();
+      pipeline.discardRequests();
     }
   }
 
@@ -280,7 +273,7 @@ public final class FollowerAppender extends LogAppenderBase {
       var reply = AppendEntriesReplyProto.parseFrom(current.readReply(PeerNetwork.REQUEST_TIMEOUT));
       recordReply();
       if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
-        discardRequests();
+        pipeline.discardRequests();
         handleRejection(reply);
         return;
       }

@@ -16,6 +16,7 @@ import java.security.cert.CRLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
@@ -78,6 +79,7 @@ public final class PeerConnection implements AutoCloseable {
   private final SSLSocket tlsSocket;
   private final RevocationStore revocations;
   private final Predicate<NodeIdentity> isAllowed;
+  private final AtomicInteger unreadReplyCount = new AtomicInteger();
   private @Nullable NodeCertificate peer;
   private RevocationList sentList = RevocationList.EMPTY;
   private volatile long deadlineNanos;
@@ -116,14 +118,21 @@ public final class PeerConnection implements AutoCloseable {
     return readReply();
   }
 
-  /** Sends any new revocation list, then a request. No earlier request may be unanswered. */
+  /**
+   * Sends any new revocation list, then a request.
+   *
+   * @throws ProtocolException if an earlier reply is unread, since it would be taken for this one's
+   */
   public void writeRequest(FrameType type, int shard, byte[] payload, Duration timeout)
       throws IOException {
+    if (unreadReplyCount.get() > 0) {
+      throw new ProtocolException("unreadReplyCount=" + unreadReplyCount + "; reconnect first");
+    }
     setTimeout(timeout);
     if (hasUnsentRevocations()) {
       exchangeRevocations();
     }
-    writeFrame(type, shard, payload);
+    writeRequestFrame(type, shard, payload);
   }
 
   /**
@@ -134,7 +143,7 @@ public final class PeerConnection implements AutoCloseable {
     if (hasUnsentRevocations()) {
       return false;
     }
-    writeFrame(FrameType.APPEND_ENTRIES, shard, payload);
+    writeRequestFrame(FrameType.APPEND_ENTRIES, shard, payload);
     return true;
   }
 
@@ -145,7 +154,7 @@ public final class PeerConnection implements AutoCloseable {
   /** Leaves both gateways with the newer of their revocation lists. */
   void exchangeRevocations() throws IOException {
     sentList = revocations.getList();
-    writeFrame(FrameType.EXCHANGE_REVOCATIONS, 0, sentList.getEncoded());
+    writeRequestFrame(FrameType.EXCHANGE_REVOCATIONS, 0, sentList.getEncoded());
     offerRevocations(readReply());
   }
 
@@ -174,10 +183,17 @@ public final class PeerConnection implements AutoCloseable {
 
   byte[] readReply() throws IOException {
     Frame reply = readFrame();
+    // FETCH_CHECKPOINT has several replies.
+    unreadReplyCount.updateAndGet(count -> Math.max(0, count - 1));
     if (reply.type() != FrameType.REPLY) {
       throw new RefusedException(new String(reply.payload(), StandardCharsets.UTF_8));
     }
     return reply.payload();
+  }
+
+  private void writeRequestFrame(FrameType type, int shard, byte[] payload) throws IOException {
+    unreadReplyCount.incrementAndGet();
+    writeFrame(type, shard, payload);
   }
 
   void writeFrame(FrameType type, int shard, byte[] payload) throws IOException {

@@ -11,6 +11,7 @@ import com.vadelma.vault.consensus.transport.PeerConnection.FrameType;
 import com.vadelma.vault.consensus.transport.PeerNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +30,27 @@ class PeerNetworkTest {
         assertThatIOException()
             .isThrownBy(() -> sendRequest(stranger, FrameType.FETCH_CHECKPOINT))
             .isNotInstanceOf(PeerConnection.RefusedException.class);
+      }
+    }
+  }
+
+  @Test
+  void connectionWithAnUnreadReplyRefusesTheNextRequest() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      try (var network = createNetwork(cluster, "g1");
+          PeerConnection connection = network.openConnection("g0")) {
+        Duration timeout = PeerNetwork.REQUEST_TIMEOUT;
+        connection.writeRequest(FrameType.APPEND_ENTRIES, 9, new byte[0], timeout);
+        assertThat(connection.tryWritePipelinedAppend(9, new byte[0])).isTrue();
+        assertThatThrownBy(() -> connection.readReply(timeout))
+            .hasMessageContaining("does not host shard 9");
+
+        assertThatThrownBy(() -> connection.sendRequest(FrameType.STATUS, 0, new byte[0], timeout))
+            .hasMessageContaining("unreadReplyCount=1");
+        assertThatThrownBy(() -> connection.readReply(timeout))
+            .hasMessageContaining("does not host shard 9");
+        assertThat(connection.sendRequest(FrameType.STATUS, 0, new byte[0], timeout)).isNotEmpty();
       }
     }
   }

@@ -34,7 +34,7 @@ class AppendPipelineTest {
     assertThat(pipeline.completeRequest(true)).isNull();
     pipeline.sendNextRequest();
     pipeline.addFirstRequest(createRequest(2), true);
-    assertThat(pipeline.discardRequests()).isEqualTo(1);
+    pipeline.discardRequests();
     pipeline.sendNextRequest();
     pipeline.addFirstRequest(createRequest(2), false);
     pipeline.sendNextRequest();
