@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replicates the leader's log to one follower, on a thread of its own. Requests are pipelined while
- * commits depend on this follower; otherwise it gets one batch at a time.
+ * commits depend on this follower or it is distant; otherwise it gets one batch at a time.
  *
  * <p>Unlike the appenders of Ratis it does not assume that a follower keeps what it acknowledged:
  * after a lost connection or a rejected request it forgets the match index, and goes back as far as
@@ -50,6 +50,12 @@ public final class FollowerAppender extends LogAppenderBase {
    * much.
    */
   private static final Duration REDUNDANT_FOLLOWER_DELAY = Duration.ofMillis(6);
+
+  /**
+   * A follower whose replies take this long gets every entry at once, like the others. The pause
+   * would save it few batches, and a commit then takes the least of several round trips.
+   */
+  private static final Duration DISTANT_REPLY_TIME = REDUNDANT_FOLLOWER_DELAY.dividedBy(2);
 
   /** How long a follower's fsync may take before Ratis counts the follower as silent. */
   private static final Duration SLOW_REPLY_ALLOWANCE = Duration.ofSeconds(1);
@@ -71,8 +77,8 @@ public final class FollowerAppender extends LogAppenderBase {
   /** Used by the thread that {@link #pipeline} allows to write. */
   private long lastCommitNanos = System.nanoTime();
 
-  /** Whether the last entries that the follower acknowledged were uncommitted until then. */
-  private boolean isInQuorum;
+  /** Whether the last acknowledgement of entries preceded their commit, or was distant. */
+  private boolean isPipelined;
 
   FollowerAppender(
       RaftServer.Division division,
@@ -241,7 +247,7 @@ public final class FollowerAppender extends LogAppenderBase {
     PeerConnection current = getConnectionUnlessStopped();
     var sent = new SentRequest(lastEntry, !entries.isEmpty(), System.nanoTime());
     current.writeRequest(FrameType.APPEND_ENTRIES, shard, request, PeerNetwork.REQUEST_TIMEOUT);
-    pipeline.addFirstRequest(sent, isInQuorum);
+    pipeline.addFirstRequest(sent, isPipelined);
     try {
       receiveReplies(current, sent);
     } finally {
@@ -278,8 +284,8 @@ public final class FollowerAppender extends LogAppenderBase {
         return;
       }
       handleSuccess(request, reply);
-      SentRequest next = pipeline.completeRequest(isInQuorum);
-      if (next == null && request.hasEntries() && !isInQuorum) {
+      SentRequest next = pipeline.completeRequest(isPipelined);
+      if (next == null && request.hasEntries() && !isPipelined) {
         Thread.sleep(REDUNDANT_FOLLOWER_DELAY.minusNanos(System.nanoTime() - request.sentNanos()));
       }
       request = next;
@@ -290,7 +296,9 @@ public final class FollowerAppender extends LogAppenderBase {
     FollowerInfo follower = getFollower();
     long matchIndex = request.lastEntry().getIndex();
     if (request.hasEntries()) {
-      isInQuorum = getRaftLog().getLastCommittedIndex() < matchIndex;
+      isPipelined =
+          getRaftLog().getLastCommittedIndex() < matchIndex
+              || System.nanoTime() - request.sentNanos() >= DISTANT_REPLY_TIME.toNanos();
     }
     follower.setNextIndex(matchIndex + 1);
     follower.updateCommitIndex(reply.getFollowerCommit());
@@ -328,7 +336,7 @@ public final class FollowerAppender extends LogAppenderBase {
 
   /** Forgets the match index. Setting the snapshot index is the only way to lower it in Ratis. */
   private void rewindFollower(long nextIndex) {
-    isInQuorum = false;
+    isPipelined = false;
     if (getFollower().getMatchIndex() >= 0) {
       getFollower().setSnapshotIndex(-1);
     }
