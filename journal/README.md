@@ -54,6 +54,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 
 - [The directory's tables](directory.md)
 - [The Raft library](raft-library.md)
+- [Pipelined Raft appends](append-pipelining.md)
 - [Failover from a silent gateway](failover.md)
 - [Unknown outcomes and slow nodes](unknown-outcomes.md)
 - [Checkpoints and full backups of a large shard](large-checkpoints.md)
