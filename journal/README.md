@@ -9,7 +9,6 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Unlinkability between quiet and busy](moderate-load.md)
 - [Tests that confirm a fetch, and a limit for every row](confirmation-tests.md)
 - [Leakage of the log, the shuffle pool and stripes](log-leakage.md)
-- [The leakage runs of release 0.2.0](leakage-of-0.2.0.md)
 - [A shuffle pool that grows with the shard, and that no provider can empty](growing-pool.md)
 - [What retries tell a faulty provider](faulty-providers.md)
 - [An oblivious page store](oblivious-store.md)
@@ -23,9 +22,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Rounds, pools and the sweep](rounds-and-pools.md)
 - [Measurements before the new write path](write-path-measurements.md)
 - [The write-ahead log and the shuffle pool](write-ahead-log.md)
-- [The write-ahead log under congestion and faults](log-review.md)
 - [Making the sweep converge](sweep-convergence.md)
-- [Why the sweep's rate varies](sweep-rate.md)
 - [The record cache's policy](record-cache.md)
 - [Large records on a saturated shard](large-records.md)
 - [Maintained state of extents, and redundancy by machines](extent-state.md)
@@ -57,7 +54,6 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Pipelined Raft appends](append-pipelining.md)
 - [Failover from a silent gateway](failover.md)
 - [Unknown outcomes and slow nodes](unknown-outcomes.md)
-- [Checkpoints and full backups of a large shard](large-checkpoints.md)
 - [The directory backup](directory-backup.md)
 - [Recovery with saved bundles](recovery-with-saved-bundles.md)
 - [Replicating credentials, keys and membership](replicated-documents.md)
@@ -80,14 +76,12 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 
 ## Performance
 
-- [The first working version and the baseline](milestones.md)
 - [Finding the bottleneck on one machine](throughput.md)
 - [Runs on one machine](one-machine-runs.md)
 - [Tuning for one machine after release 0.2.0](one-machine-tuning.md)
 - [Scaling out](scaling.md)
 - [Shards of full size on separate machines](full-size-runs.md)
 - [The latency of a round across machines](round-latency.md)
-- [Tail latency in virtual time](tail-latency.md)
 - [The CPU time and latency of the HTTP threads](http-cost.md)
 - [The cost of `get` and `import`](command-line-cost.md)
 - [JIT warm-ups or the AOT cache](warm-ups.md)
@@ -99,7 +93,6 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 
 - [How the fault suites are built](fault-testing.md)
 - [Bugs that the fault suites found](bugs-found.md)
-- [Checking the fixes to release 0.1.0](fault-fix-checks.md)
 - [Faults that never end, in the simulation](lasting-faults.md)
 - [Checking that the shard thread's work is bounded](bounded-work-check.md)
 - [Keeping the mutations alive](mutations.md)

@@ -4,7 +4,7 @@
 | --- | --- | --- |
 | [Warm-ups against the AOT cache](warm-ups.md) | one, 32 vCPUs | 20 |
 | [Measurements before the new write path](write-path-measurements.md) | one, 32 vCPUs | 36 |
-| [The cost of the fixes to release 0.1.0](fault-fix-checks.md#the-cost-of-the-fixes) | one, 32 vCPUs | 10 |
+| [The cost of the fixes to release 0.1.0](fault-testing.md#the-cost-of-the-fixes) | one, 32 vCPUs | 10 |
 | [The write-ahead log](write-ahead-log.md#timings) | one, 32 vCPUs | 39 |
 | [Share MACs on the connection's thread](one-machine-runs.md#share-macs-on-the-connections-thread) | one, 32 vCPUs | 11 |
 | [The log against release 0.1.0](one-machine-runs.md#the-log-against-release-010) | one, 32 vCPUs | 38 |

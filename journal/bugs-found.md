@@ -17,7 +17,7 @@ found none of them.
 
 ## In the first write-ahead log
 
-None of these was released, and a few hundred seeds had passed with all of them. [log-review.md](log-review.md) has the
+None of these was released, and a few hundred seeds had passed with all of them. [write-ahead-log.md](write-ahead-log.md#the-write-ahead-log-under-congestion-and-faults) has the
 options and numbers.
 
 | Bug | Effect | Found by | Fix |

@@ -75,7 +75,7 @@ class FailoverTest {
     assertThat(results.getLatencyMillis(1)).isLessThan(MAX_WAIT_MILLIS);
   }
 
-  /** See journal/log-review.md for the limit. */
+  /** See journal/write-ahead-log.md for the limit. */
   @Test
   void longestWaitForARefillOverACongestedLinkIsBounded() throws IOException {
     shard.link.inbound.bytesPerSecond = 15e6;
