@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -210,12 +209,6 @@ final class ScaledShard {
       events.runFor((long) (random.nextExponential() * SECONDS.toNanos(1) / rate));
       submitOperation(keys.drawIndex(events.getNowNanos()), random.nextDouble() < 0.76);
     }
-  }
-
-  /** Fetches a uniformly drawn record. {@link #outcomeListener} does not receive the outcome. */
-  void fetchRandomRecord(Consumer<Outcome> onOutcome) {
-    RecordTag tag = locator.computeTag(encodeId(random.nextInt(recordCount)));
-    replica.submit(new Operation.Fetch(tag, Precondition.NONE, false), onOutcome);
   }
 
   private static byte[] encodeId(int recordIndex) {

@@ -15,13 +15,9 @@ final class LatencyFixture {
   static final long STALL_NANOS = MILLISECONDS.toNanos(200);
   static final long NO_REPLY_NANOS = MILLISECONDS.toNanos(3_600_000);
 
-  private static final int CHART_RECORDS = 32;
-  private static final long CHART_PERIOD_MILLIS = 50;
-
   final ScaledShard shard;
   final Latencies fetches = new Latencies();
   final Latencies stores = new Latencies();
-  final Latencies charts = new Latencies();
 
   /** The operations that were refused, or whose outcome is unknown. */
   int failureCount;
@@ -51,15 +47,11 @@ final class LatencyFixture {
     shard.runHospitalLoad(3000, 2);
     shard.outcomeListener =
         (outcome, nanos) -> {
-          countFailure(outcome);
+          if (outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown) {
+            failureCount++;
+          }
           (outcome instanceof Outcome.Found ? fetches : stores).addLatency(nanos);
         };
-  }
-
-  private void countFailure(Outcome outcome) {
-    if (outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown) {
-      failureCount++;
-    }
   }
 
   void setFault(Fault fault) {
@@ -98,21 +90,5 @@ final class LatencyFixture {
       long nowNanos = shard.events.getNowNanos();
       return blockedUntilNanos.merge(node.id(), nowNanos + delayNanos, Math::max) - nowNanos;
     };
-  }
-
-  /** Fetches 32 random records at once, 20 times a second from now on. */
-  void startCharts() {
-    long startNanos = shard.events.getNowNanos();
-    int[] pendingCount = {CHART_RECORDS};
-    for (int count = 0; count < CHART_RECORDS; count++) {
-      shard.fetchRandomRecord(
-          outcome -> {
-            countFailure(outcome);
-            if (--pendingCount[0] == 0) {
-              charts.addLatency(shard.events.getNowNanos() - startNanos);
-            }
-          });
-    }
-    shard.events.schedule(MILLISECONDS.toNanos(CHART_PERIOD_MILLIS), this::startCharts);
   }
 }
