@@ -62,7 +62,7 @@ The load is 6,560 operations/s for 20 s (10 s for the distant providers). Pairs 
 | One node's puts are up to 2 s late | 48 | 20 / 19 | 36 / 48 |
 | One node answers everything 700 ms late | 48 | 25 / 19 | 39 / 48 |
 
-`TailLatencyTest` checks five such faults on 5,000 records.
+`TailLatencyTest` checks five such faults on 5,000 records. Without hedges, its cases for pauses, late requests and packet loss fail at 131 to 217 ms.
 
 The [waits of 13 s and the refusals at full size](full-size-runs.md) were not reproduced. The guess was that two failed nodes of one
 stripe suspend all pads and so stop the flushes. On 300,000 records for 70 s, with repair tasks of 20 s, that fault wrote 347,000 slots,
