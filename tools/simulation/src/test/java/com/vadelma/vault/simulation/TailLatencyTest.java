@@ -39,9 +39,10 @@ class TailLatencyTest {
     assertLatency(fixture.createPacketLoss(0.002), 0.99, 100);
   }
 
+  /** The p99 is 20 ms without the 30 ms of distance. The limit is half a round trip above both. */
   @Test
   void distantProvidersAddOneRoundTripToP99() {
-    assertLatency((_, _) -> MILLISECONDS.toNanos(30), 0.99, 50 + 30);
+    assertLatency((_, _) -> MILLISECONDS.toNanos(30), 0.99, 20 + 30 + 15);
   }
 
   @Test
