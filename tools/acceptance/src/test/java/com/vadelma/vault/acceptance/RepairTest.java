@@ -156,39 +156,29 @@ class RepairTest {
   @Test
   void scrubFindsBitRotAndRepairRestoresTheShare() throws IOException {
     String name = "p1-n1";
-    Path directory = cluster.nodes.getDataDirectory(name);
     waitUntilRedundant(1);
-    Set<Label> liveLabels = countCopies(1).keySet();
-    var originals = new HashMap<Label, byte[]>();
-    try (var reader = ShareReader.open(directory)) {
-      List<StoredShare> shares = reader.listShares();
-      for (int index = 0; index < shares.size(); index += 50) {
-        StoredShare share = shares.get(index);
-        if (liveLabels.contains(share.label())) {
-          byte[] original = reader.readShare(share.label()).orElseThrow();
-          originals.put(share.label(), original);
-          try (var file = new RandomAccessFile(share.file().toFile(), "rw")) {
-            file.seek(share.position());
-            file.write(original[0] ^ 1);
-          }
-        }
-      }
-    }
-    assertThat(originals).isNotEmpty();
+    Map<StoredShare, byte[]> originals = corruptShares(name, listPieces(1).keySet());
     waitUntil(
         "the node reports it",
         () -> Files.readString(cluster.nodes.getLogFile(name)).contains("corrupt share"));
     waitUntilRedundant(1);
     var servedShares = new AtomicReference<List<byte[]>>();
-    // The sweep may delete an extent meanwhile, and a corrupt backup extent is replaced.
+    // The sweep may delete an extent meanwhile, and a corrupt backup extent is replaced. A missing
+    // label does not show that, since only one node of a stripe lists it.
     waitUntil(
-        "each share is served again or deleted at all nodes",
+        "each share is served again, or its extent is deleted at all nodes",
         () -> {
-          originals.keySet().retainAll(countCopies(1).keySet());
-          servedShares.set(readShares(name, List.copyOf(originals.keySet())));
+          Set<Label> extents = listPieces(1).keySet();
+          originals.keySet().removeIf(share -> !extents.contains(share.extent()));
+          servedShares.set(
+              readShares(name, originals.keySet().stream().map(StoredShare::label).toList()));
           return !servedShares.get().contains(null);
         });
-    assertThat(servedShares.get()).isNotEmpty().containsExactlyElementsOf(originals.values());
+    assertThat(servedShares.get()).containsExactlyElementsOf(originals.values());
+    Map<Label, List<Set<Label>>> pieces = listPieces(1);
+    assertThat(originals.keySet())
+        .as("repaired pieces of stripes")
+        .anyMatch(share -> pieces.getOrDefault(share.extent(), List.of()).size() == 6);
   }
 
   @Test
@@ -205,6 +195,31 @@ class RepairTest {
   private static void overwriteRecords() {
     records = TestCluster.generateRecords("repair", 600, 2000, System.nanoTime());
     cluster.storeRecords(records);
+  }
+
+  /**
+   * Flips a bit in the first share of each of {@code extents}, and in every 50th after it, on the
+   * disk of node {@code name}. Returns the original bytes. That includes the newest data extents,
+   * which an idle shard does not sweep.
+   */
+  private static Map<StoredShare, byte[]> corruptShares(String name, Set<Label> extents)
+      throws IOException {
+    var originals = new HashMap<StoredShare, byte[]>();
+    var shareCounts = new HashMap<Label, Integer>();
+    try (var reader = ShareReader.open(cluster.nodes.getDataDirectory(name))) {
+      for (StoredShare share : reader.listShares()) {
+        if (extents.contains(share.extent())
+            && shareCounts.merge(share.extent(), 1, Integer::sum) % 50 == 1) {
+          byte[] original = reader.readShare(share.label()).orElseThrow();
+          originals.put(share, original);
+          try (var file = new RandomAccessFile(share.file().toFile(), "rw")) {
+            file.seek(share.position());
+            file.write(original[0] ^ 1);
+          }
+        }
+      }
+    }
+    return originals;
   }
 
   private static List<byte[]> readShares(String name, List<Label> labels) {
