@@ -3,14 +3,14 @@ package com.vadelma.vault.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.protocol.Label;
-import java.util.HashSet;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
@@ -121,7 +121,12 @@ class RejectedWritesTest {
   }
 
   private void reportLossesRepeatedly() {
-    cluster.getProviderNodes(FAULTY_PROVIDER).forEach(node -> node.setLies(Set.of(ReplyForger.Lie.WRONG_CONTENTS, ReplyForger.Lie.FALSE_RESTARTS)));
+    cluster
+        .getProviderNodes(FAULTY_PROVIDER)
+        .forEach(
+            node ->
+                node.setLies(
+                    Set.of(ReplyForger.Lie.WRONG_CONTENTS, ReplyForger.Lie.FALSE_RESTARTS)));
   }
 
   private void fetchOncePerSecond(int seconds) {

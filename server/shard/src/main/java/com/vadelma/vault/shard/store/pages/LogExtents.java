@@ -95,7 +95,8 @@ final class LogExtents {
     }
     for (; missingCount > 0; nextProvider = (nextProvider + 1) % preparingCounts.length) {
       if (countExtentsOf(nextProvider) < READY_EXTENTS_PER_PROVIDER) {
-        if (!budget.allowsExtent() || !allocator.tryOpenExtent(computeCapacity(), nextProvider, extentsWithoutPads::add)) {
+        if (!budget.allowsExtent()
+            || !allocator.tryOpenExtent(computeCapacity(), nextProvider, extentsWithoutPads::add)) {
           return;
         }
         budget.onExtentOpened();
