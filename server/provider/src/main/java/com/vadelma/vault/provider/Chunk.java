@@ -73,6 +73,30 @@ final class Chunk {
   }
 
   /**
+   * Returns whether all shares, live or dead, are readable and match their checksums. Reads through
+   * {@code buffer}, which must have room for one share.
+   */
+  boolean areSharesIntact(ByteBuffer buffer) {
+    int sharesPerRead = buffer.capacity() / shareBytes;
+    for (int index = 0; index < getShareCount(); index++) {
+      int start = index % sharesPerRead * shareBytes;
+      if (start == 0) {
+        buffer.clear().limit(Math.min(sharesPerRead, getShareCount() - index) * shareBytes);
+        try {
+          segment.file.read(buffer, getSharePosition(index));
+        } catch (IOException e) {
+          return false;
+        }
+      }
+      if (buffer.hasRemaining()
+          || computeChecksum(buffer.slice(start, shareBytes)) != checksums[index]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
    * Reads {@code count} shares from {@code firstIndex} on. An element is null if that share is
    * unreadable or corrupt, or its segment has been reused.
    */

@@ -1,5 +1,7 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.protocol.WireFormat;
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,6 +21,9 @@ final class Scrubber {
   private final StorageEnvironment environment;
   private final Catalog catalog;
   private boolean isHeaderPass = true;
+
+  /** Reused, because an array for each share would be most of an idle node's garbage. */
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(WireFormat.MAX_SHARE_BYTES);
 
   Scrubber(StorageEnvironment environment, Catalog catalog) {
     this.environment = environment;
@@ -45,7 +50,9 @@ final class Scrubber {
       if (isHeaderPass && ChunkFormat.isHeaderOnDisk(chunk)) {
         budgetBytes -= HEADER_COST_BYTES;
       } else {
-        var _ = catalog.readLiveShares(chunk);
+        if (!chunk.areSharesIntact(buffer)) {
+          var _ = catalog.readLiveShares(chunk);
+        }
         budgetBytes -= chunk.getLength();
       }
       chunkId = chunk.id;
