@@ -23,6 +23,7 @@ final class NodeCommandLine {
   private static final int MAX_PROVIDER_HEAP_MIB = 2048;
   private static final int MAX_PROVIDER_YOUNG_GENERATION_MIB = 128;
   private static final int MIN_HEAP_MIB = 256;
+  private static final int COMMIT_INTERVAL_MILLIS = 32;
 
   private NodeCommandLine() {}
 
@@ -45,8 +46,12 @@ final class NodeCommandLine {
     }
     if (!node.hasGatewayRole()) {
       // G1 may otherwise take hundreds of MiB per node from the page cache, which serves reads.
-      command.add(
-          "-XX:MaxNewSize=" + Math.min(MAX_PROVIDER_YOUNG_GENERATION_MIB, heapMib / 2) + "m");
+      long youngMib = Math.min(MAX_PROVIDER_YOUNG_GENERATION_MIB, heapMib / 2);
+      command.add("-XX:MaxNewSize=" + youngMib + "m");
+      if (options.detached) {
+        // The nodes share a disk, so they commit flushes in turn; see journal/shared-disk.md.
+        command.add("-Dvadelma.commit.interval.millis=" + COMMIT_INTERVAL_MILLIS);
+      }
     }
     String variable = "VADELMA_" + node.role().toUpperCase(Locale.ROOT) + "_OPTS";
     command.addAll(splitWords(System.getenv().getOrDefault(variable, "")));

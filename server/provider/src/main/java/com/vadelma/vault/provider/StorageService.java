@@ -69,7 +69,7 @@ public final class StorageService implements Closeable {
     switch (request) {
       case Request.Probe _ -> complete.accept(null);
       case Request.Put put ->
-          writers.getWriter(put.stream()).appendDurably(new Append(put, null, complete));
+          writers.getWriter(put.stream()).appendDurablyOnSchedule(new Append(put, null, complete));
       case Request.Get get -> getHandler.handleGet(get, reply);
       case Request.Delete delete -> replyAfterAppends(reply, () -> deleteExtents(delete.extents()));
       case Request.ListExtents list -> replyAfterAppends(reply, () -> listExtents(list.owner()));

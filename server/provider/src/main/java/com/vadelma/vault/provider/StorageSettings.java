@@ -17,6 +17,7 @@ import java.util.Objects;
  * @param scrubBytesPerSecond the rate at which stored shares are checked
  * @param repairBytesPerSecond the limit on the rate at which the node reads shares for its peers'
  *     repairs
+ * @param commitSchedule when the puts of flushes and log pads are committed
  */
 public record StorageSettings(
     int segmentBytes,
@@ -24,7 +25,15 @@ public record StorageSettings(
     long reserveBytes,
     Duration erasureTimeout,
     long scrubBytesPerSecond,
-    long repairBytesPerSecond) {
+    long repairBytesPerSecond,
+    CommitSchedule commitSchedule) {
+  /**
+   * The system property with the interval of the {@link CommitSchedule}. It lowers the latency of
+   * syncs on a disk that many nodes share, so {@code cluster start} sets it. The default is 0,
+   * since on a node's own disk it would only delay flushes; see journal/shared-disk.md.
+   */
+  private static final String COMMIT_INTERVAL_PROPERTY = "vadelma.commit.interval.millis";
+
   private static final int MIN_SEGMENT_BYTES = 256 << 10;
   private static final int MAX_SEGMENT_BYTES = 16 << 20;
   private static final int SMALL_SEGMENTS_PER_SEGMENT = 4;
@@ -37,6 +46,24 @@ public record StorageSettings(
       throw new IllegalArgumentException(
           "segmentBytes is " + segmentBytes + ", not a positive multiple of 4096");
     }
+  }
+
+  /** Creates settings that commit every put at once. */
+  public StorageSettings(
+      int segmentBytes,
+      long capacityBytes,
+      long reserveBytes,
+      Duration erasureTimeout,
+      long scrubBytesPerSecond,
+      long repairBytesPerSecond) {
+    this(
+        segmentBytes,
+        capacityBytes,
+        reserveBytes,
+        erasureTimeout,
+        scrubBytesPerSecond,
+        repairBytesPerSecond,
+        CommitSchedule.IMMEDIATE);
   }
 
   /**
@@ -68,6 +95,8 @@ public record StorageSettings(
         config.reserveBytes(),
         Duration.ofSeconds(config.erasureTimeoutSeconds()),
         SCRUB_BYTES_PER_SECOND,
-        Objects.requireNonNullElse(config.repairBytesPerSecond(), DEFAULT_REPAIR_BYTES_PER_SECOND));
+        Objects.requireNonNullElse(config.repairBytesPerSecond(), DEFAULT_REPAIR_BYTES_PER_SECOND),
+        new CommitSchedule(
+            Duration.ofMillis(Long.getLong(COMMIT_INTERVAL_PROPERTY, 0)), config.port()));
   }
 }

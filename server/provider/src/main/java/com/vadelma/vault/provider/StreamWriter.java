@@ -65,6 +65,11 @@ final class StreamWriter {
         new AppendQueue(
             scheduler,
             stream == Stream.DATA ? MAX_QUEUED_DATA_BYTES : MAX_QUEUED_BYTES,
+            () ->
+                environment
+                    .settings()
+                    .commitSchedule()
+                    .computeDelayNanos(stream, scheduler.nanoTime()),
             this::writeGroup);
     maxShareBytes =
         Math.min(
@@ -75,8 +80,17 @@ final class StreamWriter {
 
   /** Thread-safe. */
   void appendDurably(Append append) {
+    submitAppend(append, false);
+  }
+
+  /** Like {@link #appendDurably}, but the commit may wait for the {@link CommitSchedule}. */
+  void appendDurablyOnSchedule(Append append) {
+    submitAppend(append, true);
+  }
+
+  private void submitAppend(Append append, boolean isDeferrable) {
     String failure = validateAppend(append);
-    if (failure == null && !queue.offerAppend(append)) {
+    if (failure == null && !queue.offerAppend(append, isDeferrable)) {
       failure = "the write queue is full; the disk is too slow for this load";
     }
     if (failure != null) {
