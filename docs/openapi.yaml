@@ -239,6 +239,16 @@ paths:
                 properties:
                   shard_count: {type: integer}
                   leaders: {type: array, items: {type: [string, "null"]}}
+                  children:
+                    type: array
+                    description: The shards that splits created. The last match owns a hash.
+                    items:
+                      type: object
+                      properties:
+                        shard: {type: integer}
+                        parent: {type: integer}
+                        residue: {type: integer}
+                        modulus: {type: integer}
                   routing_key:
                     type: [string, "null"]
                     description: Maps ids to shards; only for a credential that may read all ids.
@@ -333,6 +343,23 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Membership"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/shards:
+    put:
+      operationId: splitShards
+      summary: Start to split shards until there are shard_count
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ShardCount"}
+      responses:
+        "200":
+          description: The split is planned. `/v1/cluster` lists what is left in `split_steps`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ShardCount"}
         4XX: {$ref: "#/components/responses/Rejected"}
         5XX: {$ref: "#/components/responses/AdminFailed"}
   /v1/admin/revocations:
@@ -605,6 +632,11 @@ components:
               oldest_needed_generation: {type: integer}
               obstacles: {type: array, items: {type: string}}
   schemas:
+    ShardCount:
+      type: object
+      required: [shard_count]
+      properties:
+        shard_count: {type: integer}
     Envelope:
       type: object
       required: [body_base64]

@@ -1,6 +1,7 @@
 package com.vadelma.vault.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.network.ShardHash;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -23,10 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final int SHARD_MASK = 0xffff;
 
+  private record RoutingTable(int[] leaderByShard, List<ChildShard> children) {}
+
   private final List<Gateway> gateways;
   private final int[] shardCache;
 
-  private volatile int[] leaderByShard = {};
+  private volatile RoutingTable table = new RoutingTable(new int[0], List.of());
   private volatile @Nullable ThreadLocal<ShardHash> shardHashes;
 
   Router(List<Gateway> gateways, int cacheSize) {
@@ -72,7 +75,8 @@ final class Router {
 
   /** Returns the index of the gateway that leads the shard of {@code id}, or -1 if unknown. */
   int findLeader(@Nullable String id) {
-    int[] leaders = leaderByShard;
+    RoutingTable current = table;
+    int[] leaders = current.leaderByShard();
     if (id == null || leaders.length == 0 || shardCache.length == 0) {
       return -1;
     }
@@ -81,7 +85,9 @@ final class Router {
         hashes == null
             ? findCachedShard(id)
             : ShardHash.selectShard(
-                hashes.get().computeHash(id.getBytes(StandardCharsets.UTF_8)), leaders.length);
+                hashes.get().computeHash(id.getBytes(StandardCharsets.UTF_8)),
+                leaders.length - current.children().size(),
+                current.children());
     return shard >= 0 && shard < leaders.length ? leaders[shard] : -1;
   }
 
@@ -111,7 +117,18 @@ final class Router {
       shardHashes = ThreadLocal.withInitial(() -> new ShardHash(HexFormat.of().parseHex(hexKey)));
     }
     List<String> urls = gateways.stream().map(gateway -> gateway.url.toString()).toList();
-    leaderByShard =
+    int[] leaders =
         routing.path("leaders").valueStream().mapToInt(url -> urls.indexOf(url.asText())).toArray();
+    table =
+        new RoutingTable(
+            leaders, routing.path("children").valueStream().map(Router::parseChild).toList());
+  }
+
+  private static ChildShard parseChild(JsonNode child) {
+    return new ChildShard(
+        child.path("shard").asInt(),
+        child.path("parent").asInt(),
+        child.path("residue").asInt(),
+        child.path("modulus").asInt());
   }
 }

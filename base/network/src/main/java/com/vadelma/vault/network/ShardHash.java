@@ -2,6 +2,7 @@ package com.vadelma.vault.network;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -25,6 +26,19 @@ public final class ShardHash {
   public int computeHash(byte[] id) {
     mac.update(idLength.putInt(0, id.length).array());
     return ByteBuffer.wrap(mac.doFinal(id)).getInt();
+  }
+
+  /**
+   * Returns the last of {@code children} whose class has {@code hash}, or else the initial shard.
+   */
+  public static int selectShard(int hash, int initialShardCount, List<ChildShard> children) {
+    for (int index = children.size() - 1; index >= 0; index--) {
+      ChildShard child = children.get(index);
+      if (Integer.remainderUnsigned(hash, child.modulus()) == child.residue()) {
+        return child.shard();
+      }
+    }
+    return selectShard(hash, initialShardCount);
   }
 
   public static int selectShard(int hash, int shardCount) {

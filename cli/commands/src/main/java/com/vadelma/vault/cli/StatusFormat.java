@@ -50,6 +50,7 @@ final class StatusFormat {
         report.erasedBefore() == null
             ? "The time up to which deleted records are erased is not known yet."
             : "Records deleted before " + report.erasedBefore() + " have left all providers.");
+    report.splitSteps().forEach(step -> lines.add("Splitting: " + step));
     report.warnings().forEach(warning -> lines.add("Warning: " + warning));
     report.problems().forEach(problem -> lines.add("Problem: " + problem));
     lines.add(

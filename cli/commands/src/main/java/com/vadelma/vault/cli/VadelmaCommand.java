@@ -45,6 +45,7 @@ public final class VadelmaCommand {
           ExternalCommand.Gateway.class,
           ExternalCommand.Provider.class,
           MembershipCommand.class,
+          ShardsCommand.class,
           SafeToStopCommand.class,
           CertificatesCommand.class,
           UpgradeCommand.class,

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
  * @param gatewayName this gateway's name in {@code membership}
  * @param listenAddress differs from the address in {@code membership} behind address translation
  * @param directory holds one subdirectory per hosted group
+ * @param shardCount read again several times a second; a split increases it
  * @param replicaCount the number of members of each group
  * @param membership read again several times a second
  * @param checkpointIntervalBytes the least log volume between two checkpoints
@@ -24,7 +26,7 @@ public record ConsensusConfig(
     String gatewayName,
     InetSocketAddress listenAddress,
     Path directory,
-    int shardCount,
+    IntSupplier shardCount,
     int replicaCount,
     Supplier<Membership> membership,
     NodeTls tls,
@@ -33,12 +35,13 @@ public record ConsensusConfig(
   private static final long DEFAULT_CHECKPOINT_INTERVAL_BYTES = 64L << 20;
 
   /** Creates the production configuration of {@code gateway}. */
-  public ConsensusConfig(GatewayConfig gateway, Supplier<Membership> membership, NodeTls tls) {
+  public ConsensusConfig(
+      GatewayConfig gateway, IntSupplier shardCount, Supplier<Membership> membership, NodeTls tls) {
     this(
         gateway.name(),
         new InetSocketAddress(gateway.host(), gateway.raftPort()),
         getDirectory(gateway),
-        gateway.shardCount(),
+        shardCount,
         gateway.replicaCount(),
         membership,
         tls,
@@ -53,7 +56,7 @@ public record ConsensusConfig(
 
   /** Returns the gateways that should host {@code shard}, the preferred leader first. */
   public List<String> getDesiredMembers(int shard) {
-    return Placement.selectMembers(membership.get(), shard, shardCount, replicaCount);
+    return Placement.selectMembers(membership.get(), shard, shardCount.getAsInt(), replicaCount);
   }
 
   /**
@@ -65,6 +68,6 @@ public record ConsensusConfig(
   }
 
   public boolean isStandby(String gateway) {
-    return Placement.listStandbys(membership.get(), shardCount).contains(gateway);
+    return Placement.listStandbys(membership.get(), shardCount.getAsInt()).contains(gateway);
   }
 }

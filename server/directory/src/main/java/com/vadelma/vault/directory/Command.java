@@ -96,6 +96,19 @@ public sealed interface Command {
    */
   record ConfirmBackup(long position, int keyGeneration) implements Command {}
 
+  /** A command of a split. Release 0.2.0 cannot decode it. */
+  sealed interface SplitCommand extends Command {}
+
+  /** Moves a parent's handover to {@code state}, if that transition is legal. */
+  record AdvanceHandover(Handover handover, Handover.State state) implements SplitCommand {}
+
+  /** Makes a child serve its hash class. */
+  record ActivateShard() implements SplitCommand {}
+
+  /** Gives a child the result that its parent has saved for {@code key}. */
+  record ImportResult(IdempotencyKey key, Result.Status status, long version)
+      implements SplitCommand {}
+
   /** Deletes a record, if the precondition holds. */
   record Delete(RecordTag tag, Precondition precondition, @Nullable IdempotencyKey key)
       implements Command {}

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class CompactTable {
   static final int PARTITION_COUNT = 256;
   private static final int ROW_LONGS = 4;
+  private static final int POSITION_HASH_BITS = Integer.SIZE - Byte.SIZE;
   private static final int MIN_CAPACITY = 8;
   private static final BlockArray NO_ROWS = new BlockArray(0);
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
@@ -126,6 +127,39 @@ final class CompactTable {
     }
   }
 
+  /**
+   * Visits the rows of {@code slice}. A key's position is its partition, followed by the top bits
+   * of the hash that orders the partition, so the slice is one run of rows in each of its
+   * partitions.
+   */
+  void forEachInSlice(TableSlice slice, Consumer<Row> action) {
+    long start = slice.getStartPosition();
+    while (start < slice.getEndPosition()) {
+      int partition = (int) (start >>> POSITION_HASH_BITS);
+      long end = Math.min(slice.getEndPosition(), (partition + 1L) << POSITION_HASH_BITS);
+      int shift = Long.SIZE - POSITION_HASH_BITS;
+      forEachInHashRange(partitions[partition], start << shift, (end << shift) - 1, action);
+      start = end;
+    }
+  }
+
+  private static void forEachInHashRange(
+      BlockArray rows, long firstHash, long lastHash, Consumer<Row> action) {
+    int firstIndex = scaleHash(rows, firstHash);
+    int lastHomeIndex = scaleHash(rows, lastHash);
+    for (int index = firstIndex; index < firstIndex + rows.length; index += ROW_LONGS) {
+      if (!isEmpty(rows, index % rows.length)) {
+        Row row = readRow(rows, index % rows.length);
+        long hash = computeHash(row.keyHigh(), row.keyLow());
+        if (Long.compareUnsigned(hash - firstHash, lastHash - firstHash) <= 0) {
+          action.accept(row);
+        }
+      } else if (index >= lastHomeIndex) {
+        return;
+      }
+    }
+  }
+
   void forEach(Consumer<Row> action) {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       forEachInPartition(partition, action);
@@ -216,7 +250,14 @@ final class CompactTable {
   }
 
   private static int computeHomeIndex(BlockArray rows, long keyHigh, int keyLow) {
-    long hash = (keyHigh ^ keyLow) * GOLDEN_RATIO;
+    return scaleHash(rows, computeHash(keyHigh, keyLow));
+  }
+
+  private static long computeHash(long keyHigh, int keyLow) {
+    return (keyHigh ^ keyLow) * GOLDEN_RATIO;
+  }
+
+  private static int scaleHash(BlockArray rows, long hash) {
     return (int) Math.unsignedMultiplyHigh(hash, rows.length / ROW_LONGS) * ROW_LONGS;
   }
 

@@ -27,11 +27,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * snapshot:   format version (1) | epoch (8) | next sequence (8) | clock (8) | page capacity (4)
- *             | page table | record table | idempotency table
+ *             | page table | record table | idempotency table | ownership, from version 3
  * </pre>
  */
 public final class Directory {
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
+
+  /** A shard that no split has changed writes this version, which release 0.2.0 reads. */
+  private static final byte UNSPLIT_FORMAT_VERSION = 2;
 
   /** About the bytes of a record or an idempotency key in a snapshot. A slot takes fewer. */
   private static final int SNAPSHOT_BYTES_PER_ROW = 32;
@@ -41,6 +44,7 @@ public final class Directory {
   private final RecordTable records;
   private final IdempotencyTable idempotentResults;
   private final WriteApplier writes;
+  private final Ownership ownership = new Ownership();
   private long epoch;
   private long nextSequence;
   private long clockMillis;
@@ -68,6 +72,9 @@ public final class Directory {
     pages = PageTable.readFrom(input, formatVersion);
     records = RecordTable.readFrom(input, pages, pageCapacity);
     idempotentResults = IdempotencyTable.readFrom(input);
+    if (formatVersion > UNSPLIT_FORMAT_VERSION) {
+      ownership.readSnapshot(input);
+    }
     writes = new WriteApplier(records, idempotentResults, this::getClockMillis);
   }
 
@@ -77,14 +84,18 @@ public final class Directory {
     List<Snapshot> tables =
         List.of(
             pages.createSnapshot(), records.createSnapshot(), idempotentResults.createSnapshot());
+    Snapshot splitState = ownership.isEmpty() ? null : ownership.createSnapshot();
     return output -> {
-      output.writeByte(FORMAT_VERSION);
+      output.writeByte(splitState == null ? UNSPLIT_FORMAT_VERSION : FORMAT_VERSION);
       for (long value : header) {
         output.writeLong(value);
       }
       output.writeInt(pageCapacity);
       for (Snapshot table : tables) {
         table.writeTo(output);
+      }
+      if (splitState != null) {
+        splitState.writeTo(output);
       }
     };
   }
@@ -98,6 +109,19 @@ public final class Directory {
   /** Returns whether a write with {@code key} would only repeat an earlier result. */
   public boolean hasResultFor(IdempotencyKey key) {
     return idempotentResults.findResult(key) != null;
+  }
+
+  public long getSavedResultCount() {
+    return idempotentResults.size();
+  }
+
+  /** Returns the commands that copy the results of the idempotency keys in {@code slice}. */
+  public List<Command.ImportResult> listSavedResults(TableSlice slice) {
+    return idempotentResults.listResults(slice);
+  }
+
+  public Ownership getOwnership() {
+    return ownership;
   }
 
   public PageTable getPages() {
@@ -212,6 +236,22 @@ public final class Directory {
       case Store store -> writes.applyStore(store);
       case UnwrittenStore store -> writes.applyUnwrittenStore(store, successor);
       case Delete delete -> writes.applyDelete(delete);
+      case Command.SplitCommand split -> applySplitCommand(split);
+    };
+  }
+
+  private Result applySplitCommand(Command.SplitCommand command) {
+    return switch (command) {
+      case Command.AdvanceHandover(Handover handover, Handover.State state) ->
+          Result.of(ownership.advanceHandover(handover, state));
+      case Command.ActivateShard _ -> {
+        ownership.activateShard();
+        yield Result.APPLIED;
+      }
+      case Command.ImportResult imported -> {
+        idempotentResults.importResult(imported, clockMillis);
+        yield Result.APPLIED;
+      }
     };
   }
 }

@@ -5,6 +5,7 @@ import com.vadelma.vault.directory.Result.Status;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,26 @@ final class IdempotencyTable {
             key.fingerprint() | 1,
             result.version());
     generations.getLast().rows().put(row);
+  }
+
+  /** Replaces any earlier result of the key, which may have expired in the parent. */
+  void importResult(Command.ImportResult imported, long clockMillis) {
+    IdempotencyKey key = imported.key();
+    generations.forEach(generation -> generation.rows().remove(key.high(), key.low()));
+    putResult(key, new Result(imported.status(), imported.version(), false), clockMillis);
+  }
+
+  List<Command.ImportResult> listResults(TableSlice slice) {
+    var results = new ArrayList<Command.ImportResult>();
+    for (Generation generation : generations) {
+      generation.rows().forEachInSlice(slice, row -> results.add(toImport(row)));
+    }
+    return results;
+  }
+
+  private static Command.ImportResult toImport(Row row) {
+    var key = new IdempotencyKey(row.keyHigh(), row.keyLow(), row.first());
+    return new Command.ImportResult(key, STATUSES[row.small()], row.second());
   }
 
   long size() {

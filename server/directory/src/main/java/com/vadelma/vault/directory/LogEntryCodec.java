@@ -65,6 +65,9 @@ public final class LogEntryCodec {
   private static final byte ADD_LOG_PADS = 18;
   private static final byte ADD_LOG_PAGES = 19;
   private static final byte ADD_BATCH = 32;
+  private static final byte ADVANCE_HANDOVER = 48;
+  private static final byte ACTIVATE_SHARD = 49;
+  private static final byte IMPORT_RESULT = 50;
 
   private static final int HAS_IF_MATCH = 1;
   private static final int HAS_IF_NONE_MATCH = 2;
@@ -110,6 +113,7 @@ public final class LogEntryCodec {
               StageFragment _,
               AbortStore _,
               Relocate _,
+              Command.SplitCommand _,
               ConfirmBackup _ ->
               0;
         };
@@ -194,6 +198,21 @@ public final class LogEntryCodec {
               .writeConditions(precondition, key);
       case Delete(RecordTag tag, var precondition, var key) ->
           writeByte(DELETE).writeTag(tag).writeConditions(precondition, key);
+      case Command.SplitCommand split -> writeSplitCommand(split);
+    }
+  }
+
+  private void writeSplitCommand(Command.SplitCommand command) {
+    switch (command) {
+      case Command.AdvanceHandover(Handover(int child, HashClass hashClass), var state) -> {
+        writeByte(ADVANCE_HANDOVER).writeNumber(child).writeNumber(hashClass.residue());
+        writeNumber(hashClass.modulus()).writeNumber(state.ordinal());
+      }
+      case Command.ActivateShard _ -> writeByte(ACTIVATE_SHARD);
+      case Command.ImportResult(IdempotencyKey key, Result.Status status, long version) -> {
+        writeByte(IMPORT_RESULT).writeKey(key);
+        writeNumber(status.ordinal()).writeDelta(oldVersions, version);
+      }
     }
   }
 
@@ -234,6 +253,20 @@ public final class LogEntryCodec {
         RecordTag tag = readTag();
         yield readConditions((precondition, key) -> new Delete(tag, precondition, key));
       }
+      default -> readSplitCommand(type);
+    };
+  }
+
+  private Command readSplitCommand(byte type) {
+    return switch (type) {
+      case ADVANCE_HANDOVER ->
+          new Command.AdvanceHandover(
+              new Handover(readInt(), new HashClass(readInt(), readInt())),
+              Handover.State.values()[readInt()]);
+      case ACTIVATE_SHARD -> new Command.ActivateShard();
+      case IMPORT_RESULT ->
+          new Command.ImportResult(
+              readKey(), Result.Status.values()[readInt()], readDelta(oldVersions));
       default -> throw new IllegalArgumentException("command type " + type + " is unknown");
     };
   }
@@ -280,7 +313,7 @@ public final class LogEntryCodec {
     writeVersions(precondition.ifMatch());
     writeVersions(precondition.ifNoneMatch());
     if (key != null) {
-      buffer.putLong(key.high()).putInt(key.low()).putLong(key.fingerprint());
+      writeKey(key);
     }
   }
 
@@ -291,9 +324,15 @@ public final class LogEntryCodec {
         new Precondition(
             (flags & HAS_IF_MATCH) == 0 ? null : readVersions(),
             (flags & HAS_IF_NONE_MATCH) == 0 ? null : readVersions()),
-        (flags & HAS_KEY) == 0
-            ? null
-            : new IdempotencyKey(buffer.getLong(), buffer.getInt(), buffer.getLong()));
+        (flags & HAS_KEY) == 0 ? null : readKey());
+  }
+
+  private void writeKey(IdempotencyKey key) {
+    buffer.putLong(key.high()).putInt(key.low()).putLong(key.fingerprint());
+  }
+
+  private IdempotencyKey readKey() {
+    return new IdempotencyKey(buffer.getLong(), buffer.getInt(), buffer.getLong());
   }
 
   private void writeVersions(long @Nullable [] versions) {

@@ -98,6 +98,14 @@ public final class RecordTable {
     return tags;
   }
 
+  /** Returns the version of each record of {@code slice}. */
+  public Map<RecordTag, Long> listVersions(TableSlice slice) {
+    var versions = new LinkedHashMap<RecordTag, Long>();
+    records.forEachInSlice(
+        slice, row -> versions.put(new RecordTag(row.keyHigh(), row.keyLow()), row.first()));
+    return versions;
+  }
+
   public long getRecordCount() {
     return records.size();
   }

@@ -22,6 +22,7 @@ import com.vadelma.vault.gateway.http.RequestMetrics;
 import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.membership.MembershipRoutes;
 import com.vadelma.vault.gateway.membership.RevocationRoutes;
+import com.vadelma.vault.gateway.membership.ShardSplitter;
 import com.vadelma.vault.gateway.monitoring.GatewayMetrics;
 import com.vadelma.vault.gateway.routing.CallHandlers;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
@@ -29,6 +30,7 @@ import com.vadelma.vault.gateway.routing.PeerTls;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.RoutingEnvironment;
 import com.vadelma.vault.gateway.routing.ShardTable;
+import com.vadelma.vault.gateway.routing.SplitTransport;
 import com.vadelma.vault.network.EventLoops;
 import com.vadelma.vault.protocol.StorageEventLoops;
 import com.vadelma.vault.protocol.StorageTransport;
@@ -63,6 +65,7 @@ final class FrontEnd {
   private final Map<EventLoop, Router> routers = new LinkedHashMap<>();
   private final List<Channel> clientListeners = new ArrayList<>();
   private final HttpServer httpServer;
+  private final SplitTransport splitTransport;
   private volatile Supplier<List<GroupStatus>> raftStatus = List::of;
   private volatile Supplier<List<Integer>> unreachableProviders = List::of;
   private volatile boolean draining;
@@ -72,9 +75,9 @@ final class FrontEnd {
     this.config = config;
     this.budget = budget;
     tls = NodeTls.load(config.tlsDirectory(), config.dataDirectory());
-    shards = new ShardTable(config.name(), config.shardCount());
-    metrics = new GatewayMetrics(shards);
     documents = new ClusterDocuments(config, callHandlers);
+    shards = new ShardTable(config.name(), documents.getShardMap());
+    metrics = new GatewayMetrics(shards);
     auditLog =
         resources.add(
             new AuditLog(
@@ -93,6 +96,9 @@ final class FrontEnd {
             callHandlers);
     eventLoops.forEach(
         loop -> routers.put((EventLoop) loop, new Router((EventLoop) loop, routing)));
+    splitTransport = new SplitTransport(shards, List.copyOf(routers.values()), callHandlers);
+    documents.getShardMap().addListener(splitTransport::addHandlers);
+    documents.getShardMap().addListener(_ -> shards.notifyListeners());
     var authenticator = new Authenticator();
     documents.getCredentials().addListener(authenticator::setCredentials);
     var environment =
@@ -116,7 +122,6 @@ final class FrontEnd {
     List<Router> routerList = List.copyOf(routers.values());
     var readiness =
         new Readiness(
-            config.shardCount(),
             routerList,
             documents,
             auditLog,
@@ -154,10 +159,20 @@ final class FrontEnd {
             .getRoute());
     routes.addAll(new ExportRoutes(shards, routerList, callHandlers, environment).getRoutes());
     routes.addAll(new CredentialRoutes(documents.getCredentials()).getRoutes());
-    routes.addAll(new KeyRoutes(documents, routerList.getFirst(), config.shardCount()).getRoutes());
+    routes.addAll(new KeyRoutes(documents, routerList.getFirst()).getRoutes());
+    var splitter =
+        resources.add(
+            new ShardSplitter(
+                documents.getShardMap(), shards, routerList.getFirst(), callHandlers));
+    routes.add(splitter.getRoute());
     var membershipRoutes =
         new MembershipRoutes(
-            config, documents.getMembership(), routerList.getFirst(), tls, probeTransport);
+            config,
+            documents.getMembership(),
+            splitter,
+            routerList.getFirst(),
+            tls,
+            probeTransport);
     resources.add(membershipRoutes.startMonitor(metrics));
     routes.addAll(membershipRoutes.getRoutes());
     routes.addAll(
@@ -252,6 +267,10 @@ final class FrontEnd {
 
   HttpServer getHttpServer() {
     return httpServer;
+  }
+
+  SplitTransport getSplitTransport() {
+    return splitTransport;
   }
 
   ShardTable getShards() {

@@ -53,7 +53,10 @@ public final class GatewayNode implements AutoCloseable {
             .consensusDecorator()
             .apply(
                 new ConsensusConfig(
-                    config, frontEnd.getDocuments().getMembership(), frontEnd.getTls()));
+                    config,
+                    frontEnd.getShards()::getShardCount,
+                    frontEnd.getDocuments().getMembership(),
+                    frontEnd.getTls()));
     consensus = resources.add(ConsensusServer.start(consensusConfig, host));
     consensus.addOverrideListener(frontEnd.getDocuments()::overrideVoteThreshold);
     frontEnd.startListening(consensus::getStatus);
@@ -74,6 +77,9 @@ public final class GatewayNode implements AutoCloseable {
         DocumentBackupUpdater.startForMembership(
             documents,
             new DocumentBackup<>(DocumentType.MEMBERSHIP, keyring, settings, transport)));
+    resources.add(
+        DocumentBackupUpdater.startForShardMap(
+            documents, new DocumentBackup<>(DocumentType.SHARD_MAP, keyring, settings, transport)));
   }
 
   /** Opens the ports and returns. {@code /readyz} lists the shards not yet served. */

@@ -9,6 +9,8 @@ import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.ShardMap;
+import com.vadelma.vault.common.ShardMapFile;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.Placement;
 import com.vadelma.vault.consensus.group.GroupSeeder;
@@ -97,11 +99,11 @@ public final class GatewayRecovery {
   private static List<MemberSeed> readSeeds(
       GatewayConfig config, Options options, Listener listener) throws IOException {
 
-    List<Integer> shards = selectShards(config, options);
     Path directory = ConsensusConfig.getDirectory(config);
     try (var resources = new Resources()) {
       if (!options.replacesState()
-          && shards.stream().anyMatch(shard -> GroupSeeder.hasGroup(directory, shard))) {
+          && selectShards(ShardMap.MAX_SHARD_COUNT, options).stream()
+              .anyMatch(shard -> GroupSeeder.hasGroup(directory, shard))) {
         throw new ConfigException(
             directory
                 + " holds Raft state; if it is empty, old or damaged, repeat with --replace-state,"
@@ -114,9 +116,11 @@ public final class GatewayRecovery {
               resources.addStorageLoops(),
               NodeTls.load(config.tlsDirectory(), config.dataDirectory()));
       Membership membership = updateMembership(config, keyring, transport, listener);
+      int shardCount = updateShardMap(config, keyring, membership, transport).countShards();
+      List<Integer> shards = selectShards(shardCount, options);
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
-        if (Placement.selectMembers(membership, shard, config.shardCount(), config.replicaCount())
+        if (Placement.selectMembers(membership, shard, shardCount, config.replicaCount())
             .getFirst()
             .equals(config.name())) {
           RestoredShard result =
@@ -139,7 +143,7 @@ public final class GatewayRecovery {
       List<MemberSeed> seeds = new ArrayList<>();
       for (int shard : shards) {
         List<String> members =
-            Placement.selectMembers(membership, shard, config.shardCount(), config.replicaCount());
+            Placement.selectMembers(membership, shard, shardCount, config.replicaCount());
         if (members.contains(config.name()) || GroupSeeder.hasGroup(directory, shard)) {
           seeds.add(new MemberSeed(directory, shard, members, restored.get(shard)));
         }
@@ -215,8 +219,20 @@ public final class GatewayRecovery {
         .writeDurably(config.credentialsFile());
   }
 
-  private static List<Integer> selectShards(GatewayConfig config, Options options) {
-    List<Integer> all = IntStream.range(0, config.shardCount()).boxed().toList();
+  /** Updates the bundle's shard map from its backup, so that every shard is restored. */
+  private static ShardMap updateShardMap(
+      GatewayConfig config, Keyring keyring, Membership membership, StorageTransport transport)
+      throws IOException {
+    Path file = ShardMapFile.createIfAbsent(config);
+    ShardMap newest =
+        new DocumentBackup<>(DocumentType.SHARD_MAP, keyring, config.shardSettings(), transport)
+            .readNewestValue(ShardMapFile.read(file), membership);
+    ShardMapFile.writeDurably(newest, file);
+    return newest;
+  }
+
+  private static List<Integer> selectShards(int shardCount, Options options) {
+    List<Integer> all = IntStream.range(0, shardCount).boxed().toList();
     if (!all.containsAll(options.shards())) {
       throw new ConfigException(
           "--shard must be from 0 to " + all.getLast() + ", but is " + options.shards());

@@ -111,7 +111,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     var environment =
         new ShardEnvironment(
             shard,
-            config.shardCount(),
+            frontEnd.getShards().getShardCount(),
             config.shardSettings(),
             scheduler,
             new SecureRandom(),
@@ -129,7 +129,10 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
                     .uncaughtExceptionHandler((_, failure) -> onFatalError(failure))
                     .start(task),
             worker);
-    var replica = new ShardReplica(instrumentation.shardDecorator().apply(environment));
+    var replica =
+        new ShardReplica(
+            instrumentation.shardDecorator().apply(environment),
+            frontEnd.getSplitTransport().createEnvironment(shard));
     scheduler.execute(() -> maintainConnections(transport, scheduler));
     // The replica leads only while the documents are current, because with an outdated keyring it
     // could meet pages that it cannot open.

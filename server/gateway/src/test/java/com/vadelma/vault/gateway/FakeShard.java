@@ -9,6 +9,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.api.SplitStatus;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
@@ -111,6 +112,17 @@ final class FakeShard implements Shard {
   @Override
   public CompletableFuture<List<RecordTag>> listTags(int partition) {
     return CompletableFuture.completedFuture(store.listTags(partition));
+  }
+
+  @Override
+  public CompletableFuture<SplitStatus> getSplitStatus() {
+    return CompletableFuture.completedFuture(new SplitStatus(true, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handleSplitRequest(byte[] request) {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException("FakeShard has no parent"));
   }
 
   @Override

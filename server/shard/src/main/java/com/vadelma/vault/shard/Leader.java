@@ -12,16 +12,19 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.core.ProviderHealth;
+import com.vadelma.vault.shard.records.HandoverOperations;
 import com.vadelma.vault.shard.records.OperationTracker;
 import com.vadelma.vault.shard.records.PendingOperation;
 import com.vadelma.vault.shard.records.PoolReplicator;
 import com.vadelma.vault.shard.records.RecordService;
 import com.vadelma.vault.shard.rounds.DeferredShares;
 import com.vadelma.vault.shard.rounds.RoundScheduler;
+import com.vadelma.vault.shard.split.SplitService;
 import com.vadelma.vault.shard.store.backup.BackupTail;
 import com.vadelma.vault.shard.store.pages.PageStore;
 import java.util.ArrayDeque;
@@ -70,6 +73,7 @@ final class Leader {
   private final RecordService records;
   private final OperationTracker tracker;
   private final RoundScheduler rounds;
+  private final SplitService splits;
   private final Runnable onFailure;
   private final ArrayDeque<PendingOperation> earlyOperations = new ArrayDeque<>();
   private Phase phase = Phase.BEGINNING;
@@ -77,6 +81,7 @@ final class Leader {
   /** Creates a leader. {@code onFailure} must stop it, and may start another in the same term. */
   Leader(
       ShardEnvironment environment,
+      SplitEnvironment splitEnvironment,
       Directory directory,
       BackupTail backupTail,
       PoolReplicator poolReplicator,
@@ -113,8 +118,19 @@ final class Leader {
               onFailure.run();
             });
     tracker = records.getTracker();
+    splits = new SplitService(context, directory, splitEnvironment, createHandoverOperations());
     rounds =
         new RoundScheduler(context, mechanisms.createPlanner(), store, records, deferredShares);
+  }
+
+  private HandoverOperations createHandoverOperations() {
+    return new HandoverOperations(
+        context, records, proposer, store.getBackup(), this::findRefusalCause);
+  }
+
+  /** Returns null until this leader serves. */
+  @Nullable SplitService findSplitService() {
+    return phase == Phase.SERVING ? splits : null;
   }
 
   void start() {
@@ -161,6 +177,7 @@ final class Leader {
       store.onLogEntryApplied(logEntry);
       context.runEvent(
           () -> {
+            splits.onCommandsApplied(logEntry.commands(), results);
             proposer.onLogEntryApplied(results);
             records.getInheritance().onCommandsApplied(logEntry.commands(), results);
           });
@@ -174,7 +191,7 @@ final class Leader {
     if (cause != null) {
       callback.accept(new Outcome.Refused(cause));
     } else if (phase == Phase.SERVING) {
-      records.dispatchOperation(tracker.trackOperation(operation, callback, submissionNanos));
+      splits.dispatchOperation(tracker.trackOperation(operation, callback, submissionNanos));
     } else {
       earlyOperations.add(tracker.trackOperation(operation, callback, submissionNanos));
     }
@@ -201,7 +218,7 @@ final class Leader {
     store.startPeriodicListings();
     earlyOperations.stream()
         .filter(pending -> !pending.isFinished())
-        .forEach(records::dispatchOperation);
+        .forEach(splits::dispatchOperation);
     earlyOperations.clear();
   }
 
@@ -224,6 +241,7 @@ final class Leader {
         store.releaseExtents();
       }
       records.getRetiredPages().refuseBlockedFetches();
+      splits.runTick();
     }
   }
 

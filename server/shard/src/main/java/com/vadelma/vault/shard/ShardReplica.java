@@ -15,7 +15,13 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.api.SplitEnvironment;
+import com.vadelma.vault.shard.api.SplitStatus;
 import com.vadelma.vault.shard.records.PoolReplicator;
+import com.vadelma.vault.shard.split.SplitCodec;
+import com.vadelma.vault.shard.split.SplitReply;
+import com.vadelma.vault.shard.split.SplitRequest;
+import com.vadelma.vault.shard.split.SplitService;
 import com.vadelma.vault.shard.store.backup.BackupTail;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -37,6 +43,7 @@ public final class ShardReplica implements Shard {
   private static final int MAX_DRAINED_SUBMISSIONS = 1024;
 
   private final ShardEnvironment environment;
+  private final SplitEnvironment splitEnvironment;
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final PoolReplicator poolReplicator;
@@ -49,7 +56,13 @@ public final class ShardReplica implements Shard {
 
   private record Submission(Operation operation, Consumer<Outcome> callback, long nanos) {}
 
+  /** Creates a replica of an initial shard that never splits. */
   public ShardReplica(ShardEnvironment environment) {
+    this(environment, SplitEnvironment.NONE);
+  }
+
+  public ShardReplica(ShardEnvironment environment, SplitEnvironment splitEnvironment) {
+    this.splitEnvironment = splitEnvironment;
     this.environment = environment;
     directory = new Directory(PageCodec.getCapacity(environment.settings().pageBytes()));
     poolReplicator =
@@ -127,6 +140,8 @@ public final class ShardReplica implements Shard {
           if (outcome instanceof Outcome.Refused refused) {
             tags.completeExceptionally(
                 new IllegalStateException("the shard refused: " + refused.cause()));
+          } else if (directory.getOwnership().findUnfinishedHandover() != null) {
+            tags.completeExceptionally(new IllegalStateException("the shard is being split"));
           } else {
             tags.complete(directory.getRecords().listTags(partition));
           }
@@ -137,6 +152,42 @@ public final class ShardReplica implements Shard {
   @Override
   public CompletableFuture<ShardStatus> getStatus() {
     return CompletableFuture.supplyAsync(this::buildStatus, environment.scheduler());
+  }
+
+  @Override
+  public CompletableFuture<SplitStatus> getSplitStatus() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            SplitService.buildStatus(
+                splitEnvironment, directory.getOwnership(), findSplitService()),
+        environment.scheduler());
+  }
+
+  private @Nullable SplitService findSplitService() {
+    return leader == null ? null : leader.findSplitService();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handleSplitRequest(byte[] request) {
+    return CompletableFuture.completedFuture(request)
+        .thenApply(SplitCodec::decodeRequest)
+        .thenCompose(this::submitSplitRequest)
+        .thenApply(SplitCodec::encodeReply);
+  }
+
+  private CompletableFuture<SplitReply> submitSplitRequest(SplitRequest request) {
+    var reply = new CompletableFuture<SplitReply>();
+    environment.scheduler().execute(() -> runSplitRequest(request, reply::complete));
+    return reply;
+  }
+
+  private void runSplitRequest(SplitRequest request, Consumer<SplitReply> callback) {
+    SplitService splits = findSplitService();
+    if (leader == null || splits == null) {
+      callback.accept(SplitReply.of(SplitReply.Status.FAILED));
+    } else {
+      leader.runEvent(() -> splits.handleRequest(request, callback));
+    }
   }
 
   private ShardStatus buildStatus() {
@@ -199,6 +250,7 @@ public final class ShardReplica implements Shard {
     leader =
         new Leader(
             environment,
+            splitEnvironment,
             directory,
             backupTail,
             poolReplicator,

@@ -101,6 +101,7 @@ class LayeringTest {
     "store.backup, api core store.nodes store.extents",
     "store.pages, api core store.nodes store.extents store.backup",
     "records, api core store.pages",
+    "split, api core records",
     "rounds, api core store.extents store.pages records"
   })
   void shardPackageUsesOnlyThoseBelowIt(String name, String allowedNames) {

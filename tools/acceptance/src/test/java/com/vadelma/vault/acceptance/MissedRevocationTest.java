@@ -90,7 +90,7 @@ class MissedRevocationTest {
             name,
             new InetSocketAddress(gateway.host(), gateway.raftPort()),
             directory.resolve("raft-" + name),
-            shardCount,
+            () -> shardCount,
             gateway.replicaCount(),
             () -> membership,
             NodeTls.load(gateway.tlsDirectory()),

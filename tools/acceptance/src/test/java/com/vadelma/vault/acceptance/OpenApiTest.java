@@ -63,6 +63,16 @@ class OpenApiTest {
     assertResponse(
         200, ApiRequest.of("PUT", "/v1/admin/membership").withBody(Json.toBytes(membership)));
 
+    int shardCount =
+        assertResponse(200, ApiRequest.of("GET", "/v1/routing"))
+            .parseJson()
+            .get("shard_count")
+            .asInt();
+    assertResponse(
+        200,
+        ApiRequest.of("PUT", "/v1/admin/shards")
+            .withBody(Json.toBytes(Map.of("shard_count", shardCount))));
+
     byte[] revocations =
         assertResponse(200, ApiRequest.of("GET", "/v1/admin/revocations")).getBody();
     ApiRequest publish = ApiRequest.of("PUT", "/v1/admin/revocations");

@@ -77,6 +77,19 @@ final class FaultInjector {
     cluster.events.runFor(cluster.random.nextLong(maxGapNanos));
   }
 
+  /** Injects one fault of any kind, or in half of the calls one that hits the leader. */
+  void injectOneFault() {
+    injectFault(
+        cluster.drawElement(
+            cluster.random.nextBoolean()
+                ? List.of(Fault.values())
+                : List.of(
+                    Fault.CRASH_LEADER,
+                    Fault.PAUSE_LEADER,
+                    Fault.ISOLATE_LEADER,
+                    Fault.FORCE_ELECTION)));
+  }
+
   private void injectFault(Fault fault) {
     recorder.recordEvent(fault.name());
     switch (fault) {

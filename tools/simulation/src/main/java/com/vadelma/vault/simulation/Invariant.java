@@ -85,6 +85,12 @@ enum Invariant {
   OLD_SHARES_ARE_ERASED,
   /** The sweep replaces every extent of release 0.1.0. */
   OLD_EXTENTS_ARE_CONVERTED,
+  /** A child is active only while its parent refuses the hash class, also after any recovery. */
+  ONE_SHARD_SERVES_A_HASH,
+  /** A parent drops a hash class only while its child is active, also after any recovery. */
+  DROP_FOLLOWS_ACTIVATION,
+  /** After a split, each shard holds only the records that it serves. */
+  SHARD_HOLDS_ONLY_ITS_RECORDS,
   /** The sweep keeps the stored slots bounded. */
   SPACE_IS_BOUNDED;
 

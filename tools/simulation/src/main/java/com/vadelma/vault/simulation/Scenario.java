@@ -45,6 +45,10 @@ record Scenario(
           case 2, 3 -> Kind.GATEWAY_DATA_LOSS;
           default -> Kind.SURVIVABLE_FAULTS;
         };
+    return drawScenario(kind, random);
+  }
+
+  static Scenario drawScenario(Kind kind, RandomGenerator random) {
     int latencyMicros = random.nextInt(4000, 20_000);
     // The setting data_pieces must have no effect on new extents.
     int dataPieces = random.nextInt(3) > 0 ? 1 : 2 * random.nextInt(1, 3);

@@ -16,7 +16,9 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,11 +35,23 @@ final class SimulatedClients {
   private final HistoryRecorder recorder;
   private final Workload workload;
   private final RecordLocator locator;
+  private final Function<RecordTag, List<SimulatedCluster>> listShards;
+  private final Map<String, Request> firstKeyedRequests = new HashMap<>();
   private boolean recording = true;
   private boolean running;
   private int activeClientCount;
 
   SimulatedClients(SimulatedCluster cluster, HistoryRecorder recorder, String idPrefix) {
+    this(cluster, recorder, idPrefix, _ -> List.of(cluster));
+  }
+
+  /** {@code listShards} gives the shards that a request tries in turn, until one owns its tag. */
+  SimulatedClients(
+      SimulatedCluster cluster,
+      HistoryRecorder recorder,
+      String idPrefix,
+      Function<RecordTag, List<SimulatedCluster>> listShards) {
+    this.listShards = listShards;
     this.cluster = cluster;
     this.recorder = recorder;
     Scenario scenario = cluster.scenario;
@@ -92,6 +106,13 @@ final class SimulatedClients {
         timeoutNanos);
   }
 
+  /** Repeats each record's first write with an idempotency key; returns false at the timeout. */
+  boolean repeatKeyedWrites(long timeoutNanos) {
+    return sendToAllRecords(
+        recordId -> firstKeyedRequests.getOrDefault(recordId, Request.createFetch(recordId)),
+        timeoutNanos);
+  }
+
   private boolean sendToAllRecords(Function<String, Request> createRequest, long timeoutNanos) {
     var pendingIds = new ArrayDeque<>(workload.getRecordIds());
     running = true;
@@ -139,13 +160,27 @@ final class SimulatedClients {
 
   private void sendRequest(Request request, Consumer<Answer> callback) {
     var attempt = new Attempt(request.invocation(), callback);
-    SimulatedGateway gateway = cluster.drawLeader();
+    if (request.invocation().idempotencyKey() != null) {
+      firstKeyedRequests.putIfAbsent(request.invocation().recordId(), request);
+    }
     cluster.events.schedule(
         TIMEOUT_NANOS,
         () -> attempt.finishAttempt(Answer.createFailure(Status.UNKNOWN, "timeout")));
+    Operation operation = toOperation(request);
+    submitOperation(attempt, operation, listShards.apply(operation.tag()));
+  }
+
+  private static void submitOperation(
+      Attempt attempt, Operation operation, List<SimulatedCluster> shards) {
+    SimulatedGateway gateway = shards.getFirst().drawLeader();
     gateway.submitOperation(
-        toOperation(request),
+        operation,
         outcome -> {
+          if (shards.size() > 1
+              && outcome.equals(new Outcome.Refused(Outcome.RefusalCause.WRONG_SHARD))) {
+            submitOperation(attempt, operation, shards.subList(1, shards.size()));
+            return;
+          }
           Invariant.ANSWERED_AT_MOST_ONCE.check(!attempt.answered, outcome::toString);
           attempt.answered = true;
           attempt.finishAttempt(toAnswer(gateway.getName(), outcome));

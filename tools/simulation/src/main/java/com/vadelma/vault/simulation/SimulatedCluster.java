@@ -10,6 +10,7 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.Mechanisms;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.shard.store.backup.BackupRestorer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -25,7 +26,7 @@ import java.util.random.RandomGenerator;
 
 /** Creates and connects the nodes, the network, the log and the checkers of one seed. */
 final class SimulatedCluster {
-  final EventQueue events = new EventQueue(20_000_000);
+  final EventQueue events;
   final SplittableRandom random;
   final SecureRandom secureRandom;
   final Scenario scenario;
@@ -46,6 +47,9 @@ final class SimulatedCluster {
 
   /** Given to each gateway that starts afterwards. */
   Mechanisms mechanisms = Mechanisms.DEFAULT;
+
+  /** Given to each gateway that starts afterwards. */
+  SplitEnvironment splitEnvironment = SplitEnvironment.NONE;
 
   /** Wraps the transport of each gateway that starts afterwards. */
   UnaryOperator<StorageTransport> transportDecorator = UnaryOperator.identity();
@@ -72,6 +76,12 @@ final class SimulatedCluster {
   }
 
   SimulatedCluster(long seed, Function<RandomGenerator, Scenario> drawScenario) {
+    this(seed, drawScenario, new EventQueue(20_000_000));
+  }
+
+  private SimulatedCluster(
+      long seed, Function<RandomGenerator, Scenario> drawScenario, EventQueue events) {
+    this.events = events;
     random = new SplittableRandom(seed);
     secureRandom = new SeededSecureRandom(random.split());
     scenario = drawScenario.apply(random);
@@ -85,6 +95,13 @@ final class SimulatedCluster {
     network = new SimulatedNetwork(events, random, traffic, scenario.meanLatencyNanos());
     log = new SimulatedRaftLog(events, random, network, directoryChecker);
     membership = createMembership(scenario.nodesPerProvider());
+  }
+
+  /** Returns another shard with this clock and keyring, and with its own nodes and checkers. */
+  SimulatedCluster createSiblingShard() {
+    var sibling = new SimulatedCluster(random.nextLong(), _ -> scenario, events);
+    sibling.keyring = keyring;
+    return sibling;
   }
 
   static Membership createMembership(int nodesPerProvider) {

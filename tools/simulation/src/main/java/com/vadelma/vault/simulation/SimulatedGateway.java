@@ -10,8 +10,11 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.split.SplitCodec;
+import com.vadelma.vault.shard.split.SplitRequest;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +102,9 @@ final class SimulatedGateway implements SimulatedNode {
                 ? new DelayChecker(cluster)
                 : cluster.observer);
     var replica =
-        new ShardReplica(environment.replaceMechanisms(cluster.mechanisms, environment.cache()));
+        new ShardReplica(
+            environment.replaceMechanisms(cluster.mechanisms, environment.cache()),
+            cluster.splitEnvironment);
     checkPeriodically(process, replica);
     return new Incarnation(process, replica, cluster.log.addMember(name, process, replica));
   }
@@ -143,6 +148,17 @@ final class SimulatedGateway implements SimulatedNode {
   Directory catchUpDirectory() {
     current.member().applyCommittedLogEntries();
     return current.replica().getDirectory();
+  }
+
+  CompletableFuture<byte[]> handleSplitRequest(byte[] request) {
+    long arrivalEventNumber = cluster.events.getEventNumber();
+    SplitRequest.Body body = SplitCodec.decodeRequest(request).body();
+    if (body instanceof SplitRequest.PutRecord put) {
+      cluster.logChecker.onWriteArrived(name, put.tag(), arrivalEventNumber);
+    } else if (body instanceof SplitRequest.RemoveRecord remove) {
+      cluster.logChecker.onWriteArrived(name, remove.tag(), arrivalEventNumber);
+    }
+    return current.replica().handleSplitRequest(request);
   }
 
   void submitOperation(Operation operation, Consumer<Outcome> callback) {

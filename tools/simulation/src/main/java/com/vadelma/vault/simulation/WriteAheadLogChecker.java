@@ -87,6 +87,9 @@ final class WriteAheadLogChecker {
       switch (command) {
         case Command.Store store -> checkContact(gateway, store.tag());
         case Command.UnwrittenStore store -> checkContact(gateway, store.tag());
+        // A parent's drop of a record that its child serves belongs to no request.
+        case Command.Delete delete
+            when committed.get().getOwnership().isRelinquished(delete.tag()) -> {}
         case Command.Delete delete -> checkContact(gateway, delete.tag());
         case Command.AddLogPages add -> addPages(add);
         default -> {}

@@ -191,7 +191,7 @@ public final class ConsensusServer implements AutoCloseable {
 
   private void updateGroups() throws IOException {
     groups.values().removeIf(GroupMember::isRemoved);
-    for (int shard = 0; shard < config.shardCount(); shard++) {
+    for (int shard = 0; shard < config.shardCount().getAsInt(); shard++) {
       if (!groups.containsKey(shard)
           && (config.getDesiredMembers(shard).contains(config.gatewayName())
               || Files.exists(GroupStorage.locateGroup(config.directory(), shard).root()))) {

@@ -229,7 +229,7 @@ final class TestCluster implements AutoCloseable {
           name,
           new InetSocketAddress(HOST, port),
           directory,
-          shardCount,
+          () -> shardCount,
           replicaCount,
           this::getMembership,
           nodeTls,

@@ -8,6 +8,8 @@ import com.vadelma.vault.common.KeyWrapping;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.MembershipFile;
+import com.vadelma.vault.common.ShardMap;
+import com.vadelma.vault.common.ShardMapFile;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
@@ -54,6 +56,7 @@ public final class ClusterDocuments implements AutoCloseable {
   private final ReplicatedDocument<Membership> membership;
   private final ReplicatedDocument<Credentials> credentials;
   private final ReplicatedDocument<Keyring> keyring;
+  private final ReplicatedDocument<ShardMap> shardMap;
   private final List<ReplicatedDocument<?>> documents;
   private final PullHistory pulls = new PullHistory(System.nanoTime());
   private final Set<String> pendingPulls = ConcurrentHashMap.newKeySet();
@@ -61,6 +64,10 @@ public final class ClusterDocuments implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("documents").daemon().factory());
   private final AcceptorCatchUp catchUp;
+
+  /** Separate, because gateways of release 0.2.0 have no shard map and never answer for it. */
+  private final AcceptorCatchUp shardMapCatchUp;
+
   private volatile @Nullable PeerCaller caller;
 
   /** Reads the documents from the bundle and serves them to other gateways. */
@@ -88,18 +95,32 @@ public final class ClusterDocuments implements AutoCloseable {
     membership = new ReplicatedDocument<>(membershipFormat, handlers, this::getQuorum);
     credentials = new ReplicatedDocument<>(credentialsFormat, handlers, this::getQuorum);
     keyring = new ReplicatedDocument<>(keyringFormat, handlers, this::getQuorum);
-    documents = List.of(membership, credentials, keyring);
-    catchUp =
-        new AcceptorCatchUp(
-            documents,
-            this::getQuorum,
-            peer -> pulls.hasPullSince(peer, System.nanoTime() - 4 * PULL_INTERVAL_NANOS));
+    var shardMapFormat =
+        new JsonFormat<>(
+            "shards",
+            ShardMap.class,
+            ShardMap::version,
+            ShardMapFile.createIfAbsent(config),
+            ShardMapFile::read,
+            ShardMapFile::writeDurably);
+    shardMap = new ReplicatedDocument<>(shardMapFormat, handlers, this::getQuorum);
+    documents = List.of(membership, credentials, keyring, shardMap);
+    catchUp = createCatchUp(List.of(membership, credentials, keyring));
+    shardMapCatchUp = createCatchUp(List.of(shardMap));
     handlers.addHandler(PULL, this::collectNewerValues);
+  }
+
+  private AcceptorCatchUp createCatchUp(List<ReplicatedDocument<?>> acceptors) {
+    return new AcceptorCatchUp(
+        acceptors,
+        this::getQuorum,
+        peer -> pulls.hasPullSince(peer, System.nanoTime() - 4 * PULL_INTERVAL_NANOS));
   }
 
   public void startReplication(PeerCaller peerCaller) {
     caller = peerCaller;
     catchUp.start();
+    shardMapCatchUp.start();
     PeriodicTasks.scheduleRepeating(
         timer, TICK_MILLIS, this::pullFromPeers, EventLoopScheduler::haltProcess);
   }
@@ -112,6 +133,7 @@ public final class ClusterDocuments implements AutoCloseable {
   /** Lets this gateway vote on changes although it has heard from only a majority. */
   public void overrideVoteThreshold() {
     catchUp.overrideQuorum();
+    shardMapCatchUp.overrideQuorum();
   }
 
   /** Returns whether this gateway has caught up since its start, and so votes on changes. */
@@ -126,6 +148,10 @@ public final class ClusterDocuments implements AutoCloseable {
 
   public ReplicatedDocument<Credentials> getCredentials() {
     return credentials;
+  }
+
+  public ReplicatedDocument<ShardMap> getShardMap() {
+    return shardMap;
   }
 
   public ReplicatedDocument<Keyring> getKeyring() {
@@ -244,5 +270,6 @@ public final class ClusterDocuments implements AutoCloseable {
   public synchronized void close() {
     timer.shutdownNow();
     catchUp.close();
+    shardMapCatchUp.close();
   }
 }

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.documents;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
 import java.time.Duration;
@@ -68,6 +69,16 @@ public final class DocumentBackupUpdater<T> implements AutoCloseable {
         new DocumentBackupUpdater<>(documents.getMembership(), documents.getMembership(), backup);
     updater.backUpChanges(
         (_, _) -> true, "The membership is changed, but a recovery could miss that");
+    return updater;
+  }
+
+  /** Starts to back up the shard map. A change fails if it reached too few providers. */
+  public static DocumentBackupUpdater<ShardMap> startForShardMap(
+      ClusterDocuments documents, DocumentBackup<ShardMap> backup) {
+    var updater =
+        new DocumentBackupUpdater<>(documents.getShardMap(), documents.getMembership(), backup);
+    updater.backUpChanges(
+        (_, _) -> true, "The shard map is changed, but a recovery could miss that");
     return updater;
   }
 

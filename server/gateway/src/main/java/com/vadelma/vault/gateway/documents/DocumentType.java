@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.documents;
 
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.ShardMap;
 import java.util.function.ToLongFunction;
 
 /**
@@ -14,6 +15,8 @@ public record DocumentType<T>(String name, Class<T> valueClass, ToLongFunction<T
       new DocumentType<>("credentials", Credentials.class, Credentials::version);
   public static final DocumentType<Membership> MEMBERSHIP =
       new DocumentType<>("membership", Membership.class, Membership::version);
+  public static final DocumentType<ShardMap> SHARD_MAP =
+      new DocumentType<>("shards", ShardMap.class, ShardMap::version);
 
   long getVersion(T value) {
     return versionGetter.applyAsLong(value);

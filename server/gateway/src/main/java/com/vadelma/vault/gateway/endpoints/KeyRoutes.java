@@ -20,7 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 
 /** Shows, adds, activates and retires key generations. */
-public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shardCount) {
+public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
   /**
    * The state of the keys.
    *
@@ -141,9 +141,11 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller, int shard
       needs.addNeed(generations.getFirst(), "a gateway did not report its keys");
     }
     var ledShards = new HashSet<Integer>();
+    int shardCount = documents.getShardMap().get().countShards();
     for (GatewayMember member : members) {
       try {
         GatewayStatus status = caller.callGateway(member.name(), GatewayStatus.FETCH, true).get();
+        shardCount = Math.max(shardCount, status.shardCount());
         for (ShardStatus shard : status.shards()) {
           needs.addNeed(
               shard.oldestKeyGeneration(), "shard " + shard.shard() + " has pages left to sweep");

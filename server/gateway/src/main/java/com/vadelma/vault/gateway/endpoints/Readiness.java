@@ -22,7 +22,6 @@ import java.util.stream.Stream;
  * @param writeFaults those of the shards that this gateway leads
  */
 public record Readiness(
-    int shardCount,
     List<Router> routers,
     ClusterDocuments documents,
     AuditLog auditLog,
@@ -36,12 +35,12 @@ public record Readiness(
    * too.
    */
   public boolean isReady() {
-    return listGatewayProblems().isEmpty() && countUnavailableShards() < shardCount;
+    return listGatewayProblems().isEmpty() && countUnavailableShards() < countShards();
   }
 
   /** Returns the number of shards whose operations this gateway would refuse now. */
   public long countUnavailableShards() {
-    return IntStream.range(0, shardCount)
+    return IntStream.range(0, countShards())
         .filter(shard -> !streamStatuses().allMatch(status -> status.acceptsOperations(shard)))
         .count();
   }
@@ -60,7 +59,7 @@ public record Readiness(
                 problems.add(
                     "gateway %s runs a release that is incompatible with %s, so upgrade all gateways to the same one"
                         .formatted(gateway, Release.VERSION)));
-    for (int index = 0; index < shardCount; index++) {
+    for (int index = 0; index < countShards(); index++) {
       int shard = index;
       streamStatuses()
           .map(status -> status.describeProblem(shard))
@@ -110,6 +109,10 @@ public record Readiness(
       problems.add("too few gateways are reachable to confirm its credentials");
     }
     return problems;
+  }
+
+  private int countShards() {
+    return documents.getShardMap().get().countShards();
   }
 
   private Stream<RouterStatus> streamStatuses() {

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.endpoints;
 
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.Release;
+import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditLog;
@@ -13,6 +14,7 @@ import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.LeaderClaim;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.ShardTable;
+import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.shard.api.RecordLocator;
 import io.netty.util.NetUtil;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ public record StatusRoutes(
   private record Routing(
       int shardCount,
       List<@Nullable String> leaders,
+      List<ChildShard> children,
       @Nullable String routingKey,
       int requestsPerSecond) {}
 
@@ -82,8 +85,9 @@ public record StatusRoutes(
 
   private Routing collectRouting(Caller caller) {
     Map<Integer, LeaderClaim> claims = router.getLeaders();
+    ShardMap map = shards.getShardMap();
     var leaders = new ArrayList<@Nullable String>();
-    for (int shard = 0; shard < shards.getShardCount(); shard++) {
+    for (int shard = 0; shard < map.countShards(); shard++) {
       LeaderClaim claim = claims.get(shard);
       leaders.add(claim == null ? null : findUrl(claim.gateway()));
     }
@@ -92,7 +96,8 @@ public record StatusRoutes(
         caller.mayReadAllIds()
             ? HexFormat.of().formatHex(RecordLocator.deriveRoutingKey(documents.getKeyring().get()))
             : null;
-    return new Routing(shards.getShardCount(), leaders, routingKey, caller.getRequestsPerSecond());
+    return new Routing(
+        map.countShards(), leaders, map.children(), routingKey, caller.getRequestsPerSecond());
   }
 
   private @Nullable String findUrl(String gateway) {

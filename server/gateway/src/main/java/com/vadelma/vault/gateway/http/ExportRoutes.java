@@ -1,10 +1,10 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.routing.CallHandlers;
-import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.gateway.routing.LeaderClaim;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import com.vadelma.vault.gateway.routing.Router;
@@ -15,10 +15,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 
-/** Streams the records of one partition of one shard as NDJSON. */
+/**
+ * Streams the records of one partition as NDJSON. A partition belongs to an initial shard and its
+ * descendants, so a split changes no record's partition.
+ */
 public final class ExportRoutes {
   private static final int MAX_RUNNING_EXPORTS = 64;
   private static final int TAG_BYTES = Long.BYTES + Integer.BYTES;
@@ -27,6 +31,14 @@ public final class ExportRoutes {
   private static final PeerMethod<Integer, byte[]> LIST_TAGS =
       new PeerMethod<>("export.tags", Integer.class, byte[].class);
 
+  /** {@code shardCount} is that of the caller's shard map. */
+  private record TagsRequest(int shard, int partition, int shardCount) {}
+
+  /** Replaces {@link #LIST_TAGS}, which release 0.2.0 knows, once the cluster has split a shard. */
+  private static final PeerMethod<TagsRequest, byte[]> LIST_SHARD_TAGS =
+      new PeerMethod<>("export.shard-tags", TagsRequest.class, byte[].class);
+
+  private final int initialShardCount;
   private final ShardTable shards;
   private final List<Router> routers;
   private final ApiEnvironment environment;
@@ -37,7 +49,12 @@ public final class ExportRoutes {
     this.shards = shards;
     this.routers = routers;
     this.environment = environment;
-    handlers.addHandler(LIST_TAGS, this::listLocalTags);
+    initialShardCount = shards.getShardMap().initialShardCount();
+    handlers.addHandler(
+        LIST_TAGS,
+        partition ->
+            listLocalTags(new TagsRequest(selectShard(partition), partition, initialShardCount)));
+    handlers.addHandler(LIST_SHARD_TAGS, this::listLocalTags);
   }
 
   public List<Route> getRoutes() {
@@ -55,21 +72,27 @@ public final class ExportRoutes {
   }
 
   private int getPartitionCount() {
-    return shards.getShardCount() * Shard.PARTITION_COUNT;
+    return initialShardCount * Shard.PARTITION_COUNT;
   }
 
   /** Consecutive partitions belong to different shards, which spreads a parallel export. */
   private int selectShard(int partition) {
-    return partition % shards.getShardCount();
+    return partition % initialShardCount;
   }
 
-  private byte[] listLocalTags(int partition)
+  private byte[] listLocalTags(TagsRequest request)
       throws IOException, InterruptedException, ExecutionException {
-    HostedShard hosted = shards.getShard(selectShard(partition));
-    if (hosted == null) {
-      throw new IOException("shard " + selectShard(partition) + " is not hosted here");
+    List<RecordTag> tags =
+        shards
+            .requireShard(request.shard())
+            .listTags(request.partition() / initialShardCount)
+            .get();
+    // Checked after the listing, which lacks the records that a later split has moved.
+    if (shards.getShardCount() != request.shardCount()) {
+      throw new IOException(
+          "the caller knows %d shards, but this gateway knows %d"
+              .formatted(request.shardCount(), shards.getShardCount()));
     }
-    List<RecordTag> tags = hosted.getShard().listTags(partition / shards.getShardCount()).get();
     var packed = ByteBuffer.allocate(tags.size() * TAG_BYTES);
     tags.forEach(tag -> packed.putLong(tag.high()).putInt(tag.low()));
     return packed.array();
@@ -78,7 +101,7 @@ public final class ExportRoutes {
   private Reply exportPartition(Route.Request request) throws InterruptedException {
     request.requireCaller().awaitRateLimit();
     int partition = parsePartition(request.argument());
-    Router router = routers.get(partition / shards.getShardCount() % routers.size());
+    Router router = routers.get(partition / initialShardCount % routers.size());
     List<RecordTag> tags = listTags(router, partition);
     if (!permits.tryAcquire()) {
       throw new ProblemException(Problem.OVERLOADED);
@@ -104,13 +127,32 @@ public final class ExportRoutes {
   }
 
   private List<RecordTag> listTags(Router router, int partition) throws InterruptedException {
-    LeaderClaim leader = router.getLeaders().get(selectShard(partition));
+    ShardMap map = shards.getShardMap();
+    if (map.hasUnfinishedSplit()) {
+      throw new ProblemException(
+          Problem.NOT_READY,
+          "Shards are being split. Repeat the export when 'vadelma status' shows no split.");
+    }
+    var tags = new ArrayList<RecordTag>();
+    for (int shard : map.listSubtree(selectShard(partition))) {
+      tags.addAll(listShardTags(router, new TagsRequest(shard, partition, map.countShards())));
+    }
+    return tags;
+  }
+
+  private List<RecordTag> listShardTags(Router router, TagsRequest request)
+      throws InterruptedException {
+    LeaderClaim leader = router.getLeaders().get(request.shard());
     if (leader == null) {
       throw new ProblemException(Problem.NO_LEADER);
     }
+    CompletableFuture<byte[]> call =
+        request.shardCount() == initialShardCount
+            ? router.callGateway(leader.gateway(), LIST_TAGS, request.partition())
+            : router.callGateway(leader.gateway(), LIST_SHARD_TAGS, request);
     ByteBuffer packed;
     try {
-      packed = ByteBuffer.wrap(router.callGateway(leader.gateway(), LIST_TAGS, partition).get());
+      packed = ByteBuffer.wrap(call.get());
     } catch (ExecutionException e) {
       throw new ProblemException(
           Problem.NOT_READY,

@@ -64,7 +64,7 @@ public enum Problem {
 
   static Problem fromRefusal(RefusalCause cause) {
     return switch (cause) {
-      case NOT_LEADER -> NO_LEADER;
+      case NOT_LEADER, WRONG_SHARD -> NO_LEADER;
       case NO_QUORUM -> NO_QUORUM;
       case PROVIDER_UNAVAILABLE -> PROVIDER_UNAVAILABLE;
       case OVERLOADED -> OVERLOADED;

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import java.time.Duration;
@@ -25,6 +26,7 @@ final class ClusterInspector {
 
   private final GatewayConfig config;
   private final Supplier<Membership> membershipSource;
+  private final ShardSplitter splitter;
   private final PeerCaller caller;
   private final NodeProbe probe;
   private final ErasureTracker erasureTracker;
@@ -36,9 +38,14 @@ final class ClusterInspector {
   private long lastStartNanos;
 
   ClusterInspector(
-      GatewayConfig config, Supplier<Membership> membership, PeerCaller caller, NodeProbe probe) {
+      GatewayConfig config,
+      Supplier<Membership> membership,
+      ShardSplitter splitter,
+      PeerCaller caller,
+      NodeProbe probe) {
     this.config = config;
     this.membershipSource = membership;
+    this.splitter = splitter;
     this.caller = caller;
     this.probe = probe;
     erasureTracker =
@@ -122,18 +129,28 @@ final class ClusterInspector {
     }
     var probes = new HashMap<>(probeNodes.apply(membership.nodes()));
     probes.putAll(awaitAnswers(gatewayProbes));
+    ShardMap map = splitter.getShardMap();
+    List<String> splitSteps = splitter.listRemainingSteps(map);
+    Map<String, GatewayStatus> statuses = awaitAnswers(statusCalls);
+    // Another gateway may have a newer shard map.
+    int shardCount =
+        statuses.values().stream()
+            .mapToInt(GatewayStatus::shardCount)
+            .reduce(map.countShards(), Math::max);
     var snapshot =
-        new ClusterSnapshot(
-            membership,
-            config.shardCount(),
-            config.replicaCount(),
-            awaitAnswers(statusCalls),
-            probes);
+        new ClusterSnapshot(membership, shardCount, config.replicaCount(), statuses, probes);
     Instant end = Instant.now();
     snapshot
         .createObservation(start, end)
+        // During a split, a deleted record may still have a live copy in another shard.
+        .filter(_ -> shardCount == map.settledShardCount())
         .ifPresentOrElse(erasureTracker::addObservation, erasureTracker::onOutage);
-    return snapshot.createReport(end, erasureTracker.getErasedBefore());
+    return snapshot.createReport(
+        end,
+        erasureTracker.getErasedBefore(),
+        shardCount > map.countShards()
+            ? List.of("this gateway lacks the new shard map")
+            : splitSteps);
   }
 
   private static <T> CompletableFuture<Optional<T>> limitCall(CompletableFuture<Optional<T>> call) {

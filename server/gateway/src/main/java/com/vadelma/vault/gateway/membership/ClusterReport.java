@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param warnings what needs attention soon, such as a certificate that expires
  * @param erasedBefore every record that was deleted or replaced before this time has left all
  *     providers; null until the gateway knows such a time
+ * @param splitSteps what a split of shards has left to do; empty if none is in progress
  */
 public record ClusterReport(
     Health health,
@@ -25,7 +27,12 @@ public record ClusterReport(
     List<ShardReport> shards,
     List<ProviderReport> providers,
     List<NodeReport> nodes,
-    Membership membership) {
+    Membership membership,
+    List<String> splitSteps) {
+  /** A gateway of release 0.2.0 reports no {@code splitSteps}. */
+  public ClusterReport {
+    splitSteps = Objects.requireNonNullElse(splitSteps, List.of());
+  }
 
   /** Best first. */
   public enum Health {

@@ -58,7 +58,7 @@ final class ClusterSnapshot {
     leadersByShard = IntStream.range(0, shardCount).mapToObj(this::findLeader).toList();
   }
 
-  ClusterReport createReport(Instant now, @Nullable Instant erasedBefore) {
+  ClusterReport createReport(Instant now, @Nullable Instant erasedBefore, List<String> splitSteps) {
     List<ShardReport> shards =
         IntStream.range(0, leadersByShard.size()).mapToObj(this::describeShard).toList();
     var gateways =
@@ -87,7 +87,8 @@ final class ClusterSnapshot {
         shards,
         providers,
         nodes,
-        membership);
+        membership,
+        splitSteps);
   }
 
   /** Returns empty unless every shard serves and every node that is not drained is in service. */

@@ -48,8 +48,10 @@ final class ErasureTracker {
 
   private record Sample(long timeMillis, List<Long> nextExtentNumbers) {
     boolean isReleased(List<ExtentRange> ranges) {
-      return IntStream.range(0, ranges.size())
-          .allMatch(shard -> ranges.get(shard).oldestNumber() >= nextExtentNumbers.get(shard));
+      // A shard that was created after the sample holds nothing that was dead at its time.
+      return ranges.size() >= nextExtentNumbers.size()
+          && IntStream.range(0, nextExtentNumbers.size())
+              .allMatch(shard -> ranges.get(shard).oldestNumber() >= nextExtentNumbers.get(shard));
     }
   }
 

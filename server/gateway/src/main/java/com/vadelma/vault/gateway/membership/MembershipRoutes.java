@@ -26,6 +26,7 @@ public final class MembershipRoutes {
   public MembershipRoutes(
       GatewayConfig config,
       ReplicatedDocument<Membership> membership,
+      ShardSplitter splitter,
       PeerCaller caller,
       NodeTls tls,
       StorageTransport transport) {
@@ -33,7 +34,7 @@ public final class MembershipRoutes {
     replicaCount = config.replicaCount();
     erasureDeadlineSeconds = config.shardSettings().erasureDeadlineSeconds();
     probe = new NodeProbe(tls, transport);
-    inspector = new ClusterInspector(config, membership, caller, probe);
+    inspector = new ClusterInspector(config, membership, splitter, caller, probe);
   }
 
   /** Starts periodic inspections, whose results appear in {@code metrics}. */

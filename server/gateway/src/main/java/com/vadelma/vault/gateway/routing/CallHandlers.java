@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,19 +20,30 @@ public final class CallHandlers {
     R handleCall(Q request) throws IOException, InterruptedException, ExecutionException;
   }
 
-  private final Map<String, Handler<byte[], byte[]>> handlers = new ConcurrentHashMap<>();
+  private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers =
+      new ConcurrentHashMap<>();
 
   public <Q, R> void addHandler(PeerMethod<Q, R> method, Handler<Q, R> handler) {
-    handlers.put(
-        method.name(),
-        request -> Json.toBytes(handler.handleCall(Json.fromBytes(request, method.requestType()))));
+    Handler<byte[], byte[]> jsonHandler =
+        request -> Json.toBytes(handler.handleCall(Json.fromBytes(request, method.requestType())));
+    addBinaryHandler(method.name(), request -> startHandler(method.name(), jsonHandler, request));
+  }
+
+  /** {@code handler} runs on an event loop or a shard thread, so it must not block. */
+  void addBinaryHandler(String method, Function<byte[], CompletableFuture<byte[]>> handler) {
+    handlers.put(method, handler);
   }
 
   CompletableFuture<byte[]> dispatchCall(String method, byte[] request) {
-    Handler<byte[], byte[]> handler = handlers.get(method);
+    var handler = handlers.get(method);
     if (handler == null) {
       return CompletableFuture.failedFuture(new IOException("unknown method " + method));
     }
+    return handler.apply(request);
+  }
+
+  private static CompletableFuture<byte[]> startHandler(
+      String method, Handler<byte[], byte[]> handler, byte[] request) {
     var response = new CompletableFuture<byte[]>();
     Thread.startVirtualThread(
         () -> {

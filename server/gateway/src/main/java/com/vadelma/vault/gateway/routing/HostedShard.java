@@ -8,6 +8,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.api.SplitStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ public final class HostedShard implements LogStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(HostedShard.class);
   private static final long NOT_LEADING = -1;
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long ACTIVATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long START_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long QUIESCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
   private static final long QUIESCE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -44,6 +46,7 @@ public final class HostedShard implements LogStateMachine {
   private long transferCount;
   private volatile @Nullable ShardStatus status;
   private volatile boolean isStatusFailing;
+  private volatile boolean isActive;
 
   HostedShard(
       int index,
@@ -102,6 +105,22 @@ public final class HostedShard implements LogStateMachine {
         submissionNanos);
   }
 
+  /** Polls until the shard is active, which it then stays. */
+  void pollActivation() {
+    shard
+        .getSplitStatus()
+        .whenComplete((split, _) -> scheduler.execute(() -> recordActivation(split)));
+  }
+
+  private void recordActivation(@Nullable SplitStatus split) {
+    if (split != null && split.isActive()) {
+      isActive = true;
+      onClaimChanged.run();
+    } else {
+      scheduler.schedule(ACTIVATION_POLL_NANOS, this::pollActivation);
+    }
+  }
+
   void pollStatus() {
     // Runs recordStatus as a scheduler task, where an exception halts the process. A dependent
     // stage of the future would swallow it.
@@ -146,7 +165,10 @@ public final class HostedShard implements LogStateMachine {
     if (!leader.unreachableProviders().isEmpty()) {
       return "providers " + leader.unreachableProviders() + " are unreachable";
     }
-    return leader.servesFetches() ? "" : "operations are refused: " + leader.refusalCause();
+    if (!leader.servesFetches()) {
+      return "operations are refused: " + leader.refusalCause();
+    }
+    return isActive ? "" : LeaderClaim.INACTIVE;
   }
 
   @Override

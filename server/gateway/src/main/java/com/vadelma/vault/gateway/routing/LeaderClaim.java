@@ -10,6 +10,9 @@ public record LeaderClaim(int shard, long term, String gateway, String problem) 
   /** The problem of a gateway that hands the leadership of {@code term} over, or just has. */
   static final String TRANSFER = "its leadership is being transferred";
 
+  /** The problem of a child shard whose parent still serves its records. */
+  static final String INACTIVE = "its parent has not activated it";
+
   boolean isTransfer() {
     return problem.equals(TRANSFER);
   }

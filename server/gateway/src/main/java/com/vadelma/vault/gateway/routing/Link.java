@@ -3,7 +3,7 @@ package com.vadelma.vault.gateway.routing;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.CoalescedTask;
-import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import io.github.bucket4j.Bucket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -50,7 +50,7 @@ abstract class Link extends ByteToMessageDecoder {
     RELAYED_CALL
   }
 
-  static final int MAX_MESSAGE_BYTES = Operation.MAX_BODY_BYTES;
+  static final int MAX_MESSAGE_BYTES = SplitEnvironment.MAX_MESSAGE_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 

@@ -85,7 +85,7 @@ final class RetryDeadline {
   private long getDeadlineNanos(Outcome failure) {
     if (failure instanceof Outcome.Refused(RefusalCause cause)) {
       return switch (cause) {
-        case NOT_LEADER -> ROUTING_DEADLINE_NANOS;
+        case NOT_LEADER, WRONG_SHARD -> ROUTING_DEADLINE_NANOS;
         case NO_QUORUM -> SHARD_RETRY_DEADLINE_NANOS;
         default -> 0;
       };

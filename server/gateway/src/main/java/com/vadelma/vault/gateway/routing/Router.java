@@ -3,11 +3,11 @@ package com.vadelma.vault.gateway.routing;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
-import com.vadelma.vault.shard.api.RecordLocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -61,7 +61,7 @@ public final class Router implements PeerCaller {
     this.environment = environment;
     loop = new EventLoopScheduler(eventLoop);
     peers = new PeerConnector(eventLoop, loop, environment, this::publishRelayedClaims);
-    localSinks = new LocalShardSink[environment.shards().getShardCount()];
+    localSinks = new LocalShardSink[ShardMap.MAX_SHARD_COUNT];
     leaderSinks = new OperationSink[localSinks.length];
     servingTerms = new long[localSinks.length];
     environment.shards().addClaimListener(() -> loop.execute(this::publishLocalClaims));
@@ -74,9 +74,16 @@ public final class Router implements PeerCaller {
     new RoutedOperation(operation, callback).startAttempt();
   }
 
-  /** Thread-safe. */
+  /**
+   * Returns the shard of {@code tag}. During a split, that is the parent until the child has
+   * served.
+   */
   public int selectShard(RecordTag tag) {
-    return RecordLocator.selectShard(tag, leaderSinks.length);
+    ShardMap map = environment.shards().getShardMap();
+    int shard = map.selectShard(tag.low());
+    return shard < map.settledShardCount() || servingTerms[shard] > 0
+        ? shard
+        : map.getChild(shard).parent();
   }
 
   /** Returns the known leaders by shard. Thread-safe. */
@@ -109,6 +116,14 @@ public final class Router implements PeerCaller {
         .thenApplyAsync(
             response -> Json.fromBytes(response, method.responseType()),
             Thread::startVirtualThread);
+  }
+
+  /** Makes one call to the known leader of {@code shard}. Thread-safe. */
+  CompletableFuture<byte[]> callLeader(int shard, String method, byte[] request) {
+    LeaderClaim leader = getLeaders().get(shard);
+    return leader == null
+        ? CompletableFuture.failedFuture(new IOException("shard " + shard + " has no leader"))
+        : sendCall(leader.gateway(), method, request, peers::findLink);
   }
 
   /** Thread-safe. {@code linkFinder} runs on this router's loop. */
@@ -186,7 +201,7 @@ public final class Router implements PeerCaller {
     claims.stream()
         .filter(claim -> claim.isTransfer() && claim.term() >= servingTerms[claim.shard()])
         .forEach(claim -> transferringShards.set(claim.shard()));
-    for (int shard = 0; shard < leaderSinks.length; shard++) {
+    for (int shard = 0; shard < environment.shards().getShardCount(); shard++) {
       updateLocalSink(shard);
       LeaderClaim leader = newest.get(shard);
       leaderSinks[shard] =

@@ -18,13 +18,18 @@ public record RouterStatus(
     List<String> relayedGateways,
     List<String> incompatibleGateways) {
 
-  /** Returns why no leader serves {@code shard} now; empty if one does. */
+  /**
+   * Returns why no leader serves {@code shard} now; empty if one does, or its parent still does.
+   */
   public String describeProblem(int shard) {
     if (transferringShards.contains(shard)) {
       return LeaderClaim.TRANSFER;
     }
     LeaderClaim leader = leaders.get(shard);
-    return leader == null ? "no leader" : leader.problem();
+    if (leader == null) {
+      return "no leader";
+    }
+    return leader.problem().equals(LeaderClaim.INACTIVE) ? "" : leader.problem();
   }
 
   /** Returns whether an operation on {@code shard} is served, at once or after a transfer. */

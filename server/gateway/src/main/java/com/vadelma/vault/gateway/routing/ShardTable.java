@@ -1,26 +1,29 @@
 package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The shard replicas that this gateway hosts. Thread-safe. */
 public final class ShardTable {
   private final String gatewayName;
-  private final int shardCount;
+  private final Supplier<ShardMap> shardMap;
   private final ConcurrentNavigableMap<Integer, HostedShard> shards = new ConcurrentSkipListMap<>();
   private final List<Runnable> claimListeners = new CopyOnWriteArrayList<>();
 
-  public ShardTable(String gatewayName, int shardCount) {
+  public ShardTable(String gatewayName, Supplier<ShardMap> shardMap) {
     this.gatewayName = gatewayName;
-    this.shardCount = shardCount;
+    this.shardMap = shardMap;
   }
 
   /**
@@ -31,6 +34,7 @@ public final class ShardTable {
       int index, Shard shard, Scheduler scheduler, BooleanSupplier mayLead) {
     var hosted = new HostedShard(index, shard, scheduler, mayLead, this::notifyListeners);
     shards.put(index, hosted);
+    hosted.pollActivation();
     hosted.pollStatus();
     return hosted;
   }
@@ -45,11 +49,24 @@ public final class ShardTable {
   }
 
   public int getShardCount() {
-    return shardCount;
+    return getShardMap().countShards();
+  }
+
+  public ShardMap getShardMap() {
+    return shardMap.get();
   }
 
   public @Nullable HostedShard getShard(int index) {
     return shards.get(index);
+  }
+
+  /** Returns the replica of shard {@code index}, or throws if this gateway has none. */
+  public Shard requireShard(int index) throws IOException {
+    HostedShard hosted = shards.get(index);
+    if (hosted == null) {
+      throw new IOException("shard " + index + " is not hosted here");
+    }
+    return hosted.getShard();
   }
 
   public List<HostedShard> getShards() {
@@ -67,7 +84,8 @@ public final class ShardTable {
     claimListeners.add(listener);
   }
 
-  private void notifyListeners() {
+  /** Makes the routers read the claims and the shard map again. */
+  public void notifyListeners() {
     claimListeners.forEach(Runnable::run);
   }
 

@@ -95,7 +95,8 @@ final class TestCluster {
                     null)));
     statuses.keySet().removeAll(stoppedNames);
     probes.keySet().removeAll(stoppedNames);
-    return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes).createReport(now, null);
+    return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes)
+        .createReport(now, null, List.of());
   }
 
   private GatewayStatus createStatus(String name) {

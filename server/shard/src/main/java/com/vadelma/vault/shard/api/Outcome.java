@@ -59,6 +59,11 @@ public sealed interface Outcome {
     /** A page of the record is missing or corrupt at every replica of a provider. */
     PAGE_UNREADABLE,
     /** The providers hold data that the directory does not know; it must be recovered. */
-    RECOVERY_REQUIRED
+    RECOVERY_REQUIRED,
+    /**
+     * A split is moving the record or has moved it. The caller should try the other of parent and
+     * child; both refuse during the cutover.
+     */
+    WRONG_SHARD
   }
 }

@@ -27,4 +27,11 @@ public interface Shard extends LogStateMachine {
   CompletableFuture<List<RecordTag>> listTags(int partition);
 
   CompletableFuture<ShardStatus> getStatus();
+
+  CompletableFuture<SplitStatus> getSplitStatus();
+
+  /**
+   * Returns the reply to a request that a parent gave to its {@link SplitEnvironment.Transport}.
+   */
+  CompletableFuture<byte[]> handleSplitRequest(byte[] request);
 }

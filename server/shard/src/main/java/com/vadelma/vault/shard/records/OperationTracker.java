@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Answers each operation exactly once: with its result, a refusal or "outcome unknown". */
 public class OperationTracker {
@@ -26,6 +27,10 @@ public class OperationTracker {
 
   public int size() {
     return pending.size();
+  }
+
+  List<PendingOperation> listOperations(Predicate<Operation> filter) {
+    return pending.stream().filter(tracked -> filter.test(tracked.operation)).toList();
   }
 
   public boolean hasUnproposed() {

@@ -196,6 +196,20 @@ public class ShufflePool {
     }
   }
 
+  /**
+   * Frees the dead entries of one version, at once or with the next flush. Returns whether the pool
+   * has no entry of that version left.
+   */
+  boolean evictVersion(RecordTag tag, long version) {
+    removeDeadEntries(tag);
+    List<PooledEntry> remaining =
+        entries.listEntries(tag).stream().filter(pooled -> pooled.version == version).toList();
+    remaining.stream()
+        .filter(pooled -> !pooled.isUrgent && !pooled.isLive(records))
+        .forEach(this::makeUrgent);
+    return remaining.isEmpty();
+  }
+
   public void onPagesRetired(int pageCount) {
     clock += (double) pageCount / Math.max(1, context.computeMaxPoolDelay());
     rewrites.onPagesRetired(pageCount);

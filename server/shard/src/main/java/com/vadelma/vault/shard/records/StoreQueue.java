@@ -96,7 +96,12 @@ public final class StoreQueue {
 
   void addStore(PendingOperation pending, Operation.Store request) {
     nextVersion += nextVersion == Precondition.ABSENT ? 1 : 0;
-    var store = new PendingStore(leader, accounting, pending, request, nextVersion++);
+    addStore(pending, request, nextVersion++);
+  }
+
+  /** Neither the directory nor the shuffle pool may hold an entry of {@code version}. */
+  void addStore(PendingOperation pending, Operation.Store request, long version) {
+    var store = new PendingStore(leader, accounting, pending, request, version);
     int versionCount = request.precondition().countVersions();
     if (turns.size() + attachedCount >= MAX_QUEUED_STORES
         || conditionVersionCount + versionCount > MAX_CONDITION_VERSIONS

@@ -9,6 +9,7 @@ import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.membership.ClusterReport;
+import com.vadelma.vault.gateway.membership.ShardSplitter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,20 @@ record GatewayChecks(Path clusterFile, VaultClient client, List<String> names) {
   void waitUntilBalanced() throws IOException {
     if (!Polling.waitUntil(BALANCE_TIMEOUT, this::isBalanced)) {
       throw new CheckFailedException("LEADERSHIP_RETURNS: " + fetchReport().shards());
+    }
+  }
+
+  void startSplit(int shardCount) {
+    sendChecked(
+        "SPLIT_FINISHES",
+        names.getFirst(),
+        ApiRequest.of("PUT", "/v1/admin/shards")
+            .withBody(Json.toBytes(new ShardSplitter.Target(shardCount))));
+  }
+
+  void waitUntilSplitFinishes() throws IOException {
+    if (!Polling.waitUntil(BALANCE_TIMEOUT, () -> fetchReport().splitSteps().isEmpty())) {
+      throw new CheckFailedException("SPLIT_FINISHES: " + fetchReport().splitSteps());
     }
   }
 

@@ -28,7 +28,8 @@ public enum Scenario {
   TWO_WIPED_DISKS(ScenarioSteps::wipeTwoDisksOfEachProvider),
   MIXED(ScenarioSteps::mixFaults),
   ROLLED_BACK_PROVIDER(ScenarioSteps::rollBackProvider),
-  HALF_OF_GATEWAYS_DOWN(4, ScenarioSteps::loseHalfOfGateways);
+  HALF_OF_GATEWAYS_DOWN(4, ScenarioSteps::loseHalfOfGateways),
+  SHARD_SPLIT(4, ScenarioSteps::splitShards);
 
   private final int gatewayCount;
 

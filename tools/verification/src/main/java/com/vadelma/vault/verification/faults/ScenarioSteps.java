@@ -116,6 +116,22 @@ final class ScenarioSteps {
     new PartitionSteps(cluster, run, recorder).loseHalfOfGateways();
   }
 
+  /** Splits 3 shards into 9, and kills each gateway in turn from the start of the split. */
+  void splitShards() throws IOException, InterruptedException {
+    var checks =
+        new GatewayChecks(cluster.getClusterFile(), run.getClient(), cluster.getGatewayNames());
+    checks.waitUntilBalanced();
+    checks.startSplit(9);
+    for (String name : cluster.getGatewayNames()) {
+      Thread.sleep(random.nextLong(1000, 3000));
+      cluster.killNodes(List.of(name));
+      cluster.startNodes(List.of(name));
+      cluster.waitUntilListening(List.of(name));
+    }
+    run.checkRedundancy();
+    checks.waitUntilSplitFinishes();
+  }
+
   void floodGateway() throws IOException, InterruptedException {
     List<String> gateway = drawGateway();
     ConnectionFlood.floodGateway(cluster, gateway.getFirst());

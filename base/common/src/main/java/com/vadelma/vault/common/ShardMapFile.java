@@ -1,0 +1,33 @@
+package com.vadelma.vault.common;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The stored form of a {@link ShardMap}, in a gateway's bundle. */
+public final class ShardMapFile {
+  private static final int FORMAT_VERSION = 1;
+
+  private record Content(int formatVersion, ShardMap shardMap) {}
+
+  private ShardMapFile() {}
+
+  /** Returns the file's path. A bundle without the file gets the initial map. */
+  public static Path createIfAbsent(GatewayConfig config) throws IOException {
+    Path file = config.membershipFile().resolveSibling("shards.json");
+    if (!Files.exists(file)) {
+      writeDurably(ShardMap.createInitial(config.shardCount()), file);
+    }
+    return file;
+  }
+
+  public static ShardMap read(Path file) {
+    Content content = Json.readFile(file, Content.class);
+    ConfigFiles.checkFormatVersion(file, content.formatVersion(), FORMAT_VERSION);
+    return content.shardMap();
+  }
+
+  public static void writeDurably(ShardMap shardMap, Path file) throws IOException {
+    Json.writeFileDurably(file, new Content(FORMAT_VERSION, shardMap));
+  }
+}

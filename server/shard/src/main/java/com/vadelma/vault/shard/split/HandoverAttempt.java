@@ -1,0 +1,203 @@
+package com.vadelma.vault.shard.split;
+
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.Handover;
+import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.SplitEnvironment;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.records.HandoverOperations;
+import com.vadelma.vault.shard.split.SplitRequest.Activate;
+import com.vadelma.vault.shard.split.SplitRequest.PutResults;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session's attempt to bring a child up to date and activate it. The session may end in any
+ * phase, and the next attempt then starts from the beginning.
+ *
+ * <pre>
+ * OPENING  -> COPYING   the child is inactive, and any earlier freeze is revoked
+ * COPYING  -> BLOCKING  little is left to copy; new writes of the class are refused
+ * BLOCKING -> SETTLING  the writes that were accepted before have their answers
+ * SETTLING -> DRAINING  their commands are applied, even if their outcome was unknown
+ * DRAINING -> FREEZING  the child has everything; the freeze is committed and backed up,
+ *                       and then the child is activated
+ * BLOCKING, DRAINING -> COPYING  writes were refused for too long
+ * </pre>
+ *
+ * Each attempt commits its own freeze after it has opened its session. A deposed leader can
+ * therefore activate the child only in a session that its successor's has not yet ended.
+ */
+final class HandoverAttempt {
+  private static final long MAX_BLOCKING_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CUTOVER_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private enum Phase {
+    OPENING,
+    COPYING,
+    BLOCKING,
+    SETTLING,
+    DRAINING,
+    FREEZING
+  }
+
+  private final LeaderContext context;
+  private final Directory directory;
+  private final HandoverOperations operations;
+  private final Handover handover;
+  private final ChildSession session;
+  private Phase phase = Phase.OPENING;
+  private @Nullable RecordCopier records;
+
+  /** Starts after the scan of the records, since most earlier results expire during it. */
+  private @Nullable ResultCopier results;
+
+  /** When the present cutover began, or while copying, when the next may begin. */
+  private long cutoverNanos;
+
+  private boolean isChildReachable;
+  private boolean isCommitting;
+
+  HandoverAttempt(
+      LeaderContext context,
+      Directory directory,
+      HandoverOperations operations,
+      Handover handover,
+      SplitEnvironment.Transport transport) {
+    this.context = context;
+    this.directory = directory;
+    this.operations = operations;
+    this.handover = handover;
+    session = new ChildSession(context, transport, handover.child());
+    cutoverNanos = context.nanoTime();
+  }
+
+  void startAttempt() {
+    session.openSession(
+        reply -> commitState(Handover.State.COPYING, () -> beginCopying(reply.recordCount())));
+  }
+
+  /** An attempt outlasts its unapplied freeze, because until then only it refuses writes. */
+  boolean hasEnded() {
+    return session.hasEnded() && !isCommitting;
+  }
+
+  boolean isChildActive() {
+    return session.isChildActive();
+  }
+
+  boolean isBlocked(Operation operation) {
+    return phase != Phase.OPENING
+        && phase != Phase.COPYING
+        && operation instanceof Operation.Write
+        && handover.hashClass().containsTag(operation.tag());
+  }
+
+  int getScannedPercent() {
+    return records == null ? 0 : records.getScannedPercent();
+  }
+
+  int getFailedRecordCount() {
+    return records == null ? 0 : records.getFailedRecordCount();
+  }
+
+  void onCommandApplied(Command command, Result result) {
+    switch (command) {
+      case Command.Store store -> onWriteApplied(store.tag(), store.key(), result);
+      case Command.UnwrittenStore store -> onWriteApplied(store.tag(), store.key(), result);
+      case Command.Delete delete -> onWriteApplied(delete.tag(), delete.key(), result);
+      default -> {}
+    }
+  }
+
+  private void onWriteApplied(RecordTag tag, @Nullable IdempotencyKey key, Result result) {
+    if (records == null
+        || result.repeated()
+        || result.status() == Result.Status.REJECTED
+        || !handover.hashClass().containsTag(tag)) {
+      return;
+    }
+    if (phase == Phase.FREEZING) {
+      throw new IllegalStateException("a write was applied in phase FREEZING of " + handover);
+    }
+    if (result.changesRecord()) {
+      records.onRecordChanged(tag);
+    }
+    if (results != null && key != null) {
+      results.onResultSaved(key, result);
+    }
+  }
+
+  void runTick() {
+    if (records == null) {
+      return;
+    }
+    records.startDueRequests();
+    if (results == null && records.isScanFinished()) {
+      results = new ResultCopier(directory, session, context.random);
+    }
+    if (results != null) {
+      results.startDueRequests();
+      advanceCutover(
+          records.isNearlyComplete() && results.isNearlyComplete(),
+          records.isComplete() && results.isComplete());
+    }
+  }
+
+  private void beginCopying(long childRecordCount) {
+    phase = Phase.COPYING;
+    records =
+        new RecordCopier(
+            context,
+            directory.getRecords(),
+            operations,
+            session,
+            handover.hashClass(),
+            childRecordCount);
+  }
+
+  private void advanceCutover(boolean isNearlyComplete, boolean isComplete) {
+    long now = context.nanoTime();
+    if (phase == Phase.COPYING && isNearlyComplete && now - cutoverNanos >= 0) {
+      phase = Phase.BLOCKING;
+      cutoverNanos = now;
+    }
+    if (phase == Phase.BLOCKING && !operations.hasPendingWrite(handover.hashClass())) {
+      phase = Phase.SETTLING;
+      operations.commitCommands(List.of(), this::beginDraining);
+    } else if (phase == Phase.DRAINING && isComplete && isChildReachable) {
+      phase = Phase.FREEZING;
+      commitState(Handover.State.FROZEN, () -> operations.awaitBackup(this::activateChild));
+    } else if ((phase == Phase.BLOCKING || phase == Phase.DRAINING)
+        && now - cutoverNanos > MAX_BLOCKING_NANOS) {
+      phase = Phase.COPYING;
+      cutoverNanos = now + CUTOVER_RETRY_NANOS;
+    }
+  }
+
+  /** Only the child can end a freeze, so it must first show that it still commits. */
+  private void beginDraining() {
+    phase = Phase.DRAINING;
+    isChildReachable = false;
+    session.sendRequest(new PutResults(List.of()), _ -> isChildReachable = true, () -> {});
+  }
+
+  private void activateChild() {
+    session.sendRequest(new Activate(), _ -> session.endSession(), session::endSession);
+  }
+
+  private void commitState(Handover.State state, Runnable action) {
+    isCommitting = true;
+    operations.commitCommands(
+        List.of(new Command.AdvanceHandover(handover, state)),
+        () -> {
+          isCommitting = false;
+          action.run();
+        });
+  }
+}

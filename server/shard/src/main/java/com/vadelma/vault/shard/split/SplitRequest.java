@@ -1,0 +1,37 @@
+package com.vadelma.vault.shard.split;
+
+import com.vadelma.vault.directory.Command;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.TableSlice;
+import com.vadelma.vault.shard.api.Outcome;
+import java.util.List;
+
+/**
+ * A parent's request to a child.
+ *
+ * @param session the number that the child's leader issued; ignored by {@link OpenSession}
+ * @param generation rises whenever the parent stops waiting for a reply. The child rejects lower
+ *     ones from then on, so a delayed request cannot undo its own retry.
+ */
+public record SplitRequest(long session, long generation, Body body) {
+  /** What the child is asked to do. */
+  public sealed interface Body {}
+
+  /** Ends all earlier sessions, so that none of their requests can still take effect. */
+  public record OpenSession() implements Body {}
+
+  /** Asks for the child's records in {@code slice}. */
+  public record ListVersions(TableSlice slice) implements Body {}
+
+  /** Stores a record under the version that it has in the parent. */
+  public record PutRecord(RecordTag tag, Outcome.Found record) implements Body {}
+
+  /** Deletes a record that the parent no longer has. */
+  public record RemoveRecord(RecordTag tag) implements Body {}
+
+  /** Saves the results of idempotency keys. */
+  public record PutResults(List<Command.ImportResult> results) implements Body {}
+
+  /** Makes the child serve. The parent's freeze must be backed up. */
+  public record Activate() implements Body {}
+}
