@@ -73,14 +73,6 @@ public record ShardMap(
     return children.get(shard - initialShardCount);
   }
 
-  /** Returns {@code initialShard} and its descendants. */
-  public List<Integer> listSubtree(int initialShard) {
-    return IntStream.range(0, countShards())
-        .filter(shard -> getResidue(shard) % initialShardCount == initialShard)
-        .boxed()
-        .toList();
-  }
-
   /** Returns the children to which {@code parent} may move, or has moved, records. */
   public List<ChildShard> listStartedChildren(int parent) {
     return children.stream()

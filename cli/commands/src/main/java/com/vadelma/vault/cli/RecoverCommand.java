@@ -72,6 +72,8 @@ final class RecoverCommand implements Callable<Integer>, GatewayRecovery.Listene
     String lossWindow;
     if (!restored.damage().isEmpty()) {
       lossWindow = "unknown, because " + String.join("; ", restored.damage());
+    } else if (restored.backupTime() == null) {
+      lossWindow = "none, because its parent still has its records";
     } else {
       lossWindow =
           "under 1 s of stores acknowledged after " + restored.backupTime() + ", and no delete";

@@ -3,6 +3,7 @@ package com.vadelma.vault.directory;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,11 @@ public final class Ownership {
       }
     }
     return false;
+  }
+
+  /** Returns the children that may be serving a class of this shard. */
+  public List<Integer> listChildren() {
+    return states.keySet().stream().map(Handover::child).toList();
   }
 
   /** Returns the handover whose class this shard still stores but no longer serves, if any. */

@@ -63,6 +63,10 @@ public final class GatewayRecovery {
   private record MemberSeed(
       Path directory, int shard, List<String> members, @Nullable RestoredShard restored) {}
 
+  interface BackupLoader {
+    RestoredShard loadShard(int shard) throws IOException;
+  }
+
   private GatewayRecovery() {}
 
   /**
@@ -116,16 +120,19 @@ public final class GatewayRecovery {
               resources.addStorageLoops(),
               NodeTls.load(config.tlsDirectory(), config.dataDirectory()));
       Membership membership = updateMembership(config, keyring, transport, listener);
-      int shardCount = updateShardMap(config, keyring, membership, transport).countShards();
+      ShardMap map = updateShardMap(config, keyring, membership, transport);
+      int shardCount = map.countShards();
+      BackupLoader loader =
+          shard ->
+              BackupRestorer.restoreShard(
+                  shard, config.shardSettings(), keyring, membership, transport);
       List<Integer> shards = selectShards(shardCount, options);
       Map<Integer, RestoredShard> restored = new HashMap<>();
       for (int shard : shards) {
         if (Placement.selectMembers(membership, shard, shardCount, config.replicaCount())
             .getFirst()
             .equals(config.name())) {
-          RestoredShard result =
-              BackupRestorer.restoreShard(
-                  shard, config.shardSettings(), keyring, membership, transport);
+          RestoredShard result = restoreShard(shard, map, loader);
           checkDamage(shard, result, membership, options);
           restored.put(shard, result);
           listener.onShardRestored(shard, result);
@@ -150,6 +157,22 @@ public final class GatewayRecovery {
       }
       return seeds;
     }
+  }
+
+  /**
+   * A child needs no backup while its parent's intact backup has no freeze of its class. The freeze
+   * is backed up before the activation, so that child has never served, and the copy starts again.
+   */
+  static RestoredShard restoreShard(int shard, ShardMap map, BackupLoader loader)
+      throws IOException {
+    RestoredShard restored = loader.loadShard(shard);
+    if (restored.backupTime() != null || shard < map.settledShardCount()) {
+      return restored;
+    }
+    RestoredShard parent = loader.loadShard(map.getChild(shard).parent());
+    return parent.damage().isEmpty() && !parent.children().contains(shard)
+        ? restored.dismissDamage()
+        : restored;
   }
 
   private static void checkCertificateIsAccepted(GatewayConfig config) {

@@ -111,7 +111,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     var environment =
         new ShardEnvironment(
             shard,
-            frontEnd.getShards().getShardCount(),
+            frontEnd.getShards()::getShardCount,
             config.shardSettings(),
             scheduler,
             new SecureRandom(),

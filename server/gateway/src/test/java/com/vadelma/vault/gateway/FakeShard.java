@@ -110,8 +110,8 @@ final class FakeShard implements Shard {
   }
 
   @Override
-  public CompletableFuture<List<RecordTag>> listTags(int partition) {
-    return CompletableFuture.completedFuture(store.listTags(partition));
+  public CompletableFuture<TagListing> listTags(int partition) {
+    return CompletableFuture.completedFuture(new TagListing(store.listTags(partition), List.of()));
   }
 
   @Override

@@ -129,7 +129,7 @@ public final class LeaderWarmUp {
     return new ShardReplica(
         new ShardEnvironment(
             0,
-            1,
+            () -> 1,
             ShardSettings.DEFAULT,
             scheduler,
             new SecureRandom(),

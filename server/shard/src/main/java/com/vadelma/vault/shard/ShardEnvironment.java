@@ -13,11 +13,13 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.pages.StoreEnvironment;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
  * Everything that a shard replica takes from outside.
  *
+ * @param shardCount read for each new extent; a split increases it
  * @param scheduler the shard's own thread
  * @param keyring read again periodically; the leader moves to a new key generation by itself
  * @param membership read again periodically; the leader uses new nodes and drains others by itself
@@ -27,7 +29,7 @@ import java.util.function.Supplier;
  */
 public record ShardEnvironment(
     int shard,
-    int shardCount,
+    IntSupplier shardCount,
     ShardSettings settings,
     Scheduler scheduler,
     SecureRandom random,
@@ -55,7 +57,7 @@ public record ShardEnvironment(
       ShardObserver observer) {
     this(
         shard,
-        shard + 1,
+        () -> shard + 1,
         settings,
         scheduler,
         random,

@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.LogEntryCodec;
+import com.vadelma.vault.directory.Ownership;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
@@ -26,6 +27,7 @@ import com.vadelma.vault.shard.store.backup.BackupTail;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -131,19 +133,21 @@ public final class ShardReplica implements Shard {
   }
 
   @Override
-  public CompletableFuture<List<RecordTag>> listTags(int partition) {
-    var tags = new CompletableFuture<List<RecordTag>>();
+  public CompletableFuture<TagListing> listTags(int partition) {
+    var tags = new CompletableFuture<TagListing>();
     // Sends a fetch only to pass the barrier, after which applied state is known to be current.
+    // No handover moves hash 0, so only an inactive child refuses this tag as another shard's.
     submit(
         new Operation.Fetch(new RecordTag(0, 0), Precondition.NONE, true),
         outcome -> {
           if (outcome instanceof Outcome.Refused refused) {
             tags.completeExceptionally(
                 new IllegalStateException("the shard refused: " + refused.cause()));
-          } else if (directory.getOwnership().findUnfinishedHandover() != null) {
-            tags.completeExceptionally(new IllegalStateException("the shard is being split"));
           } else {
-            tags.complete(directory.getRecords().listTags(partition));
+            Ownership ownership = directory.getOwnership();
+            var owned = new ArrayList<>(directory.getRecords().listTags(partition));
+            owned.removeIf(ownership::isRelinquished);
+            tags.complete(new TagListing(owned, ownership.listChildren()));
           }
         });
     return tags;

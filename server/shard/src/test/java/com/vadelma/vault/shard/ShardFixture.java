@@ -144,7 +144,7 @@ public final class ShardFixture implements Scheduler {
   }
 
   public StorageNodes createNodes(LeaderContext context, StorageTransport transport) {
-    return new StorageNodes(context, 1, this::getMembership, transport);
+    return new StorageNodes(context, () -> 1, this::getMembership, transport);
   }
 
   public long findPageSlot(int id) {

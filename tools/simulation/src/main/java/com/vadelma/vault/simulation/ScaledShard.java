@@ -94,7 +94,7 @@ final class ScaledShard {
         new ShardReplica(
             new ShardEnvironment(
                 SimulatedGateway.SHARD,
-                SHARD_COUNT,
+                () -> SHARD_COUNT,
                 createSettings(),
                 new ShardThread(),
                 new SeededSecureRandom(random.split()),

@@ -44,7 +44,9 @@ final class SplitCluster {
       SimulatedCluster shard = index == 0 ? root : root.createSiblingShard();
       shard.splitEnvironment =
           new SplitEnvironment(
-              index > 0, () -> listHandovers(shardIndex), decorator.apply(this::sendRequest));
+              () -> shardIndex == 0,
+              () -> listHandovers(shardIndex),
+              decorator.apply(this::sendRequest));
       SimulatedSuccessors.enableSuccessors(shard);
       shards.add(shard);
     }

@@ -89,6 +89,9 @@ public record StatusRoutes(
     var leaders = new ArrayList<@Nullable String>();
     for (int shard = 0; shard < map.countShards(); shard++) {
       LeaderClaim claim = claims.get(shard);
+      if (shard >= map.settledShardCount() && (claim == null || claim.isInactive())) {
+        claim = claims.get(map.getChild(shard).parent());
+      }
       leaders.add(claim == null ? null : findUrl(claim.gateway()));
     }
     // Gives the key only to a caller that may read all ids, and so could learn their shards anyway.

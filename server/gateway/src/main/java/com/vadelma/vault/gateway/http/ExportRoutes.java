@@ -1,7 +1,6 @@
 package com.vadelma.vault.gateway.http;
 
 import com.vadelma.vault.common.Credentials.Right;
-import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.routing.CallHandlers;
@@ -12,10 +11,10 @@ import com.vadelma.vault.gateway.routing.ShardTable;
 import com.vadelma.vault.shard.api.Shard;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 
@@ -31,12 +30,14 @@ public final class ExportRoutes {
   private static final PeerMethod<Integer, byte[]> LIST_TAGS =
       new PeerMethod<>("export.tags", Integer.class, byte[].class);
 
-  /** {@code shardCount} is that of the caller's shard map. */
-  private record TagsRequest(int shard, int partition, int shardCount) {}
+  private record TagsRequest(int shard, int partition) {}
+
+  /** A {@link Shard.TagListing}, with its tags packed. */
+  private record TagsResponse(byte[] packedTags, List<Integer> children) {}
 
   /** Replaces {@link #LIST_TAGS}, which release 0.2.0 knows, once the cluster has split a shard. */
-  private static final PeerMethod<TagsRequest, byte[]> LIST_SHARD_TAGS =
-      new PeerMethod<>("export.shard-tags", TagsRequest.class, byte[].class);
+  private static final PeerMethod<TagsRequest, TagsResponse> LIST_SHARD_TAGS =
+      new PeerMethod<>("export.shard-tags", TagsRequest.class, TagsResponse.class);
 
   private final int initialShardCount;
   private final ShardTable shards;
@@ -50,10 +51,7 @@ public final class ExportRoutes {
     this.routers = routers;
     this.environment = environment;
     initialShardCount = shards.getShardMap().initialShardCount();
-    handlers.addHandler(
-        LIST_TAGS,
-        partition ->
-            listLocalTags(new TagsRequest(selectShard(partition), partition, initialShardCount)));
+    handlers.addHandler(LIST_TAGS, this::listUnsplitTags);
     handlers.addHandler(LIST_SHARD_TAGS, this::listLocalTags);
   }
 
@@ -80,22 +78,25 @@ public final class ExportRoutes {
     return partition % initialShardCount;
   }
 
-  private byte[] listLocalTags(TagsRequest request)
+  private byte[] listUnsplitTags(int partition)
       throws IOException, InterruptedException, ExecutionException {
-    List<RecordTag> tags =
+    TagsResponse response = listLocalTags(new TagsRequest(selectShard(partition), partition));
+    if (!response.children().isEmpty()) {
+      throw new IOException("the caller's shard map lacks the shards " + response.children());
+    }
+    return response.packedTags();
+  }
+
+  private TagsResponse listLocalTags(TagsRequest request)
+      throws IOException, InterruptedException, ExecutionException {
+    Shard.TagListing listing =
         shards
             .requireShard(request.shard())
             .listTags(request.partition() / initialShardCount)
             .get();
-    // Checked after the listing, which lacks the records that a later split has moved.
-    if (shards.getShardCount() != request.shardCount()) {
-      throw new IOException(
-          "the caller knows %d shards, but this gateway knows %d"
-              .formatted(request.shardCount(), shards.getShardCount()));
-    }
-    var packed = ByteBuffer.allocate(tags.size() * TAG_BYTES);
-    tags.forEach(tag -> packed.putLong(tag.high()).putInt(tag.low()));
-    return packed.array();
+    var packed = ByteBuffer.allocate(listing.tags().size() * TAG_BYTES);
+    listing.tags().forEach(tag -> packed.putLong(tag.high()).putInt(tag.low()));
+    return new TagsResponse(packed.array(), listing.children());
   }
 
   private Reply exportPartition(Route.Request request) throws InterruptedException {
@@ -126,33 +127,32 @@ public final class ExportRoutes {
     return Integer.parseInt(argument);
   }
 
+  /** Follows the children that each listing names, so each hash is listed by exactly one shard. */
   private List<RecordTag> listTags(Router router, int partition) throws InterruptedException {
-    ShardMap map = shards.getShardMap();
-    if (map.hasUnfinishedSplit()) {
-      throw new ProblemException(
-          Problem.NOT_READY,
-          "Shards are being split. Repeat the export when 'vadelma status' shows no split.");
-    }
     var tags = new ArrayList<RecordTag>();
-    for (int shard : map.listSubtree(selectShard(partition))) {
-      tags.addAll(listShardTags(router, new TagsRequest(shard, partition, map.countShards())));
+    var unlistedShards = new ArrayDeque<>(List.of(selectShard(partition)));
+    while (!unlistedShards.isEmpty()) {
+      TagsResponse response =
+          fetchTags(router, new TagsRequest(unlistedShards.remove(), partition));
+      var packed = ByteBuffer.wrap(response.packedTags());
+      while (packed.hasRemaining()) {
+        tags.add(new RecordTag(packed.getLong(), packed.getInt()));
+      }
+      unlistedShards.addAll(response.children());
     }
     return tags;
   }
 
-  private List<RecordTag> listShardTags(Router router, TagsRequest request)
-      throws InterruptedException {
+  private TagsResponse fetchTags(Router router, TagsRequest request) throws InterruptedException {
     LeaderClaim leader = router.getLeaders().get(request.shard());
     if (leader == null) {
       throw new ProblemException(Problem.NO_LEADER);
     }
-    CompletableFuture<byte[]> call =
-        request.shardCount() == initialShardCount
-            ? router.callGateway(leader.gateway(), LIST_TAGS, request.partition())
-            : router.callGateway(leader.gateway(), LIST_SHARD_TAGS, request);
-    ByteBuffer packed;
     try {
-      packed = ByteBuffer.wrap(call.get());
+      return shards.getShardCount() == initialShardCount
+          ? new TagsResponse(
+              router.callGateway(leader.gateway(), LIST_TAGS, request.partition()).get(), List.of())
+          : router.callGateway(leader.gateway(), LIST_SHARD_TAGS, request).get();
     } catch (ExecutionException e) {
       throw new ProblemException(
           Problem.NOT_READY,
@@ -160,10 +160,5 @@ public final class ExportRoutes {
               + leader.shard()
               + " cannot list its records now. Retry, or run 'vadelma status'.");
     }
-    var tags = new ArrayList<RecordTag>();
-    while (packed.hasRemaining()) {
-      tags.add(new RecordTag(packed.getLong(), packed.getInt()));
-    }
-    return tags;
   }
 }

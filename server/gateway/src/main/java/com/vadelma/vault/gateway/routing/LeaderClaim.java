@@ -13,6 +13,10 @@ public record LeaderClaim(int shard, long term, String gateway, String problem) 
   /** The problem of a child shard whose parent still serves its records. */
   static final String INACTIVE = "its parent has not activated it";
 
+  public boolean isInactive() {
+    return problem.equals(INACTIVE);
+  }
+
   boolean isTransfer() {
     return problem.equals(TRANSFER);
   }

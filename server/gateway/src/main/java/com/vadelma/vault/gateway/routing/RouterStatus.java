@@ -29,7 +29,7 @@ public record RouterStatus(
     if (leader == null) {
       return "no leader";
     }
-    return leader.problem().equals(LeaderClaim.INACTIVE) ? "" : leader.problem();
+    return leader.isInactive() ? "" : leader.problem();
   }
 
   /** Returns whether an operation on {@code shard} is served, at once or after a transfer. */

@@ -30,7 +30,7 @@ public record SplitTransport(ShardTable shards, List<Router> routers, CallHandle
   /** Returns what the replica of {@code shard} needs in order to split. */
   public SplitEnvironment createEnvironment(int shard) {
     return new SplitEnvironment(
-        shard >= shards.getShardMap().initialShardCount(), () -> listHandovers(shard), this);
+        () -> shard < shards.getShardMap().settledShardCount(), () -> listHandovers(shard), this);
   }
 
   private List<Handover> listHandovers(int parent) {

@@ -21,10 +21,18 @@ public interface Shard extends LogStateMachine {
   void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos);
 
   /**
+   * A shard's part of one partition.
+   *
+   * @param tags those of the records that the shard owns
+   * @param children the shards that own, or are about to own, the rest
+   */
+  record TagListing(List<RecordTag> tags, List<Integer> children) {}
+
+  /**
    * Returns the tags of one partition, including those of all stores acknowledged before the call.
    * Fails if this replica does not lead or refuses operations.
    */
-  CompletableFuture<List<RecordTag>> listTags(int partition);
+  CompletableFuture<TagListing> listTags(int partition);
 
   CompletableFuture<ShardStatus> getStatus();
 

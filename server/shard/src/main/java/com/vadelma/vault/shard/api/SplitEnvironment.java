@@ -4,27 +4,29 @@ import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.Ownership;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * What one shard replica takes from outside in order to split.
  *
- * @param isChild whether a split created the shard, which then serves only once it is activated
+ * @param isSettled false for a child until the shard map records the end of its split. From then on
+ *     it serves even if a recovery has lost its activation, which no parent would repeat.
  * @param handovers every handover that was ever planned with this shard as the parent, in order. It
  *     is polled on the shard thread, and may lag, but a handover is never changed or withdrawn.
  */
 public record SplitEnvironment(
-    boolean isChild, Supplier<List<Handover>> handovers, Transport transport) {
+    BooleanSupplier isSettled, Supplier<List<Handover>> handovers, Transport transport) {
   /** The longest request or reply. */
   public static final int MAX_MESSAGE_BYTES = Operation.MAX_BODY_BYTES + 4096;
 
   /** The environment of an initial shard that never splits. */
   public static final SplitEnvironment NONE =
-      new SplitEnvironment(false, List::of, (_, _) -> new CompletableFuture<>());
+      new SplitEnvironment(() -> true, List::of, (_, _) -> new CompletableFuture<>());
 
   /** Returns whether the shard serves, given its directory's {@code ownership}. */
   public boolean isActive(Ownership ownership) {
-    return !isChild || ownership.isActivated();
+    return ownership.isActivated() || isSettled.getAsBoolean();
   }
 
   /** Carries a parent's requests, which hold plaintext records, to its children. */

@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.TableSlice;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.records.HandoverOperations;
 import com.vadelma.vault.shard.split.SplitReply.Status;
@@ -31,16 +32,20 @@ import org.jspecify.annotations.Nullable;
  * recovery ends it, and the parent compares the two directories again.
  */
 final class RecordImporter {
-  private final LeaderContext context;
   private final Directory directory;
+  private final SplitEnvironment environment;
   private final HandoverOperations operations;
   private final Set<RecordTag> tagsInProgress = new HashSet<>();
   private long session;
   private long generation;
 
-  RecordImporter(LeaderContext context, Directory directory, HandoverOperations operations) {
-    this.context = context;
+  RecordImporter(
+      LeaderContext context,
+      Directory directory,
+      SplitEnvironment environment,
+      HandoverOperations operations) {
     this.directory = directory;
+    this.environment = environment;
     this.operations = operations;
     // Counts from the random epoch, so that no two leaders issue the same session.
     session = context.epoch;
@@ -48,7 +53,7 @@ final class RecordImporter {
 
   void handleRequest(SplitRequest request, Consumer<SplitReply> callback) {
     boolean needsSession = !(request.body() instanceof OpenSession);
-    if (directory.getOwnership().isActivated()) {
+    if (environment.isActive(directory.getOwnership())) {
       confirmActivation(callback);
     } else if (needsSession && request.session() != session) {
       callback.accept(SplitReply.of(Status.SESSION_ENDED));
@@ -93,7 +98,7 @@ final class RecordImporter {
     operations.commitCommands(
         List.of(),
         () -> {
-          if (directory.getOwnership().isActivated()) {
+          if (environment.isActive(directory.getOwnership())) {
             confirmActivation(callback);
           } else {
             callback.accept(

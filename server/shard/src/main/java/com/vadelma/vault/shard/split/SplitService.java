@@ -47,7 +47,7 @@ public final class SplitService {
     this.environment = environment;
     this.operations = operations;
     ownership = directory.getOwnership();
-    importer = new RecordImporter(context, directory, operations);
+    importer = new RecordImporter(context, directory, environment, operations);
   }
 
   /** Returns a replica's status. {@code leader} is null on a follower. */
@@ -85,13 +85,9 @@ public final class SplitService {
         && (attempt == null || !attempt.isBlocked(operation));
   }
 
-  /** Answers a request of this shard's parent. An initial shard has none, and rejects it. */
+  /** Answers a request of this shard's parent. */
   public void handleRequest(SplitRequest request, Consumer<SplitReply> callback) {
-    if (environment.isChild()) {
-      importer.handleRequest(request, callback);
-    } else {
-      callback.accept(SplitReply.of(SplitReply.Status.FAILED));
-    }
+    importer.handleRequest(request, callback);
   }
 
   public void onCommandsApplied(List<Command> commands, List<Result> results) {

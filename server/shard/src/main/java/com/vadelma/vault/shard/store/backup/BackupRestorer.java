@@ -50,13 +50,21 @@ public final class BackupRestorer {
    * @param backupTime when the last restored batch was written, or null if none was
    * @param keyGeneration the newest generation that the restored state uses, or 0
    * @param damage why acknowledged deletes or older stores may be missing; empty if none are
+   * @param children the shards that may have served a class of this one
    */
   public record RestoredShard(
       Checkpoint checkpoint,
       long recordCount,
       @Nullable Instant backupTime,
       int keyGeneration,
-      List<String> damage) {}
+      List<String> damage,
+      List<Integer> children) {
+    /** Returns a copy without damage, for a shard that has acknowledged nothing. */
+    public RestoredShard dismissDamage() {
+      return new RestoredShard(
+          checkpoint, recordCount, backupTime, keyGeneration, List.of(), children);
+    }
+  }
 
   private final int shard;
   private final int pageBytes;
@@ -282,7 +290,8 @@ public final class BackupRestorer {
         directory.getRecordCount(),
         backupTime,
         keyGeneration,
-        List.copyOf(damage));
+        List.copyOf(damage),
+        directory.getOwnership().listChildren());
   }
 
   /**

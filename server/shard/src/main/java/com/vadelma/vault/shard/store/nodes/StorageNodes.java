@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -38,7 +39,7 @@ public final class StorageNodes implements ProviderHealth {
   private static final long PROBE_HEDGE_NANOS = MILLISECONDS.toNanos(10);
 
   private final LeaderContext context;
-  private final int shardCount;
+  private final IntSupplier shardCount;
   private final Supplier<Membership> membershipSource;
   private final StorageTransport transport;
   private final ShareCode firstFormatCode;
@@ -76,7 +77,7 @@ public final class StorageNodes implements ProviderHealth {
 
   public StorageNodes(
       LeaderContext context,
-      int shardCount,
+      IntSupplier shardCount,
       Supplier<Membership> membershipSource,
       StorageTransport transport) {
     this.context = context;
@@ -148,10 +149,10 @@ public final class StorageNodes implements ProviderHealth {
     List<StorageNode> chosen =
         width > 1
             ? ReplicaPlacement.chooseStripeNodes(
-                getNodes(provider), context.shard, shardCount, width, context.random)
+                getNodes(provider), context.shard, shardCount.getAsInt(), width, context.random)
             : ReplicaPlacement.chooseReplicas(
                 getNodes(provider),
-                (context.shard + context.random.nextDouble()) / shardCount,
+                (context.shard + context.random.nextDouble()) / shardCount.getAsInt(),
                 context.random);
     return new Layout(
         width,

@@ -5,6 +5,7 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
  * @param workerExecutor one thread, which seals flushes and log pads
  */
 public record StoreEnvironment(
-    int shardCount,
+    IntSupplier shardCount,
     SecureRandom secureRandom,
     Supplier<Keyring> keyring,
     Supplier<Membership> membership,

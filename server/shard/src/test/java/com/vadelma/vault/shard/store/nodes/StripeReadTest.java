@@ -155,7 +155,7 @@ class StripeReadTest implements ShareRead.Listener {
     nodes =
         new StorageNodes(
             context,
-            1,
+            () -> 1,
             () -> membership,
             (node, _, _, callback) -> {
               askedColumns.add(node.id());

@@ -1,0 +1,36 @@
+package com.vadelma.vault.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.ShardMap;
+import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GatewayRecoveryTest {
+  private static final ShardMap SPLITTING = ShardMap.createInitial(1).planSplit(3).startSplit();
+  private static final List<String> NO_BACKUP = List.of("no backup");
+
+  /** Returns the damage that remains for shard 1, which has no backup. */
+  private static List<String> restoreChild(
+      ShardMap map, List<String> parentDamage, List<Integer> frozenChildren) throws IOException {
+    var parent = new RestoredShard(_ -> {}, 5, Instant.EPOCH, 1, parentDamage, frozenChildren);
+    var child = new RestoredShard(_ -> {}, 0, null, 0, NO_BACKUP, List.of());
+    return GatewayRecovery.restoreShard(1, map, shard -> shard == 0 ? parent : child).damage();
+  }
+
+  @Test
+  void childNeedsNoBackupWhileItsParentServesItsClass() throws IOException {
+    assertThat(restoreChild(SPLITTING, List.of(), List.of())).isEmpty();
+    assertThat(restoreChild(SPLITTING, List.of(), List.of(2))).isEmpty();
+  }
+
+  @Test
+  void childThatMayHaveServedNeedsABackup() throws IOException {
+    assertThat(restoreChild(SPLITTING, List.of(), List.of(1))).isEqualTo(NO_BACKUP);
+    assertThat(restoreChild(SPLITTING, List.of("unreadable"), List.of())).isEqualTo(NO_BACKUP);
+    assertThat(restoreChild(SPLITTING.finishSplit(), List.of(), List.of())).isEqualTo(NO_BACKUP);
+  }
+}
