@@ -265,6 +265,19 @@ class VaultClientTest {
         "Patient/Mäki +8");
   }
 
+  /** The hash of this id is 2 modulo 3, 3 modulo 5, and 5 modulo 9. */
+  @Test
+  void routesToTheChildWhoseClassHasTheHash() throws Exception {
+    assertRoutesToLeader(
+        """
+        {"leaders": [null, null, null, null, "URL"], "routing_key": "%s", "children": [
+          {"shard": 3, "parent": 2, "residue": 8, "modulus": 9},
+          {"shard": 4, "parent": 2, "residue": 5, "modulus": 9}]}
+        """
+            .formatted("07".repeat(32)),
+        "Patient/Mäki +8");
+  }
+
   private void assertRoutesToLeader(String routing, String id) throws Exception {
     try (var leader = new MockGateway(authority)) {
       openClientAndLearnLeader(leader, routing, id);

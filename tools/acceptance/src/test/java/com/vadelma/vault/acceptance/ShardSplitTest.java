@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.ShardMap;
+import com.vadelma.vault.common.ShardMapFile;
 import com.vadelma.vault.gateway.membership.ClusterReport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +28,10 @@ class ShardSplitTest {
       cluster.storeRecords(records);
       Map<String, String> etags = fetchEtags(cluster, records.keySet());
       try (var _ = new BackgroundLoad(cluster.client, "load")) {
-        splitShards(cluster, 2).assertSuccess();
+        cluster.runCli("shards", "split", "--to=2").assertExitCode(7);
+        do {
+          assertThat(exportIds(cluster)).doesNotHaveDuplicates().containsAll(records.keySet());
+        } while (!fetchReport(cluster).splitSteps().isEmpty());
         var topology = new TopologyEditor(cluster);
         topology.addGateway("g3");
         topology.startNewMembers("g3");
@@ -37,10 +42,7 @@ class ShardSplitTest {
       splitShards(cluster, 4).assertSuccess();
       assertThat(splitShards(cluster, 3).assertExitCode(5).errorText())
           .contains("above the present 4");
-      ClusterReport report =
-          Json.fromBytes(
-              cluster.client.call(ApiRequest.of("GET", "/v1/cluster")).getBody(),
-              ClusterReport.class);
+      ClusterReport report = fetchReport(cluster);
       assertThat(report.gateways()).hasSize(4).allMatch(gateway -> gateway.leaderCount() == 1);
       assertThat(report.shards()).hasSize(4).allMatch(shard -> shard.recordCount() > 100);
       cluster.assertRecords(records);
@@ -55,26 +57,60 @@ class ShardSplitTest {
       assertThat(splitShards(cluster, 5).assertExitCode(5).errorText())
           .contains("every gateway must be reachable");
 
-      recoverWithoutShardMap(cluster);
+      replaceGatewayState(cluster, ShardMap.createInitial(1));
+      TestCluster.runRecover(cluster.nodes).assertSuccess();
+      cluster.nodes.startAll();
       cluster.assertRecords(records);
       assertThat(fetchEtags(cluster, records.keySet())).isEqualTo(etags);
     }
+  }
+
+  /** The bundles get the map that a cluster has when it fails at the start of a split. */
+  @Test
+  void recoveryNeedsNoBackupOfAChildUntilItHasServed() throws Exception {
+    try (var cluster = TestCluster.start(TestCluster.createOptions().setShardCount(1))) {
+      Map<String, byte[]> records = TestCluster.generateRecords("stored", 200, 2000, 1);
+      cluster.storeRecords(records);
+      // A delete is answered once it is backed up, and so is everything before it.
+      cluster.client.put("marker", new byte[1]);
+      cluster.client.delete("marker");
+      ShardMap started = ShardMap.createInitial(1).planSplit(2).startSplit();
+      replaceGatewayState(cluster, started);
+      assertThat(TestCluster.runRecover(cluster.nodes).assertSuccess().getText())
+          .contains("shard 1: 0 records; loss window: none");
+      cluster.nodes.startAll();
+      splitShards(cluster, 2).assertSuccess();
+      cluster.assertRecords(records);
+
+      replaceGatewayState(cluster, started.finishSplit().planSplit(3).startSplit().finishSplit());
+      assertThat(TestCluster.runRecover(cluster.nodes).errorText())
+          .contains("shard 2", "--accept-empty-shard");
+      TestCluster.runRecover(cluster.nodes, "--accept-empty-shard").assertSuccess();
+      cluster.nodes.startAll();
+      cluster.storeRecords(records);
+      cluster.assertRecords(records);
+      assertThat(fetchReport(cluster).shards().get(2).recordCount()).isPositive();
+    }
+  }
+
+  private static ClusterReport fetchReport(TestCluster cluster) {
+    return Json.fromBytes(
+        cluster.client.call(ApiRequest.of("GET", "/v1/cluster")).getBody(), ClusterReport.class);
   }
 
   private static CommandResult splitShards(TestCluster cluster, int shardCount) throws IOException {
     return cluster.runCli("shards", "split", "--to=" + shardCount, "--wait=120");
   }
 
-  private static void recoverWithoutShardMap(TestCluster cluster) throws IOException {
+  /** Kills the gateways, deletes their Raft state, and gives their bundles {@code map}. */
+  private static void replaceGatewayState(TestCluster cluster, ShardMap map) throws IOException {
     cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
     for (String name : cluster.nodes.getGatewayNames()) {
       DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name).resolve("raft"));
       Path bundle = cluster.nodes.getNode(name).bundleDirectory();
-      Files.delete(bundle.resolve("shards.json"));
+      ShardMapFile.writeDurably(map, bundle.resolve("shards.json"));
       Files.deleteIfExists(bundle.resolve("shards.json.ballot"));
     }
-    TestCluster.runRecover(cluster.nodes).assertSuccess();
-    cluster.nodes.startAll();
   }
 
   private static Map<String, String> fetchEtags(TestCluster cluster, Set<String> ids) {
@@ -90,24 +126,10 @@ class ShardSplitTest {
   }
 
   private static List<String> exportIds(TestCluster cluster) throws IOException {
-    int partitionCount =
-        cluster
-            .client
-            .call(ApiRequest.of("GET", "/v1/export"))
-            .parseJson()
-            .path("partition_count")
-            .asInt();
+    String text = cluster.runCli("export", "--envelopes").assertSuccess().getText();
     var ids = new ArrayList<String>();
-    for (int partition = 0; partition < partitionCount; partition++) {
-      for (String line :
-          cluster
-              .client
-              .call(ApiRequest.of("GET", "/v1/export/" + partition))
-              .getText()
-              .lines()
-              .toList()) {
-        ids.addAll(Json.MAPPER.readTree(line).findValuesAsText("id"));
-      }
+    for (String line : text.lines().toList()) {
+      ids.addAll(Json.MAPPER.readTree(line).findValuesAsText("id"));
     }
     return ids;
   }

@@ -9,6 +9,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.api.SegmentedLruCache;
+import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.split.SplitCodec;
 import com.vadelma.vault.shard.split.SplitRequest;
@@ -159,6 +160,10 @@ final class SimulatedGateway implements SimulatedNode {
       cluster.logChecker.onWriteArrived(name, remove.tag(), arrivalEventNumber);
     }
     return current.replica().handleSplitRequest(request);
+  }
+
+  CompletableFuture<Shard.TagListing> listTags(int partition) {
+    return current.replica().listTags(partition);
   }
 
   void submitOperation(Operation operation, Consumer<Outcome> callback) {

@@ -4,10 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.shard.api.Shard;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SplitAvailabilityTest {
@@ -68,5 +76,56 @@ class SplitAvailabilityTest {
     assertThat(clients.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
     assertThat(HistoryChecker.findViolations(recorder.getHistory())).isEmpty();
     cluster.checkRecordPlacement();
+  }
+
+  @Test
+  void exportListsEachRecordOnceAtEveryStep() {
+    assertThat(clients.storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    List<RecordTag> expected = listAllTags().orElseThrow();
+    assertThat(expected).hasSize(RECORD_COUNT);
+    var listedSteps = new HashSet<Integer>();
+    cluster.startSplit();
+    long endNanos = root.events.getNowNanos() + TIMEOUT_NANOS;
+    while (!cluster.isSplitFinished() && root.events.getNowNanos() < endNanos) {
+      int step = cluster.countCommittedSteps();
+      listAllTags()
+          .ifPresent(
+              tags -> {
+                assertThat(tags).hasSize(RECORD_COUNT);
+                assertThat(Set.copyOf(tags)).isEqualTo(Set.copyOf(expected));
+                listedSteps.add(step);
+              });
+    }
+
+    assertThat(cluster.isSplitFinished()).isTrue();
+    assertThat(listedSteps).as("the first copy, and its drop").contains(0, 3);
+  }
+
+  /** Returns empty if a shard refuses, as a child does between the freeze and its activation. */
+  private Optional<List<RecordTag>> listAllTags() {
+    var tags = new ArrayList<RecordTag>();
+    CompletableFuture<Void> listing =
+        CompletableFuture.allOf(
+            IntStream.range(0, Shard.PARTITION_COUNT)
+                .mapToObj(partition -> listSubtree(0, partition, tags))
+                .toArray(CompletableFuture<?>[]::new));
+    assertThat(root.events.runUntil(TIMEOUT_NANOS, listing::isDone)).isTrue();
+    return listing.isCompletedExceptionally() ? Optional.empty() : Optional.of(tags);
+  }
+
+  private CompletableFuture<Void> listSubtree(int shard, int partition, List<RecordTag> tags) {
+    return cluster
+        .shards
+        .get(shard)
+        .drawLeader()
+        .listTags(partition)
+        .thenCompose(
+            listing -> {
+              tags.addAll(listing.tags());
+              return CompletableFuture.allOf(
+                  listing.children().stream()
+                      .map(child -> listSubtree(child, partition, tags))
+                      .toArray(CompletableFuture<?>[]::new));
+            });
   }
 }

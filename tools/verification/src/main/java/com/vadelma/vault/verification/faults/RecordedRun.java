@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The recorded load on one cluster, and the checks on it. Each check throws if it fails. */
-final class RecordedRun implements AutoCloseable {
+public final class RecordedRun implements AutoCloseable {
   /** Bounds every wait. It allows for 27 JVMs that start on two busy cores. */
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
@@ -40,9 +40,9 @@ final class RecordedRun implements AutoCloseable {
   private final List<String> recordIds;
 
   /** The size of the load. */
-  record LoadSettings(long seed, int recordCount, int clientCount, int pageBytes) {}
+  public record LoadSettings(long seed, int recordCount, int clientCount, int pageBytes) {}
 
-  RecordedRun(Path clusterFile, LoadSettings settings, HistoryRecorder recorder)
+  public RecordedRun(Path clusterFile, LoadSettings settings, HistoryRecorder recorder)
       throws IOException {
     this.recorder = recorder;
     recordCount = settings.recordCount();
@@ -101,11 +101,11 @@ final class RecordedRun implements AutoCloseable {
         .toList();
   }
 
-  void storeAllRecords() {
+  public void storeAllRecords() {
     checkCompleted(load.storeRecords(recordCount, TIMEOUT), "storing every record");
   }
 
-  void startLoad() {
+  public void startLoad() {
     load.startClients();
   }
 
@@ -135,7 +135,7 @@ final class RecordedRun implements AutoCloseable {
   }
 
   /** Stops the load, reads every record back and checks the whole history so far. */
-  void checkHistory() {
+  public void checkHistory() {
     load.stopClients();
     load.fetchAllRecords(TIMEOUT);
     List<Violation> violations = HistoryChecker.findViolations(recorder.getHistory());
@@ -149,7 +149,7 @@ final class RecordedRun implements AutoCloseable {
   }
 
   /** Returns the counts of the calls that started after {@code startNanos}. */
-  String summarizeCalls(long startNanos) {
+  public String summarizeCalls(long startNanos) {
     List<Call> calls = listCallsSince(startNanos);
     return "%,d calls, %,d refused or unknown"
         .formatted(calls.size(), calls.stream().filter(call -> !call.hasDefiniteAnswer()).count());
