@@ -37,6 +37,7 @@ public record GatewayConfig(
     Path postgresqlDirectory) {
   public static final int FORMAT_VERSION = 3;
   public static final String FILE_NAME = "gateway.json";
+  public static final int MAX_SHARD_COUNT = 1024;
 
   /** The least memory of a gateway without a {@code cacheMib}. */
   public static final int MIN_DEFAULT_CACHE_MIB = 256;

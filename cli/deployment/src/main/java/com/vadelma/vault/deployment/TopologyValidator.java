@@ -1,9 +1,9 @@
 package com.vadelma.vault.deployment;
 
 import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeIdentity;
-import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.deployment.TableRanges.Member;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Refuses a topology that cannot keep the promises. */
 final class TopologyValidator {
   private static final int MIN_NODE_COUNT = 3;
-
   private static final Pattern HOST_PATTERN =
       Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*");
 
@@ -50,7 +49,7 @@ final class TopologyValidator {
         "has %d that are not draining; list at least %d, one for each replica"
             .formatted(gatewayCount, replicaCount));
     checkSettings();
-    checkRange("shards", topology.resolveShardCount(), 1, ShardMap.MAX_SHARD_COUNT);
+    checkRange("shards", topology.resolveShardCount(), 1, GatewayConfig.MAX_SHARD_COUNT);
     checkRange("cache_mib", Objects.requireNonNullElse(topology.cacheMib(), 0), 0, 1 << 20);
     checkRange("certificate_days", topology.resolveCertificateDays(), 1, 3650);
     gateways.forEach(gateway -> checkGateway(gateway.tableKey() + ".", gateway.value()));

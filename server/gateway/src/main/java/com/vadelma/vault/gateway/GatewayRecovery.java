@@ -9,16 +9,16 @@ import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
-import com.vadelma.vault.common.ShardMap;
-import com.vadelma.vault.common.ShardMapFile;
 import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.Placement;
 import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentType;
+import com.vadelma.vault.gateway.documents.ShardMapFile;
 import com.vadelma.vault.gateway.membership.MembershipChange;
 import com.vadelma.vault.gateway.membership.NodeProbe;
+import com.vadelma.vault.gateway.routing.ShardMap;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.store.backup.BackupRestorer;
 import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
@@ -106,7 +106,7 @@ public final class GatewayRecovery {
     Path directory = ConsensusConfig.getDirectory(config);
     try (var resources = new Resources()) {
       if (!options.replacesState()
-          && selectShards(ShardMap.MAX_SHARD_COUNT, options).stream()
+          && selectShards(GatewayConfig.MAX_SHARD_COUNT, options).stream()
               .anyMatch(shard -> GroupSeeder.hasGroup(directory, shard))) {
         throw new ConfigException(
             directory

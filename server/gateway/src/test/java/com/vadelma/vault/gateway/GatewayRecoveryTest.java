@@ -2,7 +2,7 @@ package com.vadelma.vault.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.common.ShardMap;
+import com.vadelma.vault.gateway.routing.ShardMap;
 import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
 import java.io.IOException;
 import java.time.Instant;

@@ -50,8 +50,9 @@ class ClusterGrowthTest {
       assertThat(report.shards())
           .allMatch(shard -> shard.recordCount() > RECORD_COUNT / GATEWAY_COUNT / 2);
       // Leaders have moved, and a new leader reads retired pages again.
-      System.out.print(
-          cluster.runCli("verify", "leakage", "--had-faults").assertSuccess().getText());
+      CommandResult leakage = cluster.runCli("verify", "leakage", "--had-faults");
+      System.out.print(leakage.getText());
+      leakage.assertSuccess();
     }
   }
 

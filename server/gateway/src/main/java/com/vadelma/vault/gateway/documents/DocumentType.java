@@ -2,7 +2,7 @@ package com.vadelma.vault.gateway.documents;
 
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.ShardMap;
+import com.vadelma.vault.gateway.routing.ShardMap;
 import java.util.function.ToLongFunction;
 
 /**

@@ -2,7 +2,6 @@ package com.vadelma.vault.gateway.endpoints;
 
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.Release;
-import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditLog;
@@ -13,6 +12,7 @@ import com.vadelma.vault.gateway.http.Reply;
 import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.LeaderClaim;
 import com.vadelma.vault.gateway.routing.Router;
+import com.vadelma.vault.gateway.routing.ShardMap;
 import com.vadelma.vault.gateway.routing.ShardTable;
 import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.shard.api.RecordLocator;

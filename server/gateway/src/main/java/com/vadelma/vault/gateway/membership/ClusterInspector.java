@@ -2,9 +2,9 @@ package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
-import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.routing.PeerCaller;
+import com.vadelma.vault.gateway.routing.ShardMap;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;

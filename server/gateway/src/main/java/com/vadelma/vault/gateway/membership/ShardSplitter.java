@@ -1,7 +1,6 @@
 package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.EventLoopScheduler;
-import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.documents.ReplicatedDocument;
 import com.vadelma.vault.gateway.http.Problem;
@@ -12,6 +11,7 @@ import com.vadelma.vault.gateway.routing.CallHandlers;
 import com.vadelma.vault.gateway.routing.LeaderClaim;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import com.vadelma.vault.gateway.routing.Router;
+import com.vadelma.vault.gateway.routing.ShardMap;
 import com.vadelma.vault.gateway.routing.ShardTable;
 import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.shard.api.SplitStatus;

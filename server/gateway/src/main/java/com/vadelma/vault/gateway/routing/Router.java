@@ -1,9 +1,9 @@
 package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.common.EventLoopScheduler;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Scheduler;
-import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
@@ -61,7 +61,7 @@ public final class Router implements PeerCaller {
     this.environment = environment;
     loop = new EventLoopScheduler(eventLoop);
     peers = new PeerConnector(eventLoop, loop, environment, this::publishRelayedClaims);
-    localSinks = new LocalShardSink[ShardMap.MAX_SHARD_COUNT];
+    localSinks = new LocalShardSink[GatewayConfig.MAX_SHARD_COUNT];
     leaderSinks = new OperationSink[localSinks.length];
     servingTerms = new long[localSinks.length];
     environment.shards().addClaimListener(() -> loop.execute(this::publishLocalClaims));

@@ -1,7 +1,6 @@
 package com.vadelma.vault.gateway.routing;
 
 import com.vadelma.vault.common.Scheduler;
-import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package com.vadelma.vault.gateway.routing;
 
-import com.vadelma.vault.common.ShardMap;
 import com.vadelma.vault.directory.Handover;
 import com.vadelma.vault.directory.HashClass;
 import com.vadelma.vault.network.ChildShard;

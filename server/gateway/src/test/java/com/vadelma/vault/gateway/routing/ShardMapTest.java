@@ -1,8 +1,10 @@
-package com.vadelma.vault.common;
+package com.vadelma.vault.gateway.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.vadelma.vault.common.ConfigException;
+import com.vadelma.vault.gateway.documents.ShardMapFile;
 import com.vadelma.vault.network.ChildShard;
 import java.io.IOException;
 import java.nio.file.Files;

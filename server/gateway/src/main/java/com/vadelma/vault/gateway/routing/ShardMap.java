@@ -1,5 +1,6 @@
-package com.vadelma.vault.common;
+package com.vadelma.vault.gateway.routing;
 
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.network.ShardHash;
 import java.util.ArrayList;
@@ -29,7 +30,6 @@ public record ShardMap(
     List<ChildShard> children,
     int startedShardCount,
     int settledShardCount) {
-  public static final int MAX_SHARD_COUNT = 1024;
 
   public ShardMap {
     children = List.copyOf(children);
@@ -38,11 +38,11 @@ public record ShardMap(
         || settledShardCount < initialShardCount
         || startedShardCount < settledShardCount
         || shardCount < startedShardCount
-        || shardCount > MAX_SHARD_COUNT) {
+        || shardCount > GatewayConfig.MAX_SHARD_COUNT) {
       throw new IllegalArgumentException(
           "the initial, settled, started and total shard counts must ascend from 1 to %d, but are %d, %d, %d and %d"
               .formatted(
-                  MAX_SHARD_COUNT,
+                  GatewayConfig.MAX_SHARD_COUNT,
                   initialShardCount,
                   settledShardCount,
                   startedShardCount,
@@ -93,10 +93,10 @@ public record ShardMap(
     if (hasUnfinishedSplit()) {
       throw new IllegalArgumentException("the split to " + shardCount + " shards is unfinished");
     }
-    if (targetCount <= shardCount || targetCount > MAX_SHARD_COUNT) {
+    if (targetCount <= shardCount || targetCount > GatewayConfig.MAX_SHARD_COUNT) {
       throw new IllegalArgumentException(
           "the shard count must be above the present %d and at most %d, but is %d"
-              .formatted(shardCount, MAX_SHARD_COUNT, targetCount));
+              .formatted(shardCount, GatewayConfig.MAX_SHARD_COUNT, targetCount));
     }
     int[] oldModuli = IntStream.range(0, shardCount).map(this::findModulus).toArray();
     int[] newModuli = oldModuli.clone();

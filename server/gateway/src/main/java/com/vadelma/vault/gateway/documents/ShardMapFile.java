@@ -1,5 +1,9 @@
-package com.vadelma.vault.common;
+package com.vadelma.vault.gateway.documents;
 
+import com.vadelma.vault.common.ConfigFiles;
+import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.gateway.routing.ShardMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
