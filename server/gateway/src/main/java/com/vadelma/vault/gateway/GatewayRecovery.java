@@ -166,6 +166,11 @@ public final class GatewayRecovery {
   static RestoredShard restoreShard(int shard, ShardMap map, BackupLoader loader)
       throws IOException {
     RestoredShard restored = loader.loadShard(shard);
+    if (restored.children().stream().anyMatch(child -> child >= map.countShards())) {
+      throw new IOException(
+          "shard %d has moved records to the shards %s, but shards.json (version %d) has only %d shards; start all provider nodes, or use the current shards.json"
+              .formatted(shard, restored.children(), map.version(), map.countShards()));
+    }
     if (restored.backupTime() != null || shard < map.settledShardCount()) {
       return restored;
     }

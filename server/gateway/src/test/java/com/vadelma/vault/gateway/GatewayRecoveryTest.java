@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.gateway.routing.ShardMap;
 import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
@@ -25,6 +26,15 @@ class GatewayRecoveryTest {
   void childNeedsNoBackupWhileItsParentServesItsClass() throws IOException {
     assertThat(restoreChild(SPLITTING, List.of(), List.of())).isEmpty();
     assertThat(restoreChild(SPLITTING, List.of(), List.of(2))).isEmpty();
+  }
+
+  @Test
+  void mapThatLacksAChildIsRefused() {
+    var parent = new RestoredShard(_ -> {}, 5, Instant.EPOCH, 1, List.of(), List.of(1));
+
+    assertThatThrownBy(
+            () -> GatewayRecovery.restoreShard(0, ShardMap.createInitial(1), _ -> parent))
+        .hasMessageContaining("has moved records to the shards [1]");
   }
 
   @Test
