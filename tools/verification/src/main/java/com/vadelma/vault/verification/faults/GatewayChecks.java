@@ -36,12 +36,13 @@ record GatewayChecks(Path clusterFile, VaultClient client, List<String> names) {
     }
   }
 
-  void startSplit(int shardCount) {
-    sendChecked(
-        "SPLIT_FINISHES",
-        names.getFirst(),
-        ApiRequest.of("PUT", "/v1/admin/shards")
-            .withBody(Json.toBytes(new ShardSplitter.Target(shardCount))));
+  /** Uses a client as the command line does; the load's has a short timeout and never retries. */
+  void startSplit(int shardCount) throws IOException {
+    try (var operator = new VaultClient(ClientConfig.readClusterFile(clusterFile))) {
+      operator.call(
+          ApiRequest.of("PUT", "/v1/admin/shards")
+              .withBody(Json.toBytes(new ShardSplitter.Target(shardCount))));
+    }
   }
 
   void waitUntilSplitFinishes() throws IOException {
