@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,6 +102,42 @@ class ConsensusServerTest {
       assertThat(cluster.findLostValues()).isEmpty();
       assertThat(Files.exists(leader.getStorage().root())).isFalse();
     }
+  }
+
+  @Test
+  void busyGroupAbandonsAJoiningMemberThatStops() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      cluster.appendValues(400);
+      Node joining = cluster.addNode();
+      joining.loadDelay = Duration.ofSeconds(5);
+      joining.start();
+      cluster.setOnlyDrainingNode(cluster.nodes.get(2));
+      appendUntil(
+          cluster,
+          "g3 downloads a checkpoint",
+          () -> Files.exists(joining.getStorage().getCheckpointFile()));
+      CompletableFuture<Void> stopped = CompletableFuture.runAsync(joining::stop);
+      appendUntil(cluster, "g3 stops", stopped::isDone);
+      cluster.removeFromMembership(joining);
+      Node replacement = cluster.addNode();
+      replacement.start();
+
+      appendUntil(
+          cluster,
+          "g4 is a member",
+          () -> cluster.nodes.getFirst().getStatus().members().contains(replacement.name));
+    }
+  }
+
+  private static void appendUntil(
+      TestCluster cluster, String description, BooleanSupplier condition) throws Exception {
+    waitUntil(
+        description,
+        () -> {
+          cluster.appendValues(1);
+          return condition.getAsBoolean();
+        });
   }
 
   @Test
