@@ -141,6 +141,7 @@ public final class FollowerAppender extends LogAppenderBase {
             closeConnection();
           }
           rewindFollower(getFollower().getNextIndex());
+          checkStagingTimeout();
           Thread.sleep(RETRY_DELAY);
         }
         wakeUps.drainPermits();
@@ -194,6 +195,16 @@ public final class FollowerAppender extends LogAppenderBase {
   @Override
   public Comparator<Long> getCallIdComparator() {
     return CallId.getComparator();
+  }
+
+  /**
+   * Lets a change of members fail if this joining follower stays silent. Ratis checks its staging
+   * timeout only in this callback, or when no commit has occurred for an election timeout.
+   */
+  private void checkStagingTimeout() {
+    if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
   }
 
   private void replicateBatch() throws IOException, InterruptedException {
