@@ -178,6 +178,7 @@ likely cause, not a proven one.
 | Each granted pre-vote restarts the voter's timeout, so a new member that could not win kept the only electable member from standing. | `PreVoteLimiter`, and a shorter first timeout. |
 | Our check for a silent candidate measured from the last vote request, so it reopened healthy members in the instant before their first. | It also measures from when the member became a candidate. |
 | A removed member with a higher term than the leader never accepted its removal. | It compares the term of its last entry. |
+| Ratis checks the timeout of a joining member only after that member's reply, or when nothing commits. On a busy shard, a change of members whose new gateway has gone never ends (found when [13 gateways were added](shard-growth.md#checks)). | The appender triggers the check after each failure. |
 | Ratis ignores the higher term of a joining member, and would never add it (found by reading). | The leader reopens with that term. |
 | When Ratis closes itself, our `close` returned early, and the files were reopened while in use. | Wait for the closed state. |
 | A leader elected in a joint configuration keeps the old member's appender, and cannot add that member again. | `removeFormerFollowers`. |

@@ -1,8 +1,5 @@
 # Growing beyond the initial number of shards
 
-**Splitting is not in the product.** It is in the history up to commit 5ba6d31d, with its gateway side, command and docs, and ffc14e21 reverts it exactly.
-Until it returns, a cluster that expects to grow should set `shards` to its final number of gateways at `init`.
-
 ## Problem
 
 A record's shard is its routing hash modulo `shards`, which `init` fixes. Gateways beyond that number lead nothing. A cluster
@@ -58,6 +55,10 @@ and the comparison finds what is missing. So the copy needs no durable progress,
 | A retried copy puts one version into the child's shuffle pool twice | The pool indexes an entry once, so the live one would never be flushed. The child refuses the retry until the dead entries are gone. Found by reading the pool's code. |
 | The child fails, and only it can end a freeze | It must commit a log entry during the drain. If it fails after that, its class is unavailable until it returns, as it would be a moment later. |
 | A record's page is quarantined | Its copy is retried and counted in the status. The cutover waits until it is readable, overwritten or deleted. |
+| An export lists a record twice or never | A shard lists only what it owns, and names the children that own the rest. The first version refused exports for the whole split. |
+| A recovery finds no backup of a new child | It is restored empty if its parent's intact backup has no freeze of its class. `--accept-empty-shard` would also have covered shards with records. |
+| A recovery with damage loses a child's activation, and its parent has finished | A child also serves once the map is settled. Found by reading: the class would have been refused for ever. |
+| A recovery has an old shard map | It fails if a restored directory names a child that the map lacks. |
 | A gateway of release 0.2.0 reads a snapshot | A shard writes the new snapshot version only once a split has changed it. |
 
 ## Cost
