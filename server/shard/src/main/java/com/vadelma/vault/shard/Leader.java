@@ -109,7 +109,7 @@ final class Leader {
             mechanisms,
             directory,
             environment.cache(),
-            new RecordLocator(environment.keyring().get()),
+            () -> new RecordLocator(environment.keyring().get()),
             proposer,
             store.getBackup(),
             poolReplicator.getCopy(),

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.records;
 
+import java.util.function.Supplier;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.shard.api.Operation;
@@ -54,7 +55,7 @@ public final class RecordService {
       Factory factory,
       Directory directory,
       RecordCache cache,
-      RecordLocator locator,
+      Supplier<RecordLocator> locatorFactory,
       Proposer proposer,
       DirectoryBackup backup,
       PoolCopy copy,
@@ -78,7 +79,7 @@ public final class RecordService {
             fetches,
             copy,
             new PoolAdoption(context, records, pool, copy, onIncompleteCopy));
-    retiredPages = new RetiredPages(context, locator, proposer, pool, fetches, copy, inheritance);
+    retiredPages = new RetiredPages(context, locatorFactory, proposer, pool, fetches, copy, inheritance);
   }
 
   public void dispatchOperation(PendingOperation pending) {

@@ -1,5 +1,7 @@
 package com.vadelma.vault.shard.records;
 
+import java.util.ArrayList;
+import java.util.function.Supplier;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
@@ -46,7 +48,7 @@ public final class RetiredPages implements PageReader.Listener {
   private final Proposer proposer;
   private final ShufflePool pool;
   private final FetchTable fetches;
-  private final RecordLocator locator;
+  private final ThreadLocal<RecordLocator> locators;
   private final PoolCopy copy;
   private final PoolInheritance inheritance;
 
@@ -62,7 +64,7 @@ public final class RetiredPages implements PageReader.Listener {
 
   RetiredPages(
       LeaderContext context,
-      RecordLocator locator,
+      Supplier<RecordLocator> locatorFactory,
       Proposer proposer,
       ShufflePool pool,
       FetchTable fetches,
@@ -70,7 +72,7 @@ public final class RetiredPages implements PageReader.Listener {
       PoolInheritance inheritance) {
     this.context = context;
 
-    this.locator = locator;
+    locators = ThreadLocal.withInitial(locatorFactory);
     this.proposer = proposer;
     this.pool = pool;
     this.fetches = fetches;
@@ -164,7 +166,18 @@ public final class RetiredPages implements PageReader.Listener {
   }
 
   @Override
-  public void onPageOpened(long slot, byte[] plaintext) {
+  public Runnable prepareDelivery(long slot, byte[] plaintext) {
+    var entries = new ArrayList<PoolCopy.Entry>();
+    if (plaintext.length > 0) {
+      RecordLocator locator = locators.get();
+      for (PageEntry entry : PageCodec.decodeEntries(plaintext)) {
+        entries.add(new PoolCopy.Entry(locator.computeTag(entry.id()), entry, slot));
+      }
+    }
+    return () -> addOpenedPage(slot, entries);
+  }
+
+  private void addOpenedPage(long slot, List<PoolCopy.Entry> entries) {
     boolean isInherited = inheritance.isInherited(slot);
     double maxDelay = inheritance.computeMaxDelay(slot);
     PoolCredit.Source source =
@@ -183,16 +196,14 @@ public final class RetiredPages implements PageReader.Listener {
     } else {
       inheritance.onPageSettled(slot);
     }
-    if (!context.pages.hasLiveEntry(slot)) {
-      return;
-    }
-    for (PageEntry entry : PageCodec.decodeEntries(plaintext)) {
-      RecordTag tag = locator.computeTag(entry.id());
+    for (PoolCopy.Entry opened : entries) {
+      RecordTag tag = opened.tag();
+      PageEntry entry = opened.body();
       // A new leader cannot tell which of the entries that it inherits were requested.
       boolean isRequested = isInherited || requested.contains(tag) || fetches.isAwaited(tag);
       if (pool.addEntry(
           tag, entry, slot, source, isRequested ? maxDelay : ShufflePool.UNREQUESTED_DELAY)) {
-        copy.addEntry(new PoolCopy.Entry(tag, entry, slot));
+        copy.addEntry(opened);
         fetches.onEntryRead(tag, entry, isRequested);
       }
     }

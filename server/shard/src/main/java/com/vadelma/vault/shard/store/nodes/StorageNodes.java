@@ -290,8 +290,16 @@ public final class StorageNodes implements ProviderHealth {
         request,
         timeoutNanos,
         response -> {
-          preparation.accept(response);
-          context.executeInBatch(() -> handler.accept(response));
+          try {
+            preparation.accept(response);
+            context.executeInBatch(() -> handler.accept(response));
+          } catch (RuntimeException e) {
+            // The transport would only log it, whereas the shard thread halts the process.
+            context.execute(
+                () -> {
+                  throw e;
+                });
+          }
         });
   }
 

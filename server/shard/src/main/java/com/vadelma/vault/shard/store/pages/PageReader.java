@@ -41,6 +41,8 @@ public final class PageReader {
    */
   private static final int MAX_FAILED_READS = 2048;
 
+  private static final byte[] NO_PLAINTEXT = {};
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
@@ -59,8 +61,11 @@ public final class PageReader {
   private int activeInheritedCount;
 
   public interface Listener {
-    /** {@code plaintext} is empty for an inherited page without a live entry. */
-    void onPageOpened(long slot, byte[] plaintext);
+    /**
+     * Returns the action that delivers an authentic page on the shard thread. Any thread may call
+     * it. {@code plaintext} is empty if the page had no live entry when its read began.
+     */
+    Runnable prepareDelivery(long slot, byte[] plaintext);
 
     /**
      * Called for each share that fails, even while the page's other shares are pending.
@@ -220,11 +225,14 @@ public final class PageReader {
       this.listener = listener;
       Arrays.fill(states, initialState);
       context.addCount(ShardMetrics.Counter.PAGES_READ, 1);
+      // A page gains entries only in the log entry that adds it.
+      boolean isLive = context.pages.hasLiveEntry(slot);
       assembler =
           new PageAssembler(
               slot,
               keys.getPageCipher(context.pages.getExtentOf(slot)),
-              context.settings.pageBytes());
+              context.settings.pageBytes(),
+              plaintext -> listener.prepareDelivery(slot, isLive ? plaintext : NO_PLAINTEXT));
     }
 
     ShareRead requestShare(int provider) {
@@ -290,7 +298,7 @@ public final class PageReader {
           failedReads.removeFirst();
         }
       } else if (discardsShares) {
-        listener.onPageOpened(slot, new byte[0]);
+        listener.prepareDelivery(slot, NO_PLAINTEXT).run();
       } else {
         deliverPage();
       }
@@ -305,11 +313,11 @@ public final class PageReader {
     }
 
     private void deliverPage() {
-      byte[] plaintext = assembler.getPlaintext();
-      if (plaintext == null) {
+      Runnable delivery = assembler.getDelivery();
+      if (delivery == null) {
         listener.onPageFailed(slot, true);
       } else {
-        listener.onPageOpened(slot, plaintext);
+        delivery.run();
       }
     }
   }

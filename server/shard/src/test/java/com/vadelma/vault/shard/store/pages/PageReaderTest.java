@@ -52,8 +52,8 @@ class PageReaderTest implements PageReader.Listener {
   }
 
   @Override
-  public void onPageOpened(long slot, byte[] plaintext) {
-    events.add("opened");
+  public Runnable prepareDelivery(long slot, byte[] plaintext) {
+    return () -> events.add("opened");
   }
 
   @Override
