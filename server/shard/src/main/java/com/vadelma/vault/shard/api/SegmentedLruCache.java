@@ -1,9 +1,8 @@
 package com.vadelma.vault.shard.api;
 
+import com.vadelma.vault.common.LinearHashTable;
 import com.vadelma.vault.directory.RecordTag;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +31,7 @@ public final class SegmentedLruCache implements RecordCache {
   private static final int MAX_EVICTIONS_PER_CALL = 2048;
 
   private final CacheMemory memory;
+  private LinearHashTable<CachedRecord> records = new LinearHashTable<>();
   private Segment probationary = new Segment();
   private Segment protectedSegment = new Segment();
   private long poolBytes;
@@ -55,46 +55,71 @@ public final class SegmentedLruCache implements RecordCache {
 
   @Override
   public Outcome.@Nullable Found get(RecordTag tag) {
-    Outcome.Found record = takeRecord(tag);
-    if (record != null) {
-      protectedSegment.addRecord(tag, record);
+    CachedRecord cached = findRecord(tag);
+    if (cached == null) {
+      return null;
     }
-    return record;
+    moveRecord(cached, protectedSegment);
+    return cached.record;
   }
 
   @Override
   public void put(RecordTag tag, Outcome.Found record) {
-    Segment segment = takeRecord(tag) == null ? probationary : protectedSegment;
-    if (computeWeight(record) <= memory.getFairShareBytes(liveBytes) / MAX_RECORD_DIVISOR) {
-      segment.addRecord(tag, record);
+    Segment segment = tryRemoveRecord(tag) ? protectedSegment : probationary;
+    var cached = new CachedRecord(tag, record, segment);
+    if (cached.weight <= memory.getFairShareBytes(liveBytes) / MAX_RECORD_DIVISOR) {
+      records.addNode(cached);
+      segment.appendRecord(cached);
       evictRecords();
     }
   }
 
   @Override
   public void remove(RecordTag tag) {
-    takeRecord(tag);
+    tryRemoveRecord(tag);
   }
 
   @Override
   public void clear() {
+    records = new LinearHashTable<>();
     probationary = new Segment();
     protectedSegment = new Segment();
   }
 
-  private Outcome.@Nullable Found takeRecord(RecordTag tag) {
-    Outcome.Found record = protectedSegment.removeRecord(tag);
-    return record != null ? record : probationary.removeRecord(tag);
+  private @Nullable CachedRecord findRecord(RecordTag tag) {
+    CachedRecord cached = records.findFirst(tag.high());
+    while (cached != null && cached.tagLow != tag.low()) {
+      cached = records.findNext(cached);
+    }
+    return cached;
+  }
+
+  private boolean tryRemoveRecord(RecordTag tag) {
+    CachedRecord cached = findRecord(tag);
+    if (cached != null) {
+      removeRecord(cached);
+    }
+    return cached != null;
+  }
+
+  private void removeRecord(CachedRecord cached) {
+    records.removeNode(cached);
+    cached.segment.unlinkRecord(cached);
+  }
+
+  private static void moveRecord(CachedRecord cached, Segment target) {
+    cached.segment.unlinkRecord(cached);
+    cached.segment = target;
+    target.appendRecord(cached);
   }
 
   private void evictRecords() {
     long capacityBytes = Math.max(0, memory.getFairShareBytes(liveBytes) - poolBytes);
     for (int count = 0; count < MAX_EVICTIONS_PER_CALL; count++) {
       if (protectedSegment.weight > PROTECTED_FRACTION * capacityBytes) {
-        var oldest = protectedSegment.removeOldest();
-        probationary.addRecord(oldest.getKey(), oldest.getValue());
+        moveRecord(protectedSegment.getOldest(), probationary);
       } else if (probationary.weight + protectedSegment.weight > capacityBytes) {
-        probationary.removeOldest();
+        removeRecord(probationary.getOldest());
       } else {
         return;
       }
@@ -142,26 +167,56 @@ public final class SegmentedLruCache implements RecordCache {
     }
   }
 
+  private static final class CachedRecord extends LinearHashTable.Node<CachedRecord> {
+    private final int tagLow;
+    private final int weight;
+    private final Outcome.Found record;
+    private Segment segment;
+    private @Nullable CachedRecord older;
+    private @Nullable CachedRecord newer;
+
+    CachedRecord(RecordTag tag, Outcome.Found record, Segment segment) {
+      super(tag.high());
+      tagLow = tag.low();
+      weight = computeWeight(record);
+      this.record = record;
+      this.segment = segment;
+    }
+  }
+
   /** Records in the order of their last use. */
   private static final class Segment {
-    private final SequencedMap<RecordTag, Outcome.Found> records = new LinkedHashMap<>();
+    private @Nullable CachedRecord oldest;
+    private @Nullable CachedRecord newest;
     private long weight;
 
-    void addRecord(RecordTag tag, Outcome.Found record) {
-      records.put(tag, record);
-      weight += computeWeight(record);
+    CachedRecord getOldest() {
+      return Objects.requireNonNull(oldest, "oldest record");
     }
 
-    Outcome.@Nullable Found removeRecord(RecordTag tag) {
-      Outcome.Found record = records.remove(tag);
-      weight -= record == null ? 0 : computeWeight(record);
-      return record;
+    void appendRecord(CachedRecord cached) {
+      linkRecords(newest, cached);
+      linkRecords(cached, null);
+      weight += cached.weight;
     }
 
-    Map.Entry<RecordTag, Outcome.Found> removeOldest() {
-      var oldest = records.pollFirstEntry();
-      weight -= computeWeight(oldest.getValue());
-      return oldest;
+    void unlinkRecord(CachedRecord cached) {
+      linkRecords(cached.older, cached.newer);
+      weight -= cached.weight;
+    }
+
+    /** Makes two records adjacent. Null stands for an end of the list. */
+    private void linkRecords(@Nullable CachedRecord older, @Nullable CachedRecord newer) {
+      if (older == null) {
+        oldest = newer;
+      } else {
+        older.newer = newer;
+      }
+      if (newer == null) {
+        newest = older;
+      } else {
+        newer.older = older;
+      }
     }
   }
 }

@@ -1,63 +1,67 @@
 package com.vadelma.vault.shard.records;
 
+import com.vadelma.vault.common.LinearHashTable;
 import com.vadelma.vault.directory.RecordTag;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds entries by tag, version and fragment index. No two records of a shard have one version, so
  * the high bits of a tag suffice as the key.
  *
- * <p>The entries of a key form a chain through {@link PooledEntry#nextInChain}, so a lookup visits
- * no other object. A large record has a key for every few fragments, which bounds the chains.
+ * <p>A large record has a key for every few fragments, which bounds the entries of one key.
  */
 final class EntryIndex {
-  /** Each segment resizes by itself, so no insertion rehashes the whole index. */
-  private static final int SEGMENT_COUNT = 256;
+  private static final int FRAGMENTS_PER_KEY = 8;
 
-  private static final int FRAGMENTS_PER_CHAIN = 8;
+  private final LinearHashTable<PooledEntry> entries = new LinearHashTable<>();
+  private final Long2ObjectMap<LaterKeys> laterKeysByTag = new Long2ObjectOpenHashMap<>();
 
-  private final List<Long2ObjectMap<PooledEntry>> segments =
-      Stream.<Long2ObjectMap<PooledEntry>>generate(Long2ObjectOpenHashMap::new)
-          .limit(SEGMENT_COUNT)
-          .toList();
-
-  private final Long2ObjectMap<LaterChains> laterChainsByTag = new Long2ObjectOpenHashMap<>();
-  private int size;
-
-  /** Describes the chains of one record after its first. */
-  private static final class LaterChains {
+  /** Describes the keys of one record after its first. */
+  private static final class LaterKeys {
     int entryCount;
-    int lastChain;
+    int lastFragmentIndex;
+  }
+
+  static long computeKey(RecordTag tag, int fragmentIndex) {
+    return tag.high() + fragmentIndex / FRAGMENTS_PER_KEY;
   }
 
   int size() {
-    return size;
+    return entries.size();
   }
 
   /** Returns a copy of the entries of all versions of {@code tag}. */
   List<PooledEntry> listEntries(RecordTag tag) {
-    LaterChains later = laterChainsByTag.get(tag.high());
-    var entries = new ArrayList<PooledEntry>();
-    for (int chain = later == null ? 0 : later.lastChain; chain >= 0; chain--) {
-      for (var pooled = findHead(tag, chain); pooled != null; pooled = pooled.nextInChain) {
-        entries.add(pooled);
+    LaterKeys later = laterKeysByTag.get(tag.high());
+    var found = new ArrayList<PooledEntry>();
+    for (int index = later == null ? 0 : later.lastFragmentIndex;
+        index >= 0;
+        index -= FRAGMENTS_PER_KEY) {
+      for (var pooled = entries.findFirst(computeKey(tag, index));
+          pooled != null;
+          pooled = entries.findNext(pooled)) {
+        found.add(pooled);
       }
     }
-    return entries;
+    return found;
   }
 
   @Nullable PooledEntry findEntry(RecordTag tag, long version, int fragmentIndex) {
-    PooledEntry pooled = findHead(tag, fragmentIndex / FRAGMENTS_PER_CHAIN);
+    PooledEntry pooled = entries.findFirst(computeKey(tag, fragmentIndex));
     while (pooled != null && (pooled.version != version || pooled.fragmentIndex != fragmentIndex)) {
-      pooled = pooled.nextInChain;
+      pooled = entries.findNext(pooled);
     }
     return pooled;
+  }
+
+  /** See {@link LinearHashTable#prefetchKey}. */
+  void prefetchEntry(RecordTag tag, int fragmentIndex) {
+    entries.prefetchKey(computeKey(tag, fragmentIndex));
   }
 
   /** Returns false if an entry with the same tag, version and fragment index is present. */
@@ -65,44 +69,21 @@ final class EntryIndex {
     if (findEntry(pooled.tag, pooled.version, pooled.fragmentIndex) != null) {
       return false;
     }
-    int chain = pooled.fragmentIndex / FRAGMENTS_PER_CHAIN;
-    pooled.nextInChain = getSegment(pooled.tag).put(pooled.tag.high() + chain, pooled);
-    if (chain > 0) {
-      LaterChains later =
-          laterChainsByTag.computeIfAbsent(pooled.tag.high(), _ -> new LaterChains());
+    entries.addNode(pooled);
+    if (pooled.fragmentIndex >= FRAGMENTS_PER_KEY) {
+      LaterKeys later = laterKeysByTag.computeIfAbsent(pooled.tag.high(), _ -> new LaterKeys());
       later.entryCount++;
-      later.lastChain = Math.max(later.lastChain, chain);
+      later.lastFragmentIndex = Math.max(later.lastFragmentIndex, pooled.fragmentIndex);
     }
-    size++;
     return true;
   }
 
   /** Removes {@code pooled}, which must be present. */
   void removeEntry(PooledEntry pooled) {
-    int chain = pooled.fragmentIndex / FRAGMENTS_PER_CHAIN;
-    PooledEntry previous = Objects.requireNonNull(findHead(pooled.tag, chain));
-    if (!previous.equals(pooled)) {
-      while (!pooled.equals(previous.nextInChain)) {
-        previous = Objects.requireNonNull(previous.nextInChain);
-      }
-      previous.nextInChain = pooled.nextInChain;
-    } else if (pooled.nextInChain != null) {
-      getSegment(pooled.tag).put(pooled.tag.high() + chain, pooled.nextInChain);
-    } else {
-      getSegment(pooled.tag).remove(pooled.tag.high() + chain);
+    entries.removeNode(pooled);
+    if (pooled.fragmentIndex >= FRAGMENTS_PER_KEY
+        && --Objects.requireNonNull(laterKeysByTag.get(pooled.tag.high())).entryCount == 0) {
+      laterKeysByTag.remove(pooled.tag.high());
     }
-    if (chain > 0
-        && --Objects.requireNonNull(laterChainsByTag.get(pooled.tag.high())).entryCount == 0) {
-      laterChainsByTag.remove(pooled.tag.high());
-    }
-    size--;
-  }
-
-  private @Nullable PooledEntry findHead(RecordTag tag, int chain) {
-    return getSegment(tag).get(tag.high() + chain);
-  }
-
-  private Long2ObjectMap<PooledEntry> getSegment(RecordTag tag) {
-    return segments.get(Math.floorMod(tag.low(), SEGMENT_COUNT));
   }
 }

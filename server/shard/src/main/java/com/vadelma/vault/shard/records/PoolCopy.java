@@ -1,11 +1,10 @@
 package com.vadelma.vault.shard.records;
 
+import com.vadelma.vault.common.LinearHashTable;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Slots;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,20 +17,23 @@ import org.jspecify.annotations.Nullable;
  * their bodies with the shuffle pool; a successor receives them from its leader. Each is removed
  * when the applied state no longer names it. Used on the shard thread only.
  *
- * <p>A stream queues one partition at a time, and the entries that are added to partitions that it
- * has passed. If the queue overflows, it starts again at the first partition.
+ * <p>A stream passes over the buckets of the hash table, and queues the entries that are added to
+ * buckets that it has passed. If the queue overflows, it starts again at the first bucket.
  */
 public final class PoolCopy {
-  /**
-   * Bounds the time in which one hash table grows or is queued. A prime spreads small extents too.
-   */
-  private static final int PARTITION_COUNT = 251;
-
   static final int MAX_QUEUED_ENTRIES = 1 << 16;
 
-  private List<Long2ObjectMap<Node>> partitions = createPartitions();
+  /** Bounds the work of one update on a table that has become sparse. */
+  private static final int MAX_BUCKETS_PER_UPDATE = 1 << 14;
+
+  private static final int ALL_BUCKETS = Integer.MAX_VALUE;
+
+  private LinearHashTable<Node> nodes = new LinearHashTable<>();
   private Queue<Node> unsentNodes = new ArrayDeque<>();
-  private int queuedPartitionCount;
+
+  /** {@link #ALL_BUCKETS} once the stream has passed the last one. */
+  private int queuedBucketCount;
+
   private long coveredSlot = Slots.NONE;
 
   /** An entry that is live in the page {@code sourceSlot}. */
@@ -41,22 +43,17 @@ public final class PoolCopy {
     }
   }
 
-  /**
-   * One entry in the list of its page. A removal, which every relocation causes, reads only this
-   * object.
-   */
-  private static final class Node {
+  /** One entry, by its page. A removal, which every relocation causes, reads only this object. */
+  private static final class Node extends LinearHashTable.Node<Node> {
     private final long version;
     private final int fragmentIndex;
 
     /** Null once it is removed. */
     private @Nullable Entry entry;
 
-    private @Nullable Node next;
-
-    Node(Entry entry, @Nullable Node next) {
+    Node(Entry entry) {
+      super(entry.sourceSlot());
       this.entry = entry;
-      this.next = next;
       version = entry.body().version();
       fragmentIndex = entry.body().fragmentIndex();
     }
@@ -67,17 +64,13 @@ public final class PoolCopy {
     }
   }
 
-  private static List<Long2ObjectMap<Node>> createPartitions() {
-    return Stream.<Long2ObjectMap<Node>>generate(Long2ObjectOpenHashMap::new)
-        .limit(PARTITION_COUNT)
-        .toList();
-  }
-
   /** Scans the whole copy, for checkers. */
   public Stream<Entry> streamEntries() {
-    return partitions.stream()
-        .flatMap(partition -> partition.keySet().longStream().mapToObj(this::listEntries))
-        .flatMap(List::stream);
+    Stream.Builder<Entry> entries = Stream.builder();
+    for (int bucket = 0; bucket < nodes.getBucketCount(); bucket++) {
+      nodes.forEachInBucket(bucket, node -> entries.add(node.entry));
+    }
+    return entries.build();
   }
 
   /**
@@ -94,59 +87,52 @@ public final class PoolCopy {
 
   List<Entry> listEntries(long slot) {
     var entries = new ArrayList<Entry>();
-    for (Node node = getPartition(slot).get(slot); node != null; node = node.next) {
+    for (Node node = nodes.findFirst(slot); node != null; node = nodes.findNext(node)) {
       entries.add(node.entry);
     }
     return entries;
   }
 
   @Nullable PageEntry findEntry(long slot, RecordTag tag, long version, int fragmentIndex) {
-    Node node = findNode(getPartition(slot).get(slot), version, fragmentIndex);
+    Node node = findNode(slot, version, fragmentIndex);
     Entry entry = node == null ? null : node.entry;
     return entry != null && entry.tag().equals(tag) ? entry.body() : null;
   }
 
-  private static @Nullable Node findNode(@Nullable Node head, long version, int fragmentIndex) {
-    Node node = head;
+  private @Nullable Node findNode(long slot, long version, int fragmentIndex) {
+    Node node = nodes.findFirst(slot);
     while (node != null && !node.hasKey(version, fragmentIndex)) {
-      node = node.next;
+      node = nodes.findNext(node);
     }
     return node;
+  }
+
+  /** See {@link LinearHashTable#prefetchKey}. */
+  void prefetchPage(long slot) {
+    nodes.prefetchKey(slot);
   }
 
   /** Adds an entry that is live in the applied state, unless it is present. */
   void addEntry(Entry entry) {
     long slot = entry.sourceSlot();
-    var node = new Node(entry, getPartition(slot).get(slot));
-    if (findNode(node.next, node.version, node.fragmentIndex) != null) {
+    var node = new Node(entry);
+    if (findNode(slot, node.version, node.fragmentIndex) != null) {
       return;
     }
-    getPartition(slot).put(slot, node);
+    nodes.addNode(node);
     if (unsentNodes.size() >= MAX_QUEUED_ENTRIES) {
       restartStream();
-    } else if (getPartitionIndex(slot) < queuedPartitionCount) {
+    } else if (nodes.computeBucket(slot) < queuedBucketCount) {
       unsentNodes.add(node);
     }
   }
 
   @Nullable Entry removeEntry(long slot, long version, int fragmentIndex) {
-    Long2ObjectMap<Node> partition = getPartition(slot);
-    Node previous = null;
-    Node node = partition.get(slot);
-    while (node != null && !node.hasKey(version, fragmentIndex)) {
-      previous = node;
-      node = node.next;
-    }
+    Node node = findNode(slot, version, fragmentIndex);
     if (node == null) {
       return null;
     }
-    if (previous != null) {
-      previous.next = node.next;
-    } else if (node.next != null) {
-      partition.put(slot, node.next);
-    } else {
-      partition.remove(slot);
-    }
+    nodes.removeNode(node);
     Entry removed = node.entry;
     node.entry = null;
     return removed;
@@ -155,7 +141,7 @@ public final class PoolCopy {
   /** Marks all entries as unsent, in constant time. */
   void restartStream() {
     unsentNodes = new ArrayDeque<>();
-    queuedPartitionCount = 0;
+    queuedBucketCount = 0;
   }
 
   /**
@@ -163,13 +149,17 @@ public final class PoolCopy {
    * Returns whether any may be left.
    */
   boolean takeUnsentEntries(int maxEntries, int maxBytes, List<Entry> output) {
+    int firstBucket = queuedBucketCount;
     for (int byteCount = 0; output.size() < maxEntries && byteCount < maxBytes; ) {
       Node node = unsentNodes.poll();
-      if (node == null && queuedPartitionCount == PARTITION_COUNT) {
+      if (node == null && queuedBucketCount == ALL_BUCKETS) {
         return false;
       }
+      if (node == null && queuedBucketCount - firstBucket >= MAX_BUCKETS_PER_UPDATE) {
+        return true;
+      }
       if (node == null) {
-        queueNextPartition();
+        queueNextBucket();
       } else if (node.entry != null) {
         output.add(node.entry);
         byteCount += node.entry.body().getEncodedSize();
@@ -178,26 +168,17 @@ public final class PoolCopy {
     return true;
   }
 
-  private void queueNextPartition() {
-    for (Node head : partitions.get(queuedPartitionCount++).values()) {
-      for (Node node = head; node != null; node = node.next) {
-        unsentNodes.add(node);
-      }
+  private void queueNextBucket() {
+    nodes.forEachInBucket(queuedBucketCount++, unsentNodes::add);
+    if (queuedBucketCount == nodes.getBucketCount()) {
+      queuedBucketCount = ALL_BUCKETS;
     }
   }
 
   /** Removes everything, in constant time. */
   void clear() {
-    partitions = createPartitions();
+    nodes = new LinearHashTable<>();
     coveredSlot = Slots.NONE;
     restartStream();
-  }
-
-  private static int getPartitionIndex(long slot) {
-    return Math.floorMod(slot, PARTITION_COUNT);
-  }
-
-  private Long2ObjectMap<Node> getPartition(long slot) {
-    return partitions.get(getPartitionIndex(slot));
   }
 }

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.records;
 
+import com.vadelma.vault.common.LinearHashTable;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.RecordLocation;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * any      -> REMOVED   it is replaced, or its relocation to that page is applied
  * </pre>
  */
-final class PooledEntry {
+final class PooledEntry extends LinearHashTable.Node<PooledEntry> {
   enum State {
     WAITING,
     READY,
@@ -45,15 +46,13 @@ final class PooledEntry {
   /** The log page to which an unapplied command moves that copy, if there is one. */
   long rewrittenSlot = Slots.NONE;
 
-  /** Belongs to {@link EntryIndex}. */
-  @Nullable PooledEntry nextInChain;
-
   // These belong to SourceIndex. The first entry of an extent has no previous one.
   boolean isInSourceIndex;
   @Nullable PooledEntry previousOfExtent;
   @Nullable PooledEntry nextOfExtent;
 
   PooledEntry(RecordTag tag, PageEntry entry, long sourceSlot, double dueTime) {
+    super(EntryIndex.computeKey(tag, entry.fragmentIndex()));
     this.tag = tag;
     this.entry = entry;
     this.sourceSlot = sourceSlot;

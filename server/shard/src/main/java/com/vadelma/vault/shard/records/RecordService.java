@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard.records;
 
-import java.util.function.Supplier;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.shard.api.Operation;
@@ -11,6 +10,7 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collections;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Connects the parts of one leader that know records, and hands each operation to its part. */
@@ -79,7 +79,8 @@ public final class RecordService {
             fetches,
             copy,
             new PoolAdoption(context, records, pool, copy, onIncompleteCopy));
-    retiredPages = new RetiredPages(context, locatorFactory, proposer, pool, fetches, copy, inheritance);
+    retiredPages =
+        new RetiredPages(context, locatorFactory, proposer, pool, fetches, copy, inheritance);
   }
 
   public void dispatchOperation(PendingOperation pending) {

@@ -1,7 +1,9 @@
 package com.vadelma.vault.shard.records;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,7 @@ final class TimingWheel<T> {
   static final int TICKS_PER_UNIT = 16_384;
 
   /** An empty bucket is null. */
-  private final List<@Nullable List<T>> buckets =
+  private final List<@Nullable Deque<T>> buckets =
       new ArrayList<>(Collections.nCopies(2 * TICKS_PER_UNIT, null));
 
   /** No element is due before this tick. */
@@ -26,9 +28,9 @@ final class TimingWheel<T> {
     long tick =
         Math.clamp(
             (long) Math.ceil(dueTime * TICKS_PER_UNIT), firstTick, firstTick + buckets.size() - 1);
-    List<T> bucket = buckets.get(toIndex(tick));
+    Deque<T> bucket = buckets.get(toIndex(tick));
     if (bucket == null) {
-      bucket = new ArrayList<>();
+      bucket = new ArrayDeque<>(0);
       buckets.set(toIndex(tick), bucket);
     }
     bucket.add(element);
@@ -38,7 +40,7 @@ final class TimingWheel<T> {
 
   /** Returns false if {@code element} has left the queue already. */
   boolean removeElement(T element, long tick) {
-    List<T> bucket = buckets.get(toIndex(tick));
+    Deque<T> bucket = buckets.get(toIndex(tick));
     if (bucket == null || !bucket.remove(element)) {
       return false;
     }
@@ -53,7 +55,7 @@ final class TimingWheel<T> {
   @Nullable T findFirst(double maxTime) {
     long maxTick = (long) (maxTime * TICKS_PER_UNIT);
     while (firstTick <= maxTick) {
-      List<T> bucket = buckets.get(toIndex(firstTick));
+      Deque<T> bucket = buckets.get(toIndex(firstTick));
       if (bucket != null) {
         return bucket.getFirst();
       }

@@ -4,13 +4,13 @@ import com.vadelma.vault.crypto.PageCipher;
 import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.crypto.XorShares;
 import com.vadelma.vault.directory.Slots;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the authentic shares of one page, and opens it and prepares its delivery on the thread that adds the last one.
- * Thread-safe if its cipher is, as that of any page with a striped share is.
+ * Collects the authentic shares of one page, and opens it and prepares its delivery on the thread
+ * that adds the last one. Thread-safe if its cipher is, as that of any page with a striped share
+ * is.
  */
 final class PageAssembler {
   private final long slot;
@@ -21,7 +21,8 @@ final class PageAssembler {
   private int shareCount;
   private @Nullable Runnable delivery;
 
-  PageAssembler(long slot, PageCipher cipher, int pageBytes, Function<byte[], Runnable> deliveryFactory) {
+  PageAssembler(
+      long slot, PageCipher cipher, int pageBytes, Function<byte[], Runnable> deliveryFactory) {
     this.deliveryFactory = deliveryFactory;
     this.slot = slot;
     this.cipher = cipher;
