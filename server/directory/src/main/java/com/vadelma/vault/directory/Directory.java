@@ -13,6 +13,7 @@ import com.vadelma.vault.directory.Command.SetReplicas;
 import com.vadelma.vault.directory.Command.StageFragment;
 import com.vadelma.vault.directory.Command.Store;
 import com.vadelma.vault.directory.Command.UnwrittenStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -179,15 +180,25 @@ public final class Directory {
 
   /** Follows {@link #prefetchRows}, because the rows name the pages that lose an entry. */
   private void prefetchPages(List<Command> commands) {
+    var sourceSlots = new LongArrayList(commands.size());
     for (Command command : commands) {
       if (command instanceof Relocate relocate) {
-        pages.prefetchPage(
+        sourceSlots.add(
             records.findEntrySlot(relocate.tag(), relocate.version(), relocate.fragmentIndex()));
+      } else if (command instanceof Store store) {
+        RecordLocation replaced = records.findRecord(store.tag());
+        if (replaced != null && !replaced.isFragmented()) {
+          sourceSlots.add(replaced.address());
+        }
       } else if (command instanceof AddSlot(_, long[] shareSlots) && shareSlots != null) {
         for (long shareSlot : shareSlots) {
           pages.prefetchPads(shareSlot);
         }
       }
+    }
+    // A loop of its own, since the mispredicted branches of a probe would end the overlap.
+    for (int index = 0; index < sourceSlots.size(); index++) {
+      records.prefetchRemoval(sourceSlots.getLong(index));
     }
   }
 

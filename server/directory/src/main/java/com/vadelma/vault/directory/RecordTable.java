@@ -42,6 +42,9 @@ public final class RecordTable {
   public interface RemovalListener {
     /** {@code newSlot} is {@link Slots#NONE} unless the entry was relocated. */
     void onEntryRemoved(long slot, long version, int fragmentIndex, long newSlot);
+
+    /** Announces that an entry will probably leave {@code slot} in this log entry. */
+    default void prefetchRemoval(long slot) {}
   }
 
   RecordTable(PageTable pages, int pageCapacity) {
@@ -89,6 +92,12 @@ public final class RecordTable {
     } else {
       fragments.prefetchRow(tag.high() ^ version, tag.low() ^ fragmentIndex);
     }
+  }
+
+  /** Prefetches what the removal of an entry from {@code slot} reads, which may be no page. */
+  void prefetchRemoval(long slot) {
+    pages.prefetchPage(slot);
+    removalListener.prefetchRemoval(slot);
   }
 
   public List<RecordTag> listTags(int partition) {

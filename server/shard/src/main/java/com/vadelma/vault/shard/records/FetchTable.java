@@ -37,7 +37,6 @@ public final class FetchTable {
   private final RecordCache cache;
   private final WriteCauses writeCauses;
   private final OperationTracker tracker;
-  private final ShufflePool pool;
   private final PoolCopy copy;
   private final Map<RecordTag, RecordRead> reads = new LinkedHashMap<>();
   private final ArrayDeque<RecordRead> queue = new ArrayDeque<>();
@@ -58,14 +57,12 @@ public final class FetchTable {
       RecordCache cache,
       WriteCauses writeCauses,
       OperationTracker tracker,
-      ShufflePool pool,
       PoolCopy copy) {
     this.context = context;
     this.records = records;
     this.cache = cache;
     this.writeCauses = writeCauses;
     this.tracker = tracker;
-    this.pool = pool;
     this.copy = copy;
   }
 
@@ -212,7 +209,6 @@ public final class FetchTable {
    */
   void onRecordChanged(RecordTag tag, @Nullable Found record) {
     writeCauses.setCause(tag, Cause.REQUEST);
-    pool.removeDeadEntries(tag);
     RecordRead read = reads.get(tag);
     if (read != null) {
       read.answerWaiters(record);
@@ -331,16 +327,9 @@ public final class FetchTable {
       }
     }
 
-    /** The copy has the inherited entries that have yet to enter the pool. */
+    /** The copy has the pool's entries, and the inherited ones that have yet to enter it. */
     private @Nullable PageEntry findPooledEntry(int index) {
-      PageEntry pooled = pool.findEntry(tag, location.version(), toFragmentIndex(index));
-      if (pooled != null) {
-        return pooled;
-      }
-      long slot = findSlot(index);
-      return context.pages.isUnreadPage(slot)
-          ? null
-          : copy.findEntry(slot, tag, location.version(), toFragmentIndex(index));
+      return copy.findEntry(findSlot(index), tag, location.version(), toFragmentIndex(index));
     }
 
     void addEntry(PageEntry entry) {

@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.records;
 
 import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTag;
 
 /**
@@ -10,6 +11,15 @@ interface OutgoingEntry {
   RecordTag getTag();
 
   PageEntry getEntry();
+
+  /** Like {@link #isFragment}, it may avoid the cache misses of {@link #getEntry}. */
+  default int getEncodedSize() {
+    return getEntry().getEncodedSize();
+  }
+
+  default boolean isFragment() {
+    return getEntry().fragmentIndex() != RecordLocation.WHOLE_RECORD;
+  }
 
   /** Returns the number of entries of its record. */
   int getFragmentCount();

@@ -2,7 +2,6 @@ package com.vadelma.vault.shard.records;
 
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
-import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.shard.api.PagePlacement;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.core.Invariants;
@@ -25,7 +24,7 @@ public final class PageDraft implements OutgoingPage {
   }
 
   void addEntry(OutgoingEntry entry) {
-    int size = entry.getEntry().getEncodedSize();
+    int size = entry.getEncodedSize();
     Invariants.checkAtMost("the size of an entry", size, "its page's free space", freeBytes);
     entries.add(entry);
     freeBytes -= size;
@@ -34,7 +33,7 @@ public final class PageDraft implements OutgoingPage {
   /** Returns the first entry that is a fragment of a larger record, if there is one. */
   public @Nullable PageEntry findFragment() {
     for (OutgoingEntry outgoing : entries) {
-      if (outgoing.getEntry().fragmentIndex() != RecordLocation.WHOLE_RECORD) {
+      if (outgoing.isFragment()) {
         return outgoing.getEntry();
       }
     }

@@ -40,7 +40,6 @@ final class PendingStore implements LargeTransfers.Transfer {
       WriteProposer writes,
       FetchTable fetches,
       ShufflePool pool,
-      PoolCopy copy,
       DirectoryBackup backup) {}
 
   /** Keeps the order and the limits of all stores. It changes no store's state. */
@@ -345,9 +344,7 @@ final class PendingStore implements LargeTransfers.Transfer {
 
     /** Has no effect if the store failed its precondition or has been replaced already. */
     void enterPool(long slot) {
-      if (leader.pool().addEntry(request.tag(), entry, slot, PoolCredit.Source.STORE, 1)) {
-        leader.copy().addEntry(new PoolCopy.Entry(request.tag(), entry, slot));
-      }
+      leader.pool().addEntry(request.tag(), entry, slot, PoolCredit.Source.STORE, 1);
     }
 
     @Override

@@ -2,13 +2,16 @@ package com.vadelma.vault.shard.records;
 
 import com.vadelma.vault.common.LinearHashTable;
 import com.vadelma.vault.crypto.PageEntry;
+import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Slots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * The live entries of retired pages that one replica has in memory, by page. On a leader they share
  * their bodies with the shuffle pool; a successor receives them from its leader. Each is removed
  * when the applied state no longer names it. Used on the shard thread only.
+ *
+ * <p>It is also the index of a leader's shuffle pool, which therefore needs no lookup in the
+ * directory to learn that an entry is dead.
  *
  * <p>A stream passes over the buckets of the hash table, and queues the entries that are added to
  * buckets that it has passed. If the queue overflows, it starts again at the first bucket.
@@ -35,6 +41,7 @@ public final class PoolCopy {
   private int queuedBucketCount;
 
   private long coveredSlot = Slots.NONE;
+  private Consumer<PooledEntry> deadEntryListener = _ -> {};
 
   /** An entry that is live in the page {@code sourceSlot}. */
   public record Entry(RecordTag tag, PageEntry body, long sourceSlot) {
@@ -44,14 +51,17 @@ public final class PoolCopy {
   }
 
   /** One entry, by its page. A removal, which every relocation causes, reads only this object. */
-  private static final class Node extends LinearHashTable.Node<Node> {
+  static final class Node extends LinearHashTable.Node<Node> {
     private final long version;
     private final int fragmentIndex;
 
     /** Null once it is removed. */
     private @Nullable Entry entry;
 
-    Node(Entry entry) {
+    /** Null until the entry has entered a shuffle pool, which may be an earlier leader's. */
+    @Nullable PooledEntry pooled;
+
+    private Node(Entry entry) {
       super(entry.sourceSlot());
       this.entry = entry;
       version = entry.body().version();
@@ -59,7 +69,7 @@ public final class PoolCopy {
     }
 
     /** A version is unique within a page. */
-    boolean hasKey(long otherVersion, int otherFragmentIndex) {
+    private boolean hasKey(long otherVersion, int otherFragmentIndex) {
       return version == otherVersion && fragmentIndex == otherFragmentIndex;
     }
   }
@@ -112,12 +122,15 @@ public final class PoolCopy {
     nodes.prefetchKey(slot);
   }
 
-  /** Adds an entry that is live in the applied state, unless it is present. */
-  void addEntry(Entry entry) {
+  /**
+   * Adds an entry that is live in the applied state, unless it is present, and returns its node.
+   */
+  Node addEntry(Entry entry) {
     long slot = entry.sourceSlot();
     var node = new Node(entry);
-    if (findNode(slot, node.version, node.fragmentIndex) != null) {
-      return;
+    Node present = findNode(slot, node.version, node.fragmentIndex);
+    if (present != null) {
+      return present;
     }
     nodes.addNode(node);
     if (unsentNodes.size() >= MAX_QUEUED_ENTRIES) {
@@ -125,17 +138,49 @@ public final class PoolCopy {
     } else if (nodes.computeBucket(slot) < queuedBucketCount) {
       unsentNodes.add(node);
     }
+    return node;
   }
 
-  @Nullable Entry removeEntry(long slot, long version, int fragmentIndex) {
+  /** Sets who is told, until {@link #clear}, of each pooled entry that is removed. */
+  void setDeadEntryListener(Consumer<PooledEntry> listener) {
+    deadEntryListener = listener;
+  }
+
+  /** Follows {@code records}, which tells it of each entry that leaves its page. */
+  void followRemovals(RecordTable records, PageTable pages) {
+    records.setRemovalListener(
+        new RecordTable.RemovalListener() {
+          @Override
+          public void prefetchRemoval(long slot) {
+            prefetchPage(slot);
+          }
+
+          // A log page is retired at once, so an entry that moves to one stays in the pool.
+          @Override
+          public void onEntryRemoved(long slot, long version, int fragmentIndex, long newSlot) {
+            boolean staysInPool =
+                newSlot != Slots.NONE && pages.getExtentOf(newSlot).getFormat().isLog();
+            removeEntry(slot, version, fragmentIndex, staysInPool ? newSlot : Slots.NONE);
+          }
+        });
+  }
+
+  /** Removes an entry, if present, and adds it to the page {@code newSlot} unless that is none. */
+  void removeEntry(long slot, long version, int fragmentIndex, long newSlot) {
     Node node = findNode(slot, version, fragmentIndex);
     if (node == null) {
-      return null;
+      return;
     }
     nodes.removeNode(node);
-    Entry removed = node.entry;
+    Entry entry = Objects.requireNonNull(node.entry);
+    PooledEntry pooled = node.pooled;
     node.entry = null;
-    return removed;
+    node.pooled = null;
+    if (newSlot != Slots.NONE) {
+      addEntry(new Entry(entry.tag(), entry.body(), newSlot)).pooled = pooled;
+    } else if (pooled != null) {
+      deadEntryListener.accept(pooled);
+    }
   }
 
   /** Marks all entries as unsent, in constant time. */
@@ -179,6 +224,7 @@ public final class PoolCopy {
   void clear() {
     nodes = new LinearHashTable<>();
     coveredSlot = Slots.NONE;
+    deadEntryListener = _ -> {};
     restartStream();
   }
 }

@@ -60,7 +60,7 @@ public final class PoolReplicator implements WarmState {
     this.scheduler = scheduler;
     this.directory = directory;
     maxWarmWindowPages = MAX_WARM_CHUNKS * refillChunkPages;
-    directory.getRecords().setRemovalListener(this::onEntryRemoved);
+    copy.followRemovals(directory.getRecords(), directory.getPages());
   }
 
   public PoolCopy getCopy() {
@@ -70,19 +70,9 @@ public final class PoolReplicator implements WarmState {
   /** Follows a directory from a checkpoint, which may have skipped deletes. */
   public void replaceDirectory(Directory restored) {
     directory = restored;
-    directory.getRecords().setRemovalListener(this::onEntryRemoved);
+    copy.followRemovals(directory.getRecords(), directory.getPages());
     appliedEpoch = 0;
     dropCopy();
-  }
-
-  /** An entry that moves to a log page stays in the pool, since that page is retired at once. */
-  private void onEntryRemoved(long slot, long version, int fragmentIndex, long newSlot) {
-    PoolCopy.Entry entry = copy.removeEntry(slot, version, fragmentIndex);
-    if (entry != null
-        && newSlot != Slots.NONE
-        && directory.getPages().getExtentOf(newSlot).getFormat().isLog()) {
-      copy.addEntry(new PoolCopy.Entry(entry.tag(), entry.body(), newSlot));
-    }
   }
 
   /** Keeps the copy only if it came from another replica. */

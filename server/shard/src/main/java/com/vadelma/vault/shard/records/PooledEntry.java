@@ -1,12 +1,10 @@
 package com.vadelma.vault.shard.records;
 
-import com.vadelma.vault.common.LinearHashTable;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
-import com.vadelma.vault.directory.Slots;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +17,16 @@ import org.jspecify.annotations.Nullable;
  * any      -> REMOVED   it is replaced, or its relocation to that page is applied
  * </pre>
  */
-final class PooledEntry extends LinearHashTable.Node<PooledEntry> {
+final class PooledEntry {
   enum State {
     WAITING,
     READY,
     FLUSHING,
     REMOVED
   }
+
+  /** That of the leader whose pool holds it. */
+  final long epoch;
 
   final RecordTag tag;
   final PageEntry entry;
@@ -40,19 +41,22 @@ final class PooledEntry extends LinearHashTable.Node<PooledEntry> {
   State state = State.WAITING;
   boolean isUrgent;
 
+  /** Whether the directory names it in a retired page. {@link PoolCopy} reports the end of that. */
+  boolean isLive = true;
+
   /** The retired page that holds its durable copy. */
   long sourceSlot;
 
-  /** The log page to which an unapplied command moves that copy, if there is one. */
-  long rewrittenSlot = Slots.NONE;
+  /** Whether an unapplied command moves that copy to a log page. */
+  boolean isRewriteProposed;
 
   // These belong to SourceIndex. The first entry of an extent has no previous one.
   boolean isInSourceIndex;
   @Nullable PooledEntry previousOfExtent;
   @Nullable PooledEntry nextOfExtent;
 
-  PooledEntry(RecordTag tag, PageEntry entry, long sourceSlot, double dueTime) {
-    super(EntryIndex.computeKey(tag, entry.fragmentIndex()));
+  PooledEntry(long epoch, RecordTag tag, PageEntry entry, long sourceSlot, double dueTime) {
+    this.epoch = epoch;
     this.tag = tag;
     this.entry = entry;
     this.sourceSlot = sourceSlot;
@@ -60,12 +64,6 @@ final class PooledEntry extends LinearHashTable.Node<PooledEntry> {
     version = entry.version();
     fragmentIndex = entry.fragmentIndex();
     size = entry.getEncodedSize();
-  }
-
-  /** The directory applies a whole log entry before any command's callback runs. */
-  boolean isLive(RecordTable records) {
-    long slot = records.findEntrySlot(tag, version, fragmentIndex);
-    return slot != Slots.NONE && (slot == sourceSlot || slot == rewrittenSlot);
   }
 
   int countFragments(RecordTable records) {

@@ -34,9 +34,10 @@ public final class RecordService {
     default ShufflePool createShufflePool(
         LeaderContext context,
         RecordTable records,
+        PoolCopy copy,
         Proposer proposer,
         RecordCache.Reservation memory) {
-      return new ShufflePool(context, records, proposer, memory);
+      return new ShufflePool(context, records, copy, proposer, memory);
     }
   }
 
@@ -63,12 +64,13 @@ public final class RecordService {
     RecordTable records = directory.getRecords();
     var writes = new WriteProposer(context, directory, proposer);
     tracker = factory.createTracker(context, records);
-    pool = factory.createShufflePool(context, records, proposer, cache.createReservation());
-    fetches = new FetchTable(context, records, cache, writeCauses, tracker, pool, copy);
+    pool = factory.createShufflePool(context, records, copy, proposer, cache.createReservation());
+    copy.setDeadEntryListener(pool::onEntryDead);
+    fetches = new FetchTable(context, records, cache, writeCauses, tracker, copy);
     stores =
         new StoreQueue(
             new PendingStore.Dependencies(
-                context, tracker, proposer, writes, fetches, pool, copy, backup));
+                context, tracker, proposer, writes, fetches, pool, backup));
 
     deletes = new DeleteProposer(context, tracker, writes, fetches, backup);
 
@@ -79,8 +81,7 @@ public final class RecordService {
             fetches,
             copy,
             new PoolAdoption(context, records, pool, copy, onIncompleteCopy));
-    retiredPages =
-        new RetiredPages(context, locatorFactory, proposer, pool, fetches, copy, inheritance);
+    retiredPages = new RetiredPages(context, locatorFactory, proposer, pool, fetches, inheritance);
   }
 
   public void dispatchOperation(PendingOperation pending) {

@@ -49,7 +49,6 @@ public final class RetiredPages implements PageReader.Listener {
   private final ShufflePool pool;
   private final FetchTable fetches;
   private final ThreadLocal<RecordLocator> locators;
-  private final PoolCopy copy;
   private final PoolInheritance inheritance;
 
   /** The records that were requested from each page, until it is opened or released. */
@@ -68,7 +67,6 @@ public final class RetiredPages implements PageReader.Listener {
       Proposer proposer,
       ShufflePool pool,
       FetchTable fetches,
-      PoolCopy copy,
       PoolInheritance inheritance) {
     this.context = context;
 
@@ -76,7 +74,6 @@ public final class RetiredPages implements PageReader.Listener {
     this.proposer = proposer;
     this.pool = pool;
     this.fetches = fetches;
-    this.copy = copy;
     this.inheritance = inheritance;
   }
 
@@ -203,7 +200,6 @@ public final class RetiredPages implements PageReader.Listener {
       boolean isRequested = isInherited || requested.contains(tag) || fetches.isAwaited(tag);
       if (pool.addEntry(
           tag, entry, slot, source, isRequested ? maxDelay : ShufflePool.UNREQUESTED_DELAY)) {
-        copy.addEntry(opened);
         fetches.onEntryRead(tag, entry, isRequested);
       }
     }

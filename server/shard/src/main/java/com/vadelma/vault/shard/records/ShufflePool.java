@@ -2,10 +2,10 @@ package com.vadelma.vault.shard.records;
 
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
-import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
@@ -74,13 +74,14 @@ public class ShufflePool {
   private final RecordCache.Reservation memory;
   private final PoolCredit credit;
   private final PageRewrites rewrites;
-  private final EntryIndex entries = new EntryIndex();
+  private final PoolCopy copy;
 
   /** The entries that are not urgent. */
   private final SourceIndex sources;
 
   private final TimingWheel<PooledEntry> waiting = new TimingWheel<>();
   private final ReadyEntries<PooledEntry> ready = new ReadyEntries<>();
+  private int entryCount;
   private double clock;
   private long totalBytes;
   private long waitingBytes;
@@ -93,10 +94,12 @@ public class ShufflePool {
   public ShufflePool(
       LeaderContext context,
       RecordTable records,
+      PoolCopy copy,
       Proposer proposer,
       RecordCache.Reservation memory) {
     this.context = context;
     this.records = records;
+    this.copy = copy;
     this.proposer = proposer;
     this.memory = memory;
     credit = new PoolCredit(context.pageCapacity);
@@ -128,7 +131,7 @@ public class ShufflePool {
   }
 
   public int size() {
-    return entries.size();
+    return entryCount;
   }
 
   /** Returns the time in units of the longest delay. */
@@ -152,11 +155,6 @@ public class ShufflePool {
             || ready.getTotalBytes() > getFlushThresholdBytes());
   }
 
-  @Nullable PageEntry findEntry(RecordTag tag, long version, int fragmentIndex) {
-    PooledEntry pooled = entries.findEntry(tag, version, fragmentIndex);
-    return pooled == null ? null : pooled.entry;
-  }
-
   /**
    * Adds {@code entry} if it is live in the retired page {@code sourceSlot}, and returns whether it
    * is.
@@ -166,12 +164,16 @@ public class ShufflePool {
    */
   protected boolean addEntry(
       RecordTag tag, PageEntry entry, long sourceSlot, Source source, double maxDelay) {
-    double dueTime = clock + PoolDelays.drawRemainingDelay(maxDelay, context.random);
-    var pooled = new PooledEntry(tag, entry, sourceSlot, dueTime);
-    if (!pooled.isLive(records)) {
+    var copied = new PoolCopy.Entry(tag, entry, sourceSlot);
+    if (!copied.isLive(records)) {
       return false;
     }
-    if (entries.tryAddEntry(pooled)) {
+    PoolCopy.Node node = copy.addEntry(copied);
+    if (node.pooled == null || node.pooled.epoch != context.epoch) {
+      double dueTime = clock + PoolDelays.drawRemainingDelay(maxDelay, context.random);
+      var pooled = new PooledEntry(context.epoch, tag, entry, sourceSlot, dueTime);
+      node.pooled = pooled;
+      entryCount++;
       context.observer.onDelayStarted(context.shard, sourceSlot, tag, maxDelay);
       sources.addEntry(pooled);
       totalBytes += pooled.size;
@@ -186,13 +188,12 @@ public class ShufflePool {
     return true;
   }
 
-  /** Frees the waiting entries that a store or delete of {@code tag} has replaced. */
-  void removeDeadEntries(RecordTag tag) {
-    for (PooledEntry pooled : entries.listEntries(tag)) {
-      if (pooled.state == State.WAITING && !pooled.isLive(records)) {
-        endWait(pooled);
-        removeEntry(pooled);
-      }
+  /** Frees a waiting entry that is dead. Another leaves when it is packed, or its flush ends. */
+  void onEntryDead(PooledEntry pooled) {
+    pooled.isLive = false;
+    if (pooled.state == State.WAITING && pooled.epoch == context.epoch) {
+      endWait(pooled);
+      removeEntry(pooled);
     }
   }
 
@@ -290,7 +291,7 @@ public class ShufflePool {
     var pages = new Long2ObjectLinkedOpenHashMap<PageDraft>();
     slots.forEach(slot -> pages.put(slot, new PageDraft(context.pageCapacity)));
     for (PooledEntry pooled : sources.listEntriesOf(pages.keySet())) {
-      if (pooled.isLive(records)) {
+      if (pooled.isLive) {
         Objects.requireNonNull(pages.get(pooled.sourceSlot)).addEntry(new RewrittenEntry(pooled));
       }
     }
@@ -321,7 +322,7 @@ public class ShufflePool {
       }
       pooled.state = State.FLUSHING;
       urgentCount -= pooled.isUrgent ? 1 : 0;
-      if (pooled.isLive(records)) {
+      if (pooled.isLive) {
         page.addEntry(new FlushedEntry(pooled));
       } else {
         removeEntry(pooled);
@@ -351,7 +352,7 @@ public class ShufflePool {
   private void removeEntry(PooledEntry pooled) {
     Invariants.checkAtMost("the size of a pooled entry", pooled.size, "totalBytes", totalBytes);
     pooled.state = State.REMOVED;
-    entries.removeEntry(pooled);
+    entryCount--;
     sources.removeEntry(pooled);
     totalBytes -= pooled.size;
   }
@@ -372,6 +373,16 @@ public class ShufflePool {
     @Override
     public PageEntry getEntry() {
       return pooled.entry;
+    }
+
+    @Override
+    public int getEncodedSize() {
+      return pooled.size;
+    }
+
+    @Override
+    public boolean isFragment() {
+      return pooled.fragmentIndex != RecordLocation.WHOLE_RECORD;
     }
 
     @Override
@@ -419,14 +430,14 @@ public class ShufflePool {
     public void onPageDurable(long slot) {
       if (pooled.state == State.FLUSHING
           || pooled.state == State.REMOVED
-          || pooled.rewrittenSlot != Slots.NONE) {
+          || pooled.isRewriteProposed) {
         return;
       }
-      pooled.rewrittenSlot = slot;
+      pooled.isRewriteProposed = true;
       proposer.enqueueCommand(
           pooled.createRelocation(slot),
           result -> {
-            pooled.rewrittenSlot = Slots.NONE;
+            pooled.isRewriteProposed = false;
             if (result.status() == Result.Status.APPLIED && pooled.state != State.REMOVED) {
               sources.removeEntry(pooled);
               pooled.sourceSlot = slot;

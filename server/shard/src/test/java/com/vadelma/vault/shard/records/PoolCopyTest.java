@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.directory.Slots;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -47,7 +48,9 @@ class PoolCopyTest {
       if (expected.size() > 1 && random.nextInt(3) == 0) {
         PoolCopy.Entry last = expected.removeLast();
         PoolCopy.Entry entry = expected.set(random.nextInt(expected.size()), last);
-        assertThat(copy.removeEntry(entry.sourceSlot(), entry.body().version(), 0)).isSameAs(entry);
+        assertThat(isPresent(entry)).isTrue();
+        copy.removeEntry(entry.sourceSlot(), entry.body().version(), 0, Slots.NONE);
+        assertThat(isPresent(entry)).isFalse();
       } else {
         var body = new PageEntry(new byte[1], nextVersion++, 0, new byte[1]);
         expected.add(new PoolCopy.Entry(new RecordTag(nextVersion, 0), body, nextVersion / 3));

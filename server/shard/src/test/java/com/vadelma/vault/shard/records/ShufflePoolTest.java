@@ -59,12 +59,16 @@ class ShufflePoolTest {
             (_, bytes, _) -> proposals.add(LogEntryCodec.decodeLogEntry(bytes)),
             1,
             () -> {});
+    var copy = new PoolCopy();
+    copy.followRemovals(directory.getRecords(), directory.getPages());
     pool =
         new ShufflePool(
             context,
             directory.getRecords(),
+            copy,
             proposer,
             new SegmentedLruCache(0).createReservation());
+    copy.setDeadEntryListener(pool::onEntryDead);
     openLogExtent(0);
   }
 
@@ -146,8 +150,7 @@ class ShufflePoolTest {
     pool.flushEntriesThrough(0);
     storeRecord(0, 2, 10);
     storeRecord(0, 3, 10);
-    pool.removeDeadEntries(new RecordTag(0, 0));
-    assertThat(pool.findEntry(new RecordTag(0, 0), 2, WHOLE)).isNull();
+    assertThat(pool.size()).as("the ready version 1 and the waiting version 3").isEqualTo(2);
 
     pool.onPagesRetired(MAX_DELAY_PAGES);
 

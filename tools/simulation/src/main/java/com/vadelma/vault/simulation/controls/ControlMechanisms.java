@@ -12,6 +12,7 @@ import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.records.OperationTracker;
+import com.vadelma.vault.shard.records.PoolCopy;
 import com.vadelma.vault.shard.records.PoolCredit;
 import com.vadelma.vault.shard.records.ShufflePool;
 import com.vadelma.vault.shard.rounds.RoundPlanner;
@@ -107,11 +108,12 @@ public final class ControlMechanisms implements Mechanisms {
   public ShufflePool createShufflePool(
       LeaderContext context,
       RecordTable records,
+      PoolCopy copy,
       Proposer proposer,
       RecordCache.Reservation memory) {
     UnreadPages pages = Objects.requireNonNull(unreadPages);
     boolean delaysEntries = !disabled.contains(Mechanism.RELOCATION_FLOOR);
-    return new ShufflePool(context, records, proposer, memory) {
+    return new ShufflePool(context, records, copy, proposer, memory) {
       private boolean flushesAllEntries;
 
       @Override
