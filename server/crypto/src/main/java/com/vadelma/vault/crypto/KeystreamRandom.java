@@ -11,6 +11,9 @@ import java.util.random.RandomGenerator;
 public final class KeystreamRandom implements RandomGenerator {
   private static final byte[] ZEROS = new byte[4096];
 
+  /** From this length on, an array takes a keystream of its own. */
+  private static final int MIN_BULK_BYTES = 128;
+
   private final PadGenerator keystream;
   private final ByteBuffer buffer = ByteBuffer.allocate(ZEROS.length).position(ZEROS.length);
   private long nextBufferIndex;
@@ -25,5 +28,14 @@ public final class KeystreamRandom implements RandomGenerator {
       keystream.applyPad(0, nextBufferIndex++, ZEROS, buffer.clear().array(), 0);
     }
     return buffer.getLong();
+  }
+
+  @Override
+  public void nextBytes(byte[] bytes) {
+    if (bytes.length < MIN_BULK_BYTES) {
+      RandomGenerator.super.nextBytes(bytes);
+    } else {
+      keystream.applyPad(0, nextBufferIndex++, new byte[bytes.length], bytes, 0);
+    }
   }
 }

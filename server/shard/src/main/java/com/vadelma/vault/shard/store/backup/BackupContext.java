@@ -4,6 +4,7 @@ import com.vadelma.vault.directory.Snapshot;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
  *
  * @param snapshots freezes the directory
  * @param backgroundExecutor serializes those snapshots
+ * @param workerExecutor one thread, which seals and splits the batches
  * @param padPools creates the pad pool of each backup extent
  */
 public record BackupContext(
@@ -21,4 +23,6 @@ public record BackupContext(
     BackupTail tail,
     Supplier<Snapshot> snapshots,
     Executor backgroundExecutor,
+    Executor workerExecutor,
+    SecureRandom secureRandom,
     BackupPadPool.Factory padPools) {}

@@ -4,11 +4,13 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.KeystreamRandom;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.backup.BackupSplitter.Share;
+import com.vadelma.vault.shard.store.backup.BackupSplitter.SplitBatch;
 import com.vadelma.vault.shard.store.extents.Inventory;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
 import com.vadelma.vault.shard.store.nodes.Layout;
@@ -23,8 +25,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A backup extent that this leader writes, one batch at a time, and the health of its copies. */
@@ -35,8 +39,12 @@ final class BackupExtent {
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
-  private final BackupFormat format;
+  private final Executor worker;
   private final BackupSplitter splitter;
+
+  /** By provider, a put without shares. */
+  private final List<Request.Put> emptyPuts = new ArrayList<>();
+
   private final List<Layout> layouts = new ArrayList<>();
 
   /** The nodes of each layout, including those that have since left the cluster. */
@@ -70,9 +78,21 @@ final class BackupExtent {
     name =
         new BackupName(
             context.shard, context.random.nextLong(1L << ItemId.EPOCH_BITS), position, kind);
-    format = new BackupFormat(keyring, keys, name, keyGeneration, context.settings.pageBytes());
-    splitter = new BackupSplitter(context, format, backup.padPools().createBackupPadPool());
+    worker = backup.workerExecutor();
+    splitter =
+        new BackupSplitter(
+            new BackupFormat(keyring, name, keyGeneration, context.settings.pageBytes()),
+            backup.padPools().createBackupPadPool(),
+            new KeystreamRandom(backup.secureRandom()),
+            context.settings.pageBytes());
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      emptyPuts.add(
+          new Request.Put(
+              keys.getOwner(provider),
+              keys.computeExtentLabel(provider, name.toItemId()),
+              List.of(),
+              new byte[0],
+              Request.Put.Stream.BACKUP));
       layouts.add(nodes.chooseLayout(provider, false));
       replicas.add(nodes.findNodes(layouts.get(provider).nodeIds()));
     }
@@ -144,7 +164,8 @@ final class BackupExtent {
 
   /** Appends {@code batch}, and tells {@code onComplete} whether every provider made it durable. */
   void writeBatch(byte[] batch, BooleanConsumer onComplete) {
-    writeShares(splitter.splitBatch(nextBatchIndex, sealNextBatch(batch)), onComplete);
+    long batchIndex = nextBatchIndex;
+    writeShares(() -> splitter.splitBatch(batchIndex, batch), _ -> onComplete.accept(!hasFailed));
   }
 
   /**
@@ -153,44 +174,58 @@ final class BackupExtent {
    */
   void writeFallbackBatch(
       byte[] batch, int provider, List<List<Share>> padSlots, BooleanConsumer onComplete) {
-    writeShares(splitter.splitFallbackBatch(sealNextBatch(batch), provider, padSlots), onComplete);
+    writeShares(
+        () -> splitter.splitFallbackBatch(batch, provider, padSlots),
+        _ -> onComplete.accept(!hasFailed));
   }
 
   /** Writes only pads, and gives {@code onComplete} their slots, or none if the write failed. */
   void writePads(Consumer<List<List<Share>>> onComplete) {
-    List<SortedMap<Label, byte[]>> shares = BackupSplitter.createOutput();
-    List<List<Share>> slots = splitter.addPadSlots(shares);
-    writeShares(shares, isDurable -> onComplete.accept(isDurable ? slots : List.of()));
+    writeShares(
+        splitter::createPads, split -> onComplete.accept(hasFailed ? List.of() : split.padSlots));
   }
 
-  private List<byte[]> sealNextBatch(byte[] batch) {
-    // Stamps the batch with the wall clock, which only appears in the report of a recovery.
-    return format.sealBatch(nextBatchIndex, batch, System.currentTimeMillis(), context.random);
-  }
-
-  private void writeShares(List<SortedMap<Label, byte[]>> shares, BooleanConsumer onComplete) {
+  /** Runs {@code splitting} on the worker thread. All providers lack the batch meanwhile. */
+  private void writeShares(Supplier<SplitBatch> splitting, Consumer<SplitBatch> onComplete) {
     long batchIndex = nextBatchIndex++;
-    int pageCount = shares.stream().mapToInt(Map::size).max().orElseThrow();
+    missingProviders.set(0, Membership.PROVIDER_COUNT);
+    latestWrites.clear();
+    worker.execute(
+        () -> {
+          SplitBatch split = splitting.get();
+          List<Request.Put> puts =
+              IntStream.range(0, Membership.PROVIDER_COUNT)
+                  .mapToObj(provider -> createPut(provider, split.shares.get(provider)))
+                  .toList();
+          context.execute(
+              () -> {
+                split.pageLabels.forEach(
+                    labels -> context.observer.onBackupPageWritten(context.shard, labels));
+                sendPuts(batchIndex, puts, () -> onComplete.accept(split));
+              });
+        });
+  }
+
+  private void sendPuts(long batchIndex, List<Request.Put> puts, Runnable onComplete) {
+    int pageCount = puts.stream().mapToInt(put -> put.labels().size()).max().orElseThrow();
     sentPageCount += pageCount;
     context.addCount(ShardMetrics.Counter.BACKUP_PAGES, pageCount);
-    for (int provider = 0; provider < shares.size(); provider++) {
-      missingProviders.set(provider, !shares.get(provider).isEmpty());
+    for (int provider = 0; provider < puts.size(); provider++) {
+      missingProviders.set(provider, !puts.get(provider).labels().isEmpty());
     }
     pendingProviderCount = missingProviders.cardinality();
-    latestWrites.clear();
     for (int provider : missingProviders.stream().toArray()) {
-      Request.Put put = createPut(provider, shares.get(provider));
       latestWrites.add(
           QuorumWrite.sendPut(
               nodes,
               layouts.get(provider),
-              _ -> put,
+              _ -> puts.get(provider),
               isDurable -> {
                 hasFailed |= !isDurable;
                 missingProviders.set(provider, !isDurable);
                 if (--pendingProviderCount == 0) {
                   durablePageCount += hasFailed ? 0 : pageCount;
-                  onComplete.accept(!hasFailed);
+                  onComplete.run();
                 }
               },
               node -> firstMissingBatches.merge(node, batchIndex, Math::min)));
@@ -200,12 +235,7 @@ final class BackupExtent {
   private Request.Put createPut(int provider, SortedMap<Label, byte[]> shares) {
     var bytes = ByteBuffer.allocate(shares.size() * context.settings.pageBytes());
     shares.values().forEach(bytes::put);
-    return new Request.Put(
-        keys.getOwner(provider),
-        keys.computeExtentLabel(provider, name.toItemId()),
-        List.copyOf(shares.keySet()),
-        bytes.array(),
-        Request.Put.Stream.BACKUP);
+    return emptyPuts.get(provider).withShares(List.copyOf(shares.keySet()), bytes.array());
   }
 
   void checkListing(StorageNode node, Inventory.Listing listing) {

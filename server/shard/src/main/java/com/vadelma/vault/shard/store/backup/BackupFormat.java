@@ -3,6 +3,7 @@ package com.vadelma.vault.shard.store.backup;
 import com.vadelma.vault.crypto.BackupCipher;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.LabelCipher;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.crypto.PageEntry;
 import com.vadelma.vault.crypto.XorShares;
@@ -17,7 +18,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the batches of one backup extent into pages and back.
+ * Turns the batches of one backup extent into pages and back. Not thread-safe.
  *
  * <p>An extent is a sequence of batches, each sent only after the one before it is durable. A batch
  * is a byte string, cut into ordinary pages of one entry each. A full backup's batches concatenate
@@ -52,19 +53,17 @@ final class BackupFormat {
 
   private static final byte[] NO_ID = new byte[0];
 
-  private final ShardKeys keys;
   private final BackupName name;
-  private final int keyGeneration;
+  private final List<LabelCipher> labelCiphers;
   private final int pageBytes;
   private final BackupCipher cipher;
 
   /** One page of a batch. */
   record Page(long timeMillis, int batchPageCount, byte[] data) {}
 
-  BackupFormat(Keyring keyring, ShardKeys keys, BackupName name, int keyGeneration, int pageBytes) {
-    this.keys = keys;
+  BackupFormat(Keyring keyring, BackupName name, int keyGeneration, int pageBytes) {
     this.name = name;
-    this.keyGeneration = keyGeneration;
+    labelCiphers = ShardKeys.createShareCiphers(keyring, keyGeneration);
     this.pageBytes = pageBytes;
     cipher = new BackupCipher(keyring, keyGeneration, name.shard(), name.epoch());
   }
@@ -99,10 +98,8 @@ final class BackupFormat {
   }
 
   Label computeLabel(int provider, long pageId) {
-    return keys.computeShareLabel(
-        provider,
-        keyGeneration,
-        new ItemId(ItemId.KIND_BACKUP, name.shard(), name.epoch(), pageId));
+    var id = new ItemId(ItemId.KIND_BACKUP, name.shard(), name.epoch(), pageId);
+    return Label.fromBytes(labelCiphers.get(provider).computeLabel(id));
   }
 
   /** Returns the secret pseudorandom value that chooses a page's closing provider and pads. */

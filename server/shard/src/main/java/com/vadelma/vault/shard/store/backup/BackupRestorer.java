@@ -325,7 +325,7 @@ public final class BackupRestorer {
   }
 
   private BackupReader createReader(BackupName name, int generation) {
-    var format = new BackupFormat(keyring, keys, name, generation, pageBytes);
+    var format = new BackupFormat(keyring, name, generation, pageBytes);
     return new BackupReader(name, format, pageBytes, code, source);
   }
 }

@@ -3,32 +3,54 @@ package com.vadelma.vault.shard.store.backup;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.XorShares;
 import com.vadelma.vault.protocol.Label;
-import com.vadelma.vault.shard.core.LeaderContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Splits the pages of one backup extent into shares, in the order of their ids. */
+/**
+ * Seals the batches of one backup extent and splits their pages into shares, in the order of their
+ * ids. It reads no state of the leader, and is confined to the worker thread.
+ */
 final class BackupSplitter {
   private static final int NO_PROVIDER = -1;
 
-  private final LeaderContext context;
   private final BackupFormat format;
   private final BackupPadPool<Share> padPool;
+  private final RandomGenerator random;
+  private final int pageBytes;
 
   record Share(Label label, byte[] bytes) {}
 
-  BackupSplitter(LeaderContext context, BackupFormat format, BackupPadPool<Share> padPool) {
-    this.padPool = padPool;
-    this.context = context;
-    this.format = format;
+  /** The shares of one batch. */
+  static final class SplitBatch {
+    /** By provider. */
+    final List<SortedMap<Label, byte[]>> shares =
+        Stream.<SortedMap<Label, byte[]>>generate(TreeMap::new)
+            .limit(Membership.PROVIDER_COUNT)
+            .toList();
+
+    /** The four labels of each page. */
+    final List<List<Label>> pageLabels = new ArrayList<>();
+
+    /** The slots that hold only pads. */
+    List<List<Share>> padSlots = List.of();
   }
 
-  /** Returns what each provider receives for the sealed {@code pages} of the next batch. */
-  List<SortedMap<Label, byte[]>> splitBatch(long batchIndex, List<byte[]> pages) {
-    List<SortedMap<Label, byte[]>> output = createOutput();
+  /** {@code random} must be a secure generator that no other thread uses. */
+  BackupSplitter(
+      BackupFormat format, BackupPadPool<Share> padPool, RandomGenerator random, int pageBytes) {
+    this.format = format;
+    this.padPool = padPool;
+    this.random = random;
+    this.pageBytes = pageBytes;
+  }
+
+  SplitBatch splitBatch(long batchIndex, byte[] batch) {
+    List<byte[]> pages = sealBatch(batchIndex, batch);
+    var output = new SplitBatch();
     if (batchIndex == 0) {
       padPool.fillPool(() -> addPadSlots(output));
     }
@@ -42,10 +64,10 @@ final class BackupSplitter {
     return output;
   }
 
-  /** Returns the closing shares of {@code pages}, each of which takes one of {@code padSlots}. */
-  List<SortedMap<Label, byte[]>> splitFallbackBatch(
-      List<byte[]> pages, int closingProvider, List<List<Share>> padSlots) {
-    List<SortedMap<Label, byte[]>> output = createOutput();
+  /** Returns the closing shares of {@code batch}. Each page takes one of {@code padSlots}. */
+  SplitBatch splitFallbackBatch(byte[] batch, int closingProvider, List<List<Share>> padSlots) {
+    List<byte[]> pages = sealBatch(0, batch);
+    var output = new SplitBatch();
     for (int index = 0; index < pages.size(); index++) {
       Label label = format.computeLabel(closingProvider, BackupFormat.toPageId(0, index));
       var shares = new ArrayList<>(padSlots.get(index));
@@ -55,46 +77,52 @@ final class BackupSplitter {
     return output;
   }
 
-  /** Returns an empty map of shares for each provider. */
-  static List<SortedMap<Label, byte[]>> createOutput() {
-    return Stream.<SortedMap<Label, byte[]>>generate(TreeMap::new)
-        .limit(Membership.PROVIDER_COUNT)
-        .toList();
+  /** Returns a batch with only the extent's slots of pads. */
+  SplitBatch createPads() {
+    var output = new SplitBatch();
+    addPadSlots(output);
+    return output;
   }
 
-  /** Adds the extent's slots that hold only pads to {@code output}, and returns them. */
-  List<List<Share>> addPadSlots(List<SortedMap<Label, byte[]>> output) {
-    return BackupFormat.PAD_SLOT_IDS.stream()
-        .map(slotId -> addSlot(slotId, NO_PROVIDER, output))
-        .toList();
+  private List<byte[]> sealBatch(long batchIndex, byte[] batch) {
+    // Stamps the batch with the wall clock, which only appears in the report of a recovery.
+    return format.sealBatch(batchIndex, batch, System.currentTimeMillis(), random);
   }
 
-  private void addClosingShare(
-      byte[] page, List<Share> shares, int closingProvider, List<SortedMap<Label, byte[]>> output) {
+  private List<List<Share>> addPadSlots(SplitBatch output) {
+    output.padSlots =
+        BackupFormat.PAD_SLOT_IDS.stream()
+            .map(slotId -> addSlot(slotId, NO_PROVIDER, output))
+            .toList();
+    return output.padSlots;
+  }
+
+  private static void addClosingShare(
+      byte[] page, List<Share> shares, int closingProvider, SplitBatch output) {
     byte[][] operands = shares.stream().map(Share::bytes).toArray(byte[][]::new);
     operands[closingProvider] = page;
     output
+        .shares
         .get(closingProvider)
         .put(
             shares.get(closingProvider).label(),
             XorShares.combineShares(operands[0], operands[1], operands[2], operands[3]));
-    context.observer.onBackupPageWritten(context.shard, shares.stream().map(Share::label).toList());
+    output.pageLabels.add(shares.stream().map(Share::label).toList());
   }
 
   /**
    * Adds a new pad to the {@code output} of each provider but {@code closingProvider}, whose share
    * stays empty.
    */
-  private List<Share> addSlot(
-      long slotId, int closingProvider, List<SortedMap<Label, byte[]>> output) {
+  private List<Share> addSlot(long slotId, int closingProvider, SplitBatch output) {
     var shares = new ArrayList<Share>();
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       var share =
           new Share(
               format.computeLabel(provider, slotId),
-              new byte[provider == closingProvider ? 0 : context.settings.pageBytes()]);
-      context.random.nextBytes(share.bytes());
-      output.get(provider).put(share.label(), share.bytes());
+              new byte[provider == closingProvider ? 0 : pageBytes]);
+      random.nextBytes(share.bytes());
+      output.shares.get(provider).put(share.label(), share.bytes());
       shares.add(share);
     }
     return shares;

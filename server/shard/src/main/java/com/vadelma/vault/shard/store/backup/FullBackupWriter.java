@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 final class FullBackupWriter {
   private static final int TARGET_BATCH_BYTES = 32 << 10;
 
-  /** Bounds the sealing that one task of the shard thread does for a merged batch. */
+  /** Bounds the sealing that one task of the worker thread does for a merged batch. */
   private static final int MAX_MERGED_PAGE_COUNT = 64;
 
   private final LeaderContext context;

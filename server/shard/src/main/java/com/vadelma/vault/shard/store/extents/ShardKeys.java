@@ -83,11 +83,6 @@ public final class ShardKeys {
     return extentCiphers.get(provider).decodeLabel(label.toBytes());
   }
 
-  public Label computeShareLabel(int provider, int generation, ItemId id) {
-    List<LabelCipher> ciphers = shareCiphers.computeIfAbsent(generation, this::createShareCiphers);
-    return Label.fromBytes(ciphers.get(provider).computeLabel(id));
-  }
-
   /** Returns the labeler of an extent's pieces. It stays valid after the key is retired. */
   ExtentLabeler createLabeler(int provider, Extent extent) {
     LabelCipher cipher =
@@ -150,8 +145,12 @@ public final class ShardKeys {
   }
 
   private List<LabelCipher> createShareCiphers(int generation) {
-    Keyring keyring = keyringSource.get();
-    return IntStream.range(0, owners.length)
+    return createShareCiphers(getKeyring(), generation);
+  }
+
+  /** Returns new ciphers of share labels, by provider. */
+  public static List<LabelCipher> createShareCiphers(Keyring keyring, int generation) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
         .mapToObj(provider -> LabelCipher.forShares(keyring, generation, provider))
         .toList();
   }

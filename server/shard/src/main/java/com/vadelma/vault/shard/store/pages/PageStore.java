@@ -99,6 +99,8 @@ public final class PageStore {
                 backupTail,
                 snapshots,
                 environment.backgroundExecutor(),
+                worker,
+                environment.secureRandom(),
                 factory),
             inventory,
             proposer);

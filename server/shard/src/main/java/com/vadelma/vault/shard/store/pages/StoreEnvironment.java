@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  *
  * @param secureRandom the source of pad seeds
  * @param backgroundExecutor serializes the directory for full backups
- * @param workerExecutor one thread, which seals flushes and log pads
+ * @param workerExecutor one thread, which seals flushes, log pads and the backup
  */
 public record StoreEnvironment(
     IntSupplier shardCount,
