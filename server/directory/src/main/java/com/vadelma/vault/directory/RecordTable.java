@@ -86,7 +86,7 @@ public final class RecordTable {
   }
 
   /** See {@link CompactTable#prefetchRow}. */
-  void prefetchEntry(RecordTag tag, long version, int fragmentIndex) {
+  public void prefetchEntry(RecordTag tag, long version, int fragmentIndex) {
     if (fragmentIndex == RecordLocation.WHOLE_RECORD) {
       records.prefetchRow(tag.high(), tag.low());
     } else {

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
@@ -174,6 +176,11 @@ final class Leader {
       if (phase == Phase.BEGINNING) {
         enterPhase(Phase.CHECKING);
       }
+      for (Command command : logEntry.commands()) {
+        if (command instanceof Command.Store applied) {
+          records.prefetchRecord(applied.tag());
+        }
+      }
       store.onLogEntryApplied(logEntry);
       context.runEvent(
           () -> {
@@ -184,6 +191,10 @@ final class Leader {
     } else if (isOwn || (results != null && phase != Phase.BEGINNING)) {
       onFailure.run();
     }
+  }
+
+  void prefetchRecord(RecordTag tag) {
+    records.prefetchRecord(tag);
   }
 
   void submit(Operation operation, Consumer<Outcome> callback, long submissionNanos) {

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReplica implements Shard {
   private static final long RESTART_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final int MAX_DRAINED_SUBMISSIONS = 1024;
+  private static final int MAX_DRAINED_SUBMISSIONS = 256;
 
   private final ShardEnvironment environment;
   private final SplitEnvironment splitEnvironment;
@@ -106,30 +106,34 @@ public final class ShardReplica implements Shard {
 
   private void drainSubmissions() {
     drainScheduled.set(false);
+    List<Submission> batch = takeSubmissions();
     Leader current = leader;
     if (current == null) {
-      takeSubmissions(
-          submission ->
-              submission.callback().accept(new Outcome.Refused(Outcome.RefusalCause.NOT_LEADER)));
-    } else {
-      current.runEvent(
-          () ->
-              takeSubmissions(
-                  submission ->
-                      current.submit(
-                          submission.operation(), submission.callback(), submission.nanos())));
+      for (Submission submission : batch) {
+        submission.callback().accept(new Outcome.Refused(Outcome.RefusalCause.NOT_LEADER));
+      }
+      return;
     }
+    for (Submission submission : batch) {
+      current.prefetchRecord(submission.operation().tag());
+    }
+    current.runEvent(
+        () -> {
+          for (Submission submission : batch) {
+            current.submit(submission.operation(), submission.callback(), submission.nanos());
+          }
+        });
   }
 
-  private void takeSubmissions(Consumer<Submission> handler) {
-    for (int count = 0; count < MAX_DRAINED_SUBMISSIONS; count++) {
-      Submission submission = submissions.poll();
-      if (submission == null) {
-        return;
-      }
-      handler.accept(submission);
+  private List<Submission> takeSubmissions() {
+    var batch = new ArrayList<Submission>();
+    while (batch.size() < MAX_DRAINED_SUBMISSIONS && !submissions.isEmpty()) {
+      batch.add(submissions.remove());
     }
-    scheduleDrain();
+    if (!submissions.isEmpty()) {
+      scheduleDrain();
+    }
+    return batch;
   }
 
   @Override

@@ -26,6 +26,9 @@ public interface RecordCache {
 
   Outcome.@Nullable Found get(RecordTag tag);
 
+  /** Starts to load what {@link #get} reads into the processor's cache. */
+  default void prefetch(RecordTag tag) {}
+
   void put(RecordTag tag, Outcome.Found record);
 
   void remove(RecordTag tag);

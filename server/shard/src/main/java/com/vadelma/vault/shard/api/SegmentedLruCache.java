@@ -64,6 +64,11 @@ public final class SegmentedLruCache implements RecordCache {
   }
 
   @Override
+  public void prefetch(RecordTag tag) {
+    records.prefetchKey(tag.high());
+  }
+
+  @Override
   public void put(RecordTag tag, Outcome.Found record) {
     Segment segment = tryRemoveRecord(tag) ? protectedSegment : probationary;
     var cached = new CachedRecord(tag, record, segment);

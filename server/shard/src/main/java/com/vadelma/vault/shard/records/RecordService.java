@@ -1,7 +1,9 @@
 package com.vadelma.vault.shard.records;
 
 import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTable;
+import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.api.RecordLocator;
@@ -42,6 +44,8 @@ public final class RecordService {
   }
 
   private final WriteCauses writeCauses = new WriteCauses();
+  private final RecordTable records;
+  private final RecordCache cache;
   private final OperationTracker tracker;
   private final ShufflePool pool;
   private final FetchTable fetches;
@@ -61,7 +65,8 @@ public final class RecordService {
       DirectoryBackup backup,
       PoolCopy copy,
       Runnable onIncompleteCopy) {
-    RecordTable records = directory.getRecords();
+    this.cache = cache;
+    records = directory.getRecords();
     var writes = new WriteProposer(context, directory, proposer);
     tracker = factory.createTracker(context, records);
     pool = factory.createShufflePool(context, records, copy, proposer, cache.createReservation());
@@ -82,6 +87,12 @@ public final class RecordService {
             copy,
             new PoolAdoption(context, records, pool, copy, onIncompleteCopy));
     retiredPages = new RetiredPages(context, locatorFactory, proposer, pool, fetches, inheritance);
+  }
+
+  /** Loads the record's row and cache entry, so that the cache misses of a batch overlap. */
+  public void prefetchRecord(RecordTag tag) {
+    records.prefetchEntry(tag, 0, RecordLocation.WHOLE_RECORD);
+    cache.prefetch(tag);
   }
 
   public void dispatchOperation(PendingOperation pending) {

@@ -165,6 +165,8 @@ public class ShufflePool {
   protected boolean addEntry(
       RecordTag tag, PageEntry entry, long sourceSlot, Source source, double maxDelay) {
     var copied = new PoolCopy.Entry(tag, entry, sourceSlot);
+    records.prefetchEntry(tag, entry.version(), entry.fragmentIndex());
+    copy.prefetchPage(sourceSlot);
     if (!copied.isLive(records)) {
       return false;
     }

@@ -46,8 +46,7 @@ final class LogBatches {
    * does not depend on whether that batch held a store, so it does not reveal one.
    */
   boolean hasWork() {
-    return (stores.size() > 0 || (log.isRepeatDue() && tracker.hasRecentArrival()))
-        && canSendBatch();
+    return stores.size() > 0 || (log.isRepeatDue() && tracker.hasRecentArrival());
   }
 
   boolean isFull() {

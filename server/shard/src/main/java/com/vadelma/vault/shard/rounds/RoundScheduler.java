@@ -123,7 +123,9 @@ public final class RoundScheduler {
         batches.hasWork()
             && (batches.isFull()
                 || batchPacer.pollDueWithin(
-                    batches.needsNoCover() ? context.roundDelay.getHalfNanos() : 0));
+                    batches.needsNoCover() ? context.roundDelay.getHalfNanos() : 0))
+            // Last, since it inspects the nodes of an extent and most events find no batch due.
+            && batches.canSendBatch();
     boolean sendsReads = reads.hasWork() && (isReadRoundFull() || readPacer.pollDue());
     if (!sendsBatch && !sendsReads) {
       return false;

@@ -39,6 +39,9 @@ public final class StripeIndex {
   private final Object2ObjectLinkedOpenHashMap<BatchId, BatchLabels> recentBatches =
       new Object2ObjectLinkedOpenHashMap<>();
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchShare}. */
+  long prefetchSum;
+
   private record BatchId(long firstSlot, int provider) {}
 
   /** The column of each slot of one batch, and the label digest of each column. */
@@ -88,6 +91,17 @@ public final class StripeIndex {
     if (index.findColumn(batch.firstSlot(), provider) < 0) {
       index.addBatch(batch, provider);
     }
+  }
+
+  /**
+   * Loads what {@link #locateShare} reads into the processor's cache. The cache misses of
+   * consecutive calls overlap.
+   */
+  public void prefetchShare(Extent extent, int provider, long slot) {
+    ExtentIndex index = indexes.get(extent);
+    prefetchSum +=
+        extent.getReplicas(provider).length
+            + (index == null ? 0 : index.findColumn(slot, provider));
   }
 
   /** Returns the position of the committed share of {@code slot} at {@code provider}. */

@@ -3,6 +3,7 @@ package com.vadelma.vault.shard.store.pages;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ShareAuthenticator;
 import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.api.ShardMetrics;
@@ -135,7 +136,7 @@ public final class PageReader {
 
   private List<ShareRead> requestDeferredShares(
       int provider, LongCollection slots, Listener listener, boolean isInherited) {
-    slots.forEach(context.pages::prefetchPage);
+    prefetchShares(provider, slots);
     var shares = new ArrayList<ShareRead>(slots.size());
     for (long slot : slots) {
       if (isInherited && !context.pages.isStoredPage(slot)) {
@@ -155,6 +156,20 @@ public final class PageReader {
       }
     }
     return shares;
+  }
+
+  private void prefetchShares(int provider, LongCollection slots) {
+    PageTable pages = context.pages;
+    slots.forEach(pages::prefetchPage);
+    for (long slot : slots) {
+      if (pages.findExtent(Slots.getExtentNumber(slot)) != null) {
+        long shareSlot = pages.getShareSlot(slot, provider);
+        Extent extent = pages.findExtent(Slots.getExtentNumber(shareSlot));
+        if (extent != null) {
+          inventory.getStripeIndex().prefetchShare(extent, provider, shareSlot);
+        }
+      }
+    }
   }
 
   private void removeActiveRead(long slot) {
