@@ -1,20 +1,18 @@
 package com.vadelma.vault.shard.store.extents;
 
 import com.vadelma.vault.directory.Extent;
-import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StripeCode;
 import com.vadelma.vault.shard.store.extents.ExtentPart.Content;
-import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a repaired copy label by label. */
 final class CopyChecker {
@@ -23,35 +21,39 @@ final class CopyChecker {
 
   private final StorageNodes nodes;
   private final ShardKeys keys;
-  private final StripeIndex stripeIndex;
 
-  CopyChecker(StorageNodes nodes, ShardKeys keys, StripeIndex stripeIndex) {
+  CopyChecker(StorageNodes nodes, ShardKeys keys) {
     this.nodes = nodes;
     this.keys = keys;
-    this.stripeIndex = stripeIndex;
   }
 
   /**
-   * Gives {@code onComplete} what {@code node} holds if it lists every committed piece of {@code
-   * column}, and otherwise runs {@code onIncomplete}.
+   * Gives {@code onComplete} what {@code node} holds if it lists all of {@code expectedLabels}, and
+   * otherwise runs {@code onIncomplete}. The transport's thread compares the labels.
    */
   void checkCopy(
       Extent extent,
       StorageNode node,
-      int column,
+      List<Label> expectedLabels,
       Consumer<Content> onComplete,
       Runnable onIncomplete) {
-    int provider = node.getProvider();
+    int maxLabelCount = MAX_PIECES_PER_SLOT * extent.getCapacity();
+    var completeContent = new AtomicReference<@Nullable Content>();
     nodes.sendRequest(
         node,
-        new Request.ListLabels(keys.computeExtentLabel(provider, extent)),
+        new Request.ListLabels(keys.computeExtentLabel(node.getProvider(), extent)),
+        StorageNodes.REQUEST_TIMEOUT_NANOS,
         response -> {
           if (response instanceof Response.Labels(_, List<Label> labels)
-              && extent.getState() != Extent.State.RELEASED
-              && labels.size() <= MAX_PIECES_PER_SLOT * extent.getCapacity()
-              && streamExpectedLabels(extent, provider, column)
-                  .allMatch(new HashSet<>(labels)::contains)) {
-            onComplete.accept(computeContent(labels));
+              && labels.size() <= maxLabelCount
+              && new HashSet<>(labels).containsAll(expectedLabels)) {
+            completeContent.set(computeContent(labels));
+          }
+        },
+        _ -> {
+          Content content = completeContent.get();
+          if (content != null && extent.getState() != Extent.State.RELEASED) {
+            onComplete.accept(content);
           } else {
             onIncomplete.run();
           }
@@ -64,16 +66,5 @@ final class CopyChecker {
       digest = label.toggleInDigest(digest);
     }
     return new Content(labels.size(), digest);
-  }
-
-  private Stream<Label> streamExpectedLabels(Extent extent, int provider, int column) {
-    if (Layout.of(extent, provider).isStriped()) {
-      return stripeIndex.listBatches(extent, provider).stream()
-          .flatMap(batch -> batch.labels().listLabels(column).stream());
-    }
-    return IntStream.range(0, extent.getCapacity())
-        .filter(offset -> extent.hasShare(offset, provider))
-        .mapToObj(offset -> Slots.of(extent.getNumber(), offset))
-        .map(slot -> keys.computeShareLabel(provider, extent, slot));
   }
 }

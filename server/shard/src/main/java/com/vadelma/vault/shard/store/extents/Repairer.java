@@ -26,9 +26,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -74,7 +76,7 @@ public final class Repairer {
   private final ShardKeys keys;
   private final RedundancyTracker redundancy;
   private final CopyChecker checker;
-  private final StripeIndex stripeIndex;
+  private final Executor worker;
   private final Proposer proposer;
   private final Consumer<Extent> onRewriteNeeded;
   private final List<RepairQueue> queues =
@@ -102,13 +104,14 @@ public final class Repairer {
       ShardKeys keys,
       Inventory inventory,
       Proposer proposer,
+      Executor worker,
       Consumer<Extent> onRewriteNeeded) {
     this.context = context;
     this.nodes = nodes;
     this.keys = keys;
     redundancy = inventory.redundancy;
-    stripeIndex = inventory.getStripeIndex();
-    checker = new CopyChecker(nodes, keys, stripeIndex);
+    this.worker = worker;
+    checker = new CopyChecker(nodes, keys);
     this.proposer = proposer;
     this.onRewriteNeeded = onRewriteNeeded;
     damageSweepLimit =
@@ -241,18 +244,34 @@ public final class Repairer {
   private void startTask(Task task) {
     runningTasks.put(task.part(), task);
     updateQueue(task.part());
+    Supplier<ExtentLabels> computation =
+        ExtentLabels.prepareComputation(
+            context.shard, keys.getKeyring(), task.extent(), task.part().provider, task.column());
+    worker.execute(
+        () -> {
+          ExtentLabels labels = computation.get();
+          context.execute(() -> sendRequest(task, labels));
+        });
+  }
+
+  private void sendRequest(Task task, ExtentLabels labels) {
+    if (task.extent().getState() == Extent.State.RELEASED || !canStart(task)) {
+      endTask(task);
+      return;
+    }
     Layout layout = task.part().getLayout();
     List<StorageNode> peers = listPeers(layout, task.target());
     // Spreads the load, because normally only the first sources send pieces.
     Collections.shuffle(peers, context.random);
     nodes.sendRequest(
         task.target(),
-        createRequest(task, layout, peers),
+        createRequest(task, layout, peers, labels),
         REPAIR_TIMEOUT_NANOS,
-        response -> handleResponse(task, response));
+        response -> handleResponse(task, labels.copyLabels(), response));
   }
 
-  private Request createRequest(Task task, Layout layout, List<StorageNode> peers) {
+  private Request createRequest(
+      Task task, Layout layout, List<StorageNode> peers, ExtentLabels labels) {
     StorageNode target = task.target();
     int provider = target.getProvider();
     Label extent = keys.computeExtentLabel(provider, task.extent());
@@ -275,11 +294,7 @@ public final class Repairer {
                         layout.findColumn(node), Request.Source.of(node.getMember())))
             .toList();
     return new Request.RepairStripes(
-        keys.getOwner(provider),
-        extent,
-        task.column(),
-        sources,
-        stripeIndex.listBatches(task.extent(), provider));
+        keys.getOwner(provider), extent, task.column(), sources, labels.batches());
   }
 
   private List<StorageNode> listPeers(Layout layout, StorageNode target) {
@@ -292,13 +307,13 @@ public final class Repairer {
     return peers;
   }
 
-  private void handleResponse(Task task, Response response) {
+  private void handleResponse(Task task, List<Label> expectedLabels, Response response) {
     if (response instanceof Response.Done) {
       context.addCount(ShardMetrics.Counter.EXTENTS_REPAIRED, 1);
       checker.checkCopy(
           task.extent(),
           task.target(),
-          task.column(),
+          expectedLabels,
           content -> completeTask(task, content),
           () -> failTask(task, false));
       return;

@@ -4,18 +4,15 @@ import com.vadelma.vault.directory.Command.AddBatch;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.protocol.Label;
-import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.StripedBatch;
 import com.vadelma.vault.shard.store.nodes.Layout;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StripeRead;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.WeakHashMap;
-import java.util.stream.IntStream;
 
 /**
  * Derives which node holds which piece of a striped extent.
@@ -144,25 +141,6 @@ public final class StripeIndex {
     return isIndexed(extent, provider)
         ? OptionalLong.of(getIndex(extent).labelDigests[provider][column])
         : OptionalLong.empty();
-  }
-
-  /** Returns the labels and the digest of each committed batch of {@code extent}. */
-  List<Request.DigestedBatch> listBatches(Extent extent, int provider) {
-    ExtentLabeler labeler = keys.createLabeler(provider, extent);
-    int digestOffset =
-        StripedBatch.DIGEST_BYTES
-            * (int)
-                IntStream.range(0, provider)
-                    .filter(other -> Layout.of(extent, other).isStriped())
-                    .count();
-    return extent.getBatches().listBatches().stream()
-        .map(
-            batch ->
-                new Request.DigestedBatch(
-                    getLabels(labeler, extent, provider, batch).toStripedBatch(),
-                    Arrays.copyOfRange(
-                        batch.digests(), digestOffset, digestOffset + StripedBatch.DIGEST_BYTES)))
-        .toList();
   }
 
   private boolean isIndexed(Extent extent, int provider) {

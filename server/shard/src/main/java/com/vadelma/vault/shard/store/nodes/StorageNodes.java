@@ -252,7 +252,7 @@ public final class StorageNodes implements ProviderHealth {
   }
 
   /** Also runs {@code preparation} on the transport's thread, before {@code callback}. */
-  void sendRequest(
+  public void sendRequest(
       StorageNode node,
       Request request,
       long timeoutNanos,

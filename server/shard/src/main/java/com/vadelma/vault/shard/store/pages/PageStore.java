@@ -128,7 +128,8 @@ public final class PageStore {
             deferredPages,
             deleter::onExtentReleased);
     logInspector = new LogInspector(context, inventory, sweeper);
-    repairer = new Repairer(context, nodes, keys, inventory, proposer, sweeper::markForRewrite);
+    repairer =
+        new Repairer(context, nodes, keys, inventory, proposer, worker, sweeper::markForRewrite);
     inventory.addListener(
         new OrphanCollector(context, nodes, keys, inventory, repairer, backup)::deleteOrphans);
     nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));

@@ -13,7 +13,8 @@ import java.util.function.Supplier;
  *
  * @param secureRandom the source of pad seeds
  * @param backgroundExecutor serializes the directory for full backups
- * @param workerExecutor one thread, which seals flushes, log pads and the backup
+ * @param workerExecutor one thread, which seals flushes, log pads and the backup, and computes
+ *     labels in bulk
  */
 public record StoreEnvironment(
     IntSupplier shardCount,
