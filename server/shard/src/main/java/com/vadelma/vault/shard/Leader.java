@@ -51,6 +51,9 @@ final class Leader {
   private static final long SLOW_TICK_NANOS = MILLISECONDS.toNanos(500);
   private static final int MAX_PENDING_OPERATIONS = 32_768;
 
+  /** As many as one task of {@link ShardReplica} submits, so that the queue cannot keep growing. */
+  private static final int EARLY_OPERATIONS_PER_SLICE = ShardReplica.MAX_DRAINED_SUBMISSIONS;
+
   private enum Phase implements Invariants.State<Phase> {
     BEGINNING,
     CHECKING,
@@ -201,7 +204,7 @@ final class Leader {
     RefusalCause cause = findRefusalCause(operation);
     if (cause != null) {
       callback.accept(new Outcome.Refused(cause));
-    } else if (phase == Phase.SERVING) {
+    } else if (phase == Phase.SERVING && earlyOperations.isEmpty()) {
       splits.dispatchOperation(tracker.trackOperation(operation, callback, submissionNanos));
     } else {
       earlyOperations.add(tracker.trackOperation(operation, callback, submissionNanos));
@@ -227,10 +230,20 @@ final class Leader {
     store.startBackup();
     context.runPeriodically(SLOW_TICK_NANOS, this::runSlowTick);
     store.startPeriodicListings();
-    earlyOperations.stream()
-        .filter(pending -> !pending.isFinished())
-        .forEach(splits::dispatchOperation);
-    earlyOperations.clear();
+    dispatchEarlyOperations();
+  }
+
+  /** Dispatches one slice per task. Later operations queue behind them. */
+  private void dispatchEarlyOperations() {
+    for (int count = 0; count < EARLY_OPERATIONS_PER_SLICE && !earlyOperations.isEmpty(); count++) {
+      PendingOperation pending = earlyOperations.remove();
+      if (!pending.isFinished()) {
+        splits.dispatchOperation(pending);
+      }
+    }
+    if (!earlyOperations.isEmpty()) {
+      context.execute(this::dispatchEarlyOperations);
+    }
   }
 
   private void runFastTick() {

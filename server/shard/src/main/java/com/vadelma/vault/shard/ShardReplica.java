@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReplica implements Shard {
   private static final long RESTART_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final int MAX_DRAINED_SUBMISSIONS = 256;
+  static final int MAX_DRAINED_SUBMISSIONS = 256;
 
   private final ShardEnvironment environment;
   private final SplitEnvironment splitEnvironment;

@@ -11,6 +11,7 @@ import com.vadelma.vault.shard.store.pages.WriteCapacity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the shuffle pool's ready entries, and replenishes the pad pool. No client waits for it.
@@ -20,6 +21,8 @@ final class Flushes {
   private final RoundPlanner planner;
   private final FlushWriter writer;
   private final ShufflePool pool;
+  private boolean isTurnScheduled;
+  private boolean hasTurn;
 
   Flushes(LeaderContext context, RoundPlanner planner, FlushWriter writer, ShufflePool pool) {
     this.context = context;
@@ -28,25 +31,47 @@ final class Flushes {
     this.pool = pool;
   }
 
+  /**
+   * Gives each flush a task of its own. It takes milliseconds, for which the answers and the log
+   * entry of the present event would otherwise wait.
+   */
   void sendDueFlushes() {
-    while (pool.isFlushDue() || writer.needsPads()) {
-      WriteCapacity capacity =
-          writer.findCapacity(
-              pool.isFlushDue() ? pool.getFlushPages() : RequestSizes.MAX_FLUSH_SLOTS);
-      if (capacity == null) {
-        return;
-      }
-      List<PageDraft> pages = packPages(pool.isFlushDue() ? planner.planFlushPages(capacity) : 0);
-      int slotCount = planner.planFlushSlots(capacity, pages.size(), writer.needsPads());
-      if (slotCount == 0) {
-        return;
-      }
-      context.observer.onBackgroundRequestStarted(context.shard, BackgroundRequest.FLUSH);
-      writer.writeFlush(
-          pages,
-          page -> planner.chooseClosingProvider(page.findFragment(), context.random),
-          slotCount);
+    boolean isBlocked = hasTurn && !trySendFlush();
+    hasTurn = false;
+    if (!isBlocked && !isTurnScheduled && findCapacity() != null) {
+      isTurnScheduled = true;
+      context.execute(
+          () -> {
+            isTurnScheduled = false;
+            hasTurn = true;
+          });
     }
+  }
+
+  /** Returns null if no flush is due, or if it must wait. */
+  private @Nullable WriteCapacity findCapacity() {
+    if (pool.isFlushDue()) {
+      return writer.findCapacity(pool.getFlushPages());
+    }
+    return writer.needsPads() ? writer.findCapacity(RequestSizes.MAX_FLUSH_SLOTS) : null;
+  }
+
+  private boolean trySendFlush() {
+    WriteCapacity capacity = findCapacity();
+    if (capacity == null) {
+      return false;
+    }
+    List<PageDraft> pages = packPages(pool.isFlushDue() ? planner.planFlushPages(capacity) : 0);
+    int slotCount = planner.planFlushSlots(capacity, pages.size(), writer.needsPads());
+    if (slotCount == 0) {
+      return false;
+    }
+    context.observer.onBackgroundRequestStarted(context.shard, BackgroundRequest.FLUSH);
+    writer.writeFlush(
+        pages,
+        page -> planner.chooseClosingProvider(page.findFragment(), context.random),
+        slotCount);
+    return true;
   }
 
   private List<PageDraft> packPages(int maxPages) {
