@@ -36,8 +36,10 @@ public final class StateMachineDriver {
   private volatile boolean isClosed;
   private volatile boolean expectsTransfer;
 
-  // Written only on the executor.
-  private volatile TermIndex appliedEntry = MemberState.NO_ENTRY;
+  // Written only on the executor. Creating a TermIndex there would at times scan Ratis's table of
+  // interned ones, for tens of milliseconds.
+  private volatile long appliedIndex = MemberState.NO_ENTRY.getIndex();
+  private long appliedTerm = MemberState.NO_ENTRY.getTerm();
   private LogEntryProto appliedConfiguration = LogEntryProto.getDefaultInstance();
 
   public StateMachineDriver(LogStateMachine stateMachine, Consumer<Throwable> fatalErrorHandler) {
@@ -63,7 +65,7 @@ public final class StateMachineDriver {
   }
 
   long getAppliedIndex() {
-    return appliedEntry.getIndex();
+    return appliedIndex;
   }
 
   /** Queues a committed entry, and blocks while the queue is full. Call in log order. */
@@ -81,7 +83,8 @@ public final class StateMachineDriver {
             stateMachine.applyLogEntry(
                 entry.getTerm(), entry.getStateMachineLogEntry().getLogData().toByteArray());
           }
-          appliedEntry = TermIndex.valueOf(entry.getTerm(), entry.getIndex());
+          appliedTerm = entry.getTerm();
+          appliedIndex = entry.getIndex();
         });
   }
 
@@ -99,7 +102,8 @@ public final class StateMachineDriver {
         () -> {
           replaceState.run();
           appliedConfiguration = header.configuration();
-          appliedEntry = header.lastEntry();
+          appliedTerm = header.lastEntry().getTerm();
+          appliedIndex = header.lastEntry().getIndex();
         });
   }
 
@@ -109,7 +113,7 @@ public final class StateMachineDriver {
         () ->
             capture.complete(
                 new Capture(
-                    new Header(appliedEntry, appliedConfiguration),
+                    new Header(TermIndex.valueOf(appliedTerm, appliedIndex), appliedConfiguration),
                     stateMachine.captureCheckpoint())));
     return capture;
   }
