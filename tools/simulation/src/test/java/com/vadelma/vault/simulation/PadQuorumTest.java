@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.Slots;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.StorageTransport;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +20,9 @@ import org.junit.jupiter.api.Test;
 class PadQuorumTest {
   private static final int PROVIDER = 0;
 
-  private final LoadedCluster load = new LoadedCluster(1, 7);
+  private boolean dropsListingsOfFirstNode;
+  private final LoadedCluster load =
+      new LoadedCluster(1, 7, cluster -> cluster.transportDecorator = this::dropListings);
   private final PageTable pages = load.cluster.getCommittedDirectory().getPages();
   private final List<SimulatedStorageNode> stoppedNodes =
       load.cluster.getProviderNodes(PROVIDER).subList(0, 2);
@@ -61,6 +65,26 @@ class PadQuorumTest {
   }
 
   @Test
+  void pieceOfARestartedNodeDoesNotCountBeforeItsListing() {
+    stoppedNodes.forEach(SimulatedStorageNode::crash);
+    load.runLoad(600);
+    stoppedNodes.getFirst().wipeDisk();
+    dropsListingsOfFirstNode = true;
+    stoppedNodes.getFirst().start();
+    load.runLoad(200);
+    long firstLaterExtent = pages.getNextExtentNumber();
+
+    load.runLoad(1500);
+
+    assertThat(load.takeAnswers()).noneMatch(LoadedCluster.Answer::isFailure);
+    assertThat(
+            streamShareExtents(streamUnreadPages(firstLaterExtent))
+                .map(PadQuorumTest::countRunningNodes))
+        .isNotEmpty()
+        .allMatch(nodeCount -> nodeCount >= 5);
+  }
+
+  @Test
   void suspendedPadsReturnWithTheirNodes() {
     long lastEarlierExtent =
         pages.getDataExtents().stream()
@@ -77,6 +101,14 @@ class PadQuorumTest {
 
     assertThat(streamShareExtents(streamUnreadPages(firstLaterExtent)))
         .anyMatch(extent -> extent.getNumber() <= lastEarlierExtent);
+  }
+
+  private StorageTransport dropListings(StorageTransport transport) {
+    return (node, request, timeoutNanos, callback) -> {
+      if (!(dropsListingsOfFirstNode && node.id() == 1 && request instanceof Request.ListExtents)) {
+        transport.send(node, request, timeoutNanos, callback);
+      }
+    };
   }
 
   private LongStream streamUnreadPages(long firstExtent) {

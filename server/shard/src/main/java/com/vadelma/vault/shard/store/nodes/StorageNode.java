@@ -95,9 +95,10 @@ public final class StorageNode {
 
   /**
    * Returns whether the node replies, and has answered each durable put of {@code extentNumber}.
+   * Until it is verified, nothing shows which extents it missed or lost while it was down.
    */
   public boolean canServeExtent(long extentNumber) {
-    return reachable && !unconfirmedExtents.contains(extentNumber);
+    return reachable && verified && !unconfirmedExtents.contains(extentNumber);
   }
 
   /** Returns the extent of each unanswered put. */
