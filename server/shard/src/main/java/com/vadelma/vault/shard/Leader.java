@@ -185,12 +185,14 @@ final class Leader {
         }
       }
       store.onLogEntryApplied(logEntry);
-      context.runEvent(
-          () -> {
-            splits.onCommandsApplied(logEntry.commands(), results);
-            proposer.onLogEntryApplied(results);
-            records.getInheritance().onCommandsApplied(logEntry.commands(), results);
-          });
+      splits.onCommandsApplied(logEntry.commands(), results);
+      proposer.onLogEntryApplied(results);
+      records.getInheritance().onCommandsApplied(logEntry.commands(), results);
+      if (isServing()) {
+        context.barrier.releaseWaiters();
+      }
+      // Leaves the next round to another task, behind those that hand over these answers.
+      context.execute(() -> {});
     } else if (isOwn || (results != null && phase != Phase.BEGINNING)) {
       onFailure.run();
     }
@@ -215,12 +217,16 @@ final class Leader {
     if (phase == Phase.CHECKING && store.checkProviders()) {
       beginServing();
     }
-    if (phase == Phase.SERVING && !store.hasFoundUnknownExtent()) {
+    if (isServing()) {
       context.barrier.releaseWaiters();
       store.prepareWrites();
       rounds.sendDueRequests();
     }
     proposer.proposeLogEntries();
+  }
+
+  private boolean isServing() {
+    return phase == Phase.SERVING && !store.hasFoundUnknownExtent();
   }
 
   private void beginServing() {

@@ -80,9 +80,10 @@ public final class RoundScheduler {
   public void sendDueRequests() {
     pool.releaseDueEntries();
     boolean isReachable = providers.getUnreachableProviders().isEmpty();
-    boolean hasSentRound = false;
-    while (isReachable && trySendRound()) {
-      hasSentRound = true;
+    boolean hasSentRound = isReachable && trySendRound();
+    if (hasSentRound && (reads.hasWork() || batches.hasWork())) {
+      // Leaves the next round to another task, since a backlog fills several.
+      context.execute(() -> {});
     }
     if (isReachable && providers.isWritable()) {
       rewrites.sendDueBatches();
