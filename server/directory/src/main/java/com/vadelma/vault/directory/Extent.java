@@ -32,6 +32,9 @@ public final class Extent {
 
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101_0101_0101_0101L;
 
+  /** Multiplying by this moves the low bit of each byte to the top byte. */
+  private static final long GATHER_LOW_BITS = 0x0102_0408_1020_4080L;
+
   private final long number;
   private final long epoch;
   private final int keyGeneration;
@@ -217,7 +220,9 @@ public final class Extent {
             .order(ByteOrder.LITTLE_ENDIAN)
             .put(0, flags, firstOffset, slotCount);
     for (int index = 0; index < bits.length; index++) {
-      bits[index] = (byte) Long.compress(input.getLong(), LOW_BIT_OF_EACH_BYTE << provider);
+      // Long.compress is slow until it is fully compiled, which a new leader cannot wait for.
+      long lowBits = (input.getLong() >>> provider) & LOW_BIT_OF_EACH_BYTE;
+      bits[index] = (byte) ((lowBits * GATHER_LOW_BITS) >>> (Long.SIZE - Byte.SIZE));
     }
     return BitSet.valueOf(bits).toLongArray();
   }

@@ -218,6 +218,7 @@ public final class FetchTable {
 
   /** Restarts the timeout of the fetches whose next entry is in a page that {@code isPending}. */
   void recordProgressOf(LongPredicate isPending) {
+    prefetchAwaitedRows();
     reads.values().stream()
         .filter(read -> isPending.test(read.findAwaitedSlot()))
         .forEach(RecordRead::recordProgress);
@@ -225,10 +226,17 @@ public final class FetchTable {
 
   /** Refuses the fetches whose next entry is in a page that {@code isBlocked}. */
   void refuseFetchesOf(LongPredicate isBlocked, RefusalCause cause) {
+    prefetchAwaitedRows();
     for (RecordRead read : List.copyOf(reads.values())) {
       if (isBlocked.test(read.findAwaitedSlot())) {
         read.refuseWaiters(cause);
       }
+    }
+  }
+
+  private void prefetchAwaitedRows() {
+    for (RecordTag tag : reads.keySet()) {
+      records.prefetchEntry(tag, 0, RecordLocation.WHOLE_RECORD);
     }
   }
 

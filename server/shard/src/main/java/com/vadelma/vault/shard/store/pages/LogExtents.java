@@ -44,6 +44,9 @@ final class LogExtents {
 
   private static final long MAX_RELEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Spaces the scans for unneeded extents, which then cost a large shard no more per second. */
+  private static final long SCAN_NANOS_PER_EXTENT = TimeUnit.MICROSECONDS.toNanos(100);
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ExtentAllocator allocator;
@@ -64,6 +67,7 @@ final class LogExtents {
   private int nextProvider;
   private int uncommittedReleases;
   private long releaseNanos;
+  private long scanNanos;
 
   private int cappedProvider = ExtentFormat.NO_PROVIDER;
 
@@ -83,6 +87,7 @@ final class LogExtents {
     scanner = new ExtentScanner(context, context.pages.getLogExtents());
     budget = new LogPadBudget(context.nanoTime());
     releaseNanos = context.nanoTime();
+    scanNanos = releaseNanos - MAX_RELEASE_DELAY_NANOS;
     nextProvider = context.random.nextInt(Membership.PROVIDER_COUNT);
   }
 
@@ -210,9 +215,13 @@ final class LogExtents {
    * stays, or its early deletion would show that its records were overwritten.
    */
   void releaseExtents() {
-    if (uncommittedReleases > 0) {
+    long minIntervalNanos =
+        Math.min(
+            MAX_RELEASE_DELAY_NANOS, SCAN_NANOS_PER_EXTENT * context.pages.getLogExtents().size());
+    if (uncommittedReleases > 0 || context.nanoTime() - scanNanos < minIntervalNanos) {
       return;
     }
+    scanNanos = context.nanoTime();
     var unneeded = new ArrayList<Extent>();
     scanner.startScan(
         extent -> {
