@@ -41,9 +41,11 @@ class DiskSpaceTest {
   void idleShardSweepsUntilNodesHaveTheirReserve() {
     startCluster(512);
     int lowSpaceCount = 0;
+    List<SimulatedClients> batches = loadUntilRefused();
 
-    for (SimulatedClients batch : loadUntilRefused()) {
-      assertThat(batch.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
+    // One pass ends no batch with low space for one seed in six.
+    for (int index = 0; index < 3 * batches.size(); index++) {
+      assertThat(batches.get(index % batches.size()).fetchAllRecords(TIMEOUT_NANOS)).isTrue();
       if (isProviderLowOnSpace()) {
         lowSpaceCount++;
         cluster.events.runUntil(TIMEOUT_NANOS, () -> !isProviderLowOnSpace());
