@@ -30,6 +30,9 @@ final class PadQueue {
     final DueHeap<PadGroup> groups = new DueHeap<>();
     int padCount;
 
+    /** In {@link #dueOrder}, while the extent is active. */
+    int heapHandle;
+
     ExtentPads(Extent extent) {
       this.extent = extent;
       extentNumber = extent.getNumber();
@@ -49,7 +52,7 @@ final class PadQueue {
       if (group.size() > 0) {
         groups.postponeFirst(group.getDueTime());
       } else {
-        groups.remove(group);
+        groups.removeFirst();
       }
       return slot;
     }
@@ -116,7 +119,7 @@ final class PadQueue {
       return Objects.requireNonNullElseGet(
           suspendedExtents.remove(extent.getNumber()), () -> new ExtentPads(extent));
     }
-    dueOrder.remove(active);
+    dueOrder.remove(active.heapHandle);
     size -= active.padCount;
     return active;
   }
@@ -125,7 +128,7 @@ final class PadQueue {
     if (pads.padCount > 0) {
 
       activeExtents.put(pads.extent.getNumber(), pads);
-      dueOrder.add(pads, pads.groups.getFirstDueTime());
+      pads.heapHandle = dueOrder.add(pads, pads.groups.getFirstDueTime());
       size += pads.padCount;
     }
   }
