@@ -26,6 +26,7 @@ final class WorkMeter {
   private static final int NODES_PER_PROVIDER = 8;
   private static final int RATE = 6560;
   private static final int PHASE_SECONDS = 4;
+  private static final int RECORDS_PER_WARM_UP_SECOND = 25_000;
 
   /** The JVM's linking, and the backup's pages, which a scaled shard does not scale. */
   private static final Pattern UNCOUNTED_METHODS =
@@ -71,7 +72,10 @@ final class WorkMeter {
 
   private Map<Unit, Work> measureAllUnits() {
     var work = new EnumMap<Unit, Work>(Unit.class);
-    shard.runHospitalLoad(RATE, PHASE_SECONDS);
+    // The uniform load has left the cache cold and the sweep in live pages. The number of
+    // operations that ends this phase grows with the shard.
+    shard.runHospitalLoad(
+        RATE, Math.max(PHASE_SECONDS, (int) shard.getRecordCount() / RECORDS_PER_WARM_UP_SECOND));
     // The periods are primes, so that they do not coincide with the length of a loop.
     work.put(Unit.OPERATION, measureWork(499, this::runOperations));
     runIdle();
