@@ -45,21 +45,10 @@ public final class HandoverOperations {
     admitOperation(operation, callback, records::dispatchOperation);
   }
 
-  /**
-   * Stores a record under {@code version}, which must not be its current one. It is refused while
-   * the shuffle pool has entries of a failed attempt, since the pool holds each entry only once.
-   */
+  /** Stores a record under {@code version}, which must not be its current one. */
   public void importRecord(Operation.Store store, long version, Consumer<Outcome> callback) {
     admitOperation(
-        store,
-        callback,
-        pending -> {
-          if (records.getPool().evictVersion(store.tag(), version)) {
-            records.getStores().addStore(pending, store, version);
-          } else {
-            tracker.abandonOperation(pending, Outcome.RefusalCause.OVERLOADED);
-          }
-        });
+        store, callback, pending -> records.getStores().addStore(pending, store, version));
   }
 
   private void admitOperation(

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ public final class PoolCopy {
   private int queuedBucketCount;
 
   private long coveredSlot = Slots.NONE;
-  private Consumer<PooledEntry> deadEntryListener = _ -> {};
+  private ObjLongConsumer<PooledEntry> moveListener = (_, _) -> {};
 
   /** An entry that is live in the page {@code sourceSlot}. */
   public record Entry(RecordTag tag, PageEntry body, long sourceSlot) {
@@ -141,9 +141,12 @@ public final class PoolCopy {
     return node;
   }
 
-  /** Sets who is told, until {@link #clear}, of each pooled entry that is removed. */
-  void setDeadEntryListener(Consumer<PooledEntry> listener) {
-    deadEntryListener = listener;
+  /**
+   * Sets who is told, until {@link #clear}, of each pooled entry that leaves its page, and of its
+   * new slot.
+   */
+  void setMoveListener(ObjLongConsumer<PooledEntry> listener) {
+    moveListener = listener;
   }
 
   /** Follows {@code records}, which tells it of each entry that leaves its page. */
@@ -178,8 +181,9 @@ public final class PoolCopy {
     node.pooled = null;
     if (newSlot != Slots.NONE) {
       addEntry(new Entry(entry.tag(), entry.body(), newSlot)).pooled = pooled;
-    } else if (pooled != null) {
-      deadEntryListener.accept(pooled);
+    }
+    if (pooled != null) {
+      moveListener.accept(pooled, newSlot);
     }
   }
 
@@ -224,7 +228,7 @@ public final class PoolCopy {
   void clear() {
     nodes = new LinearHashTable<>();
     coveredSlot = Slots.NONE;
-    deadEntryListener = _ -> {};
+    moveListener = (_, _) -> {};
     restartStream();
   }
 }

@@ -70,7 +70,7 @@ public final class RecordService {
     var writes = new WriteProposer(context, directory, proposer);
     tracker = factory.createTracker(context, records);
     pool = factory.createShufflePool(context, records, copy, proposer, cache.createReservation());
-    copy.setDeadEntryListener(pool::onEntryDead);
+    copy.setMoveListener(pool::onEntryMoved);
     fetches = new FetchTable(context, records, cache, writeCauses, tracker, copy);
     stores =
         new StoreQueue(

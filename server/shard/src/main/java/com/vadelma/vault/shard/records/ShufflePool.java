@@ -6,6 +6,7 @@ import com.vadelma.vault.directory.RecordLocation;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.directory.Slots;
 import com.vadelma.vault.shard.api.RecordCache;
 import com.vadelma.vault.shard.core.Invariants;
 import com.vadelma.vault.shard.core.LeaderContext;
@@ -190,27 +191,28 @@ public class ShufflePool {
     return true;
   }
 
-  /** Frees a waiting entry that is dead. Another leaves when it is packed, or its flush ends. */
-  void onEntryDead(PooledEntry pooled) {
+  /**
+   * Follows the durable copy of {@code pooled} to the log page {@code newSlot}, or records that the
+   * entry is dead if that is {@link Slots#NONE}. A dead entry that no longer waits leaves when it
+   * is packed, or when its flush ends.
+   */
+  void onEntryMoved(PooledEntry pooled, long newSlot) {
+    if (pooled.epoch != context.epoch) {
+      return;
+    }
+    if (newSlot != Slots.NONE) {
+      sources.removeEntry(pooled);
+      pooled.sourceSlot = newSlot;
+      if (!pooled.isUrgent) {
+        sources.addEntry(pooled);
+      }
+      return;
+    }
     pooled.isLive = false;
-    if (pooled.state == State.WAITING && pooled.epoch == context.epoch) {
+    if (pooled.state == State.WAITING) {
       endWait(pooled);
       removeEntry(pooled);
     }
-  }
-
-  /**
-   * Frees the dead entries of one version, at once or with the next flush. Returns whether the pool
-   * has no entry of that version left.
-   */
-  boolean evictVersion(RecordTag tag, long version) {
-    removeDeadEntries(tag);
-    List<PooledEntry> remaining =
-        entries.listEntries(tag).stream().filter(pooled -> pooled.version == version).toList();
-    remaining.stream()
-        .filter(pooled -> !pooled.isUrgent && !pooled.isLive(records))
-        .forEach(this::makeUrgent);
-    return remaining.isEmpty();
   }
 
   public void onPagesRetired(int pageCount) {
@@ -427,27 +429,17 @@ public class ShufflePool {
       super(pooled);
     }
 
-    /** After the relocation of a flush, another would put the entry in a page that nobody reads. */
+    /**
+     * After the relocation of a flush, another would put the entry in a page that nobody reads. So
+     * could that of a dead entry, since a split may import its version again.
+     */
     @Override
     public void onPageDurable(long slot) {
-      if (pooled.state == State.FLUSHING
-          || pooled.state == State.REMOVED
-          || pooled.isRewriteProposed) {
+      if (pooled.state == State.FLUSHING || !pooled.isLive || pooled.isRewriteProposed) {
         return;
       }
       pooled.isRewriteProposed = true;
-      proposer.enqueueCommand(
-          pooled.createRelocation(slot),
-          result -> {
-            pooled.isRewriteProposed = false;
-            if (result.status() == Result.Status.APPLIED && pooled.state != State.REMOVED) {
-              sources.removeEntry(pooled);
-              pooled.sourceSlot = slot;
-              if (!pooled.isUrgent) {
-                sources.addEntry(pooled);
-              }
-            }
-          });
+      proposer.enqueueCommand(pooled.createRelocation(slot), _ -> pooled.isRewriteProposed = false);
     }
 
     /** The batch queues all its pages again, live or dead. */

@@ -99,7 +99,7 @@ public final class StoreQueue {
     addStore(pending, request, nextVersion++);
   }
 
-  /** Neither the directory nor the shuffle pool may hold an entry of {@code version}. */
+  /** Any earlier store of {@code version} must have ended, and have had the same content. */
   void addStore(PendingOperation pending, Operation.Store request, long version) {
     var store = new PendingStore(leader, accounting, pending, request, version);
     int versionCount = request.precondition().countVersions();

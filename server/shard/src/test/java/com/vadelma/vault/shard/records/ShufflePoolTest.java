@@ -68,7 +68,7 @@ class ShufflePoolTest {
             copy,
             proposer,
             new SegmentedLruCache(0).createReservation());
-    copy.setDeadEntryListener(pool::onEntryDead);
+    copy.setMoveListener(pool::onEntryMoved);
     openLogExtent(0);
   }
 
@@ -227,6 +227,24 @@ class ShufflePoolTest {
     proposer.proposeLogEntries();
     assertThat(proposals.getFirst().commands())
         .containsExactly(new Command.Relocate(new RecordTag(0, 0), 1, WHOLE, 7));
+  }
+
+  @Test
+  void versionThatIsStoredAgainEntersThePoolBesideItsDeadEntry() {
+    storeRecord(0, 1, 10);
+    PageDraft rewrite = pool.copyPages(LongList.of(0)).getFirst();
+    pool.flushEntriesThrough(0);
+    pool.flushEntriesThrough(-1);
+    applyCommands(new Command.Delete(new RecordTag(0, 0), Precondition.NONE, null));
+    storeRecord(0, 1, 10);
+
+    rewrite.onDurable(8);
+
+    proposer.proposeLogEntries();
+    assertThat(proposals.getFirst().commands()).isEmpty();
+    assertThat(packDueEntries()).isEmpty();
+    pool.onPagesRetired(MAX_DELAY_PAGES);
+    assertThat(packDueEntries()).extracting(PageEntry::version).containsExactly(1L);
   }
 
   @Test
