@@ -36,10 +36,6 @@ public final class ExtentTotals {
         : extentCountsByKeyGeneration.firstKey();
   }
 
-  public boolean hasKeyGenerationAfter(int generation) {
-    return extentCountsByKeyGeneration.higherKey(generation) != null;
-  }
-
   /** Adds {@code extent} if {@code change} is 1, and removes it if {@code change} is -1. */
   void countExtent(Extent extent, int change) {
     writtenSlotCount += (long) change * extent.getWrittenSlotCount();

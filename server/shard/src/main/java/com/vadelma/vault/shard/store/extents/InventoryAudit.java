@@ -18,6 +18,7 @@ public record InventoryAudit(
 
   /** Skips the values that a scan in slices is still updating. */
   public void checkMaintainedState() {
+    pages.getTotals().checkAgainst(pages.getExtents());
     if (inventory.index.isLoaded()) {
       checkIndex();
       checkRepairQueues();
