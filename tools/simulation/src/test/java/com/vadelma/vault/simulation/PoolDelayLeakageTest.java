@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -17,8 +18,10 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.simulation.controls.Mechanism;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -95,14 +98,54 @@ class PoolDelayLeakageTest {
     assertThat(metrics.getCount(Counter.LOG_PAGES)).isEqualTo(pageCount);
   }
 
+  /** An idle shard's clock stands still, so the newest entries must keep nearly a whole delay. */
+  @Test
+  void rewritesBeforeATakeoverDoNotShortenInheritedDelays() {
+    var maxDelays = new HashMap<RecordTag, Double>();
+    loadShard(
+        Set.of(),
+        20_000,
+        new ShardObserver() {
+          @Override
+          public void onDelayStarted(int shard, long sourceSlot, RecordTag tag, double maxDelay) {
+            maxDelays.put(tag, maxDelay);
+          }
+        });
+    runOperations(40);
+    maxDelays.clear();
+    for (int count = 0; count < 200; count++) {
+      submitOperation(random.nextInt(RECORD_COUNT), false);
+    }
+    shard.runFor(SECONDS.toNanos(1));
+    maxDelays.values().removeIf(maxDelay -> maxDelay < 1);
+    Set<RecordTag> missedTags = Set.copyOf(maxDelays.keySet());
+    long initialPageCount = metrics.getCount(Counter.LOG_PAGES);
+
+    lies = Set.of(Lie.OMITTED_LOG_EXTENTS);
+    shard.runFor(SECONDS.toNanos(30));
+    lies = Set.of();
+    assertThat(metrics.getCount(Counter.LOG_PAGES) - initialPageCount).isGreaterThan(2000);
+    maxDelays.clear();
+    shard.startLeading(leader);
+    shard.runFor(SECONDS.toNanos(10));
+
+    assertThat(missedTags).hasSizeGreaterThan(10);
+    assertThat(missedTags.stream().map(maxDelays::get)).allMatch(maxDelay -> maxDelay > 0.97);
+  }
+
   private void loadShard(Set<Mechanism> disabledMechanisms) {
+    loadShard(disabledMechanisms, 1000, new DelayChecker(() -> false));
+  }
+
+  private void loadShard(
+      Set<Mechanism> disabledMechanisms, int minShufflePoolSize, ShardObserver observer) {
     leader =
         shard.startLeader(
-            new ShardSettings(512, 2, 6000, 86_400, 60, 1024, 1000),
+            new ShardSettings(512, 2, 6000, 86_400, 60, 1024, minShufflePoolSize),
             0,
             disabledMechanisms,
             metrics,
-            new DelayChecker(() -> false),
+            observer,
             transport ->
                 (node, request, timeoutNanos, callback) ->
                     transport.send(

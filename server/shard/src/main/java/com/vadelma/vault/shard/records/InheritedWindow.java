@@ -31,7 +31,8 @@ final class InheritedWindow {
 
   /** Returns the fraction of the longest delay that is left for an entry of {@code age}. */
   static double computeRemainingDelay(int age, int maxDelayPages) {
-    return Math.max(0, 1 - (double) age / Math.max(1, maxDelayPages));
+    double elapsedPages = PageRewrites.computeMinElapsedPages(age, maxDelayPages);
+    return Math.max(0, 1 - elapsedPages / Math.max(1, maxDelayPages));
   }
 
   /** Returns how many of the newest pages must be read. They are whole chunks. */

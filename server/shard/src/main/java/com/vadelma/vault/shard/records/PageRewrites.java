@@ -17,10 +17,16 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * <p>Every page that is sent takes budget, and only pages that the leader retires for other reasons
  * return it. So a provider can raise the writes by a bounded factor, and an idle shard stops
  * writing. Without budget, an extent at risk waits for repair.
+ *
+ * <p>The budget is small because a new leader cannot tell rewritten pages from others. It
+ * {@linkplain #computeMinElapsedPages assumes} that the whole budget was spent.
  */
 public final class PageRewrites {
-  private static final int MIN_BUDGET_PAGES = 2048;
-  private static final double BUDGET_PER_RETIRED_PAGE = 0.5;
+  private static final int INITIAL_BUDGET_PAGES = 2048;
+  private static final double BUDGET_PER_RETIRED_PAGE = 1.0 / 8;
+
+  /** The most budget that accumulates, as a fraction of the longest delay. */
+  private static final double MAX_BUDGET_FRACTION = 1.0 / 16;
 
   /** Bounds the work of one scan of the log. The next scan offers the other extents again. */
   private static final int MAX_QUEUED_PAGES = 8192;
@@ -34,20 +40,30 @@ public final class PageRewrites {
   /** The pages that each log extent had when it was last queued. */
   private final Long2IntLinkedOpenHashMap queuedPageCounts = new Long2IntLinkedOpenHashMap();
 
-  private double spentPages;
+  private double budgetPages = INITIAL_BUDGET_PAGES;
 
   PageRewrites(LeaderContext context) {
     this.context = context;
   }
 
+  /**
+   * Returns how many of {@code pageCount} consecutive pages of the window have certainly advanced
+   * the pool's clock, apart from each leader's initial budget.
+   */
+  static double computeMinElapsedPages(int pageCount, int maxDelayPages) {
+    return Math.max(0, pageCount - MAX_BUDGET_FRACTION * maxDelayPages)
+        / (1 + BUDGET_PER_RETIRED_PAGE);
+  }
+
   void onPagesRetired(int pageCount) {
-    spentPages = Math.max(0, spentPages - BUDGET_PER_RETIRED_PAGE * pageCount);
+    budgetPages =
+        Math.min(
+            budgetPages + BUDGET_PER_RETIRED_PAGE * pageCount,
+            Math.max(INITIAL_BUDGET_PAGES, MAX_BUDGET_FRACTION * context.computeMaxPoolDelay()));
   }
 
   private boolean hasBudgetFor(int pageCount) {
-    return queue.size() < MAX_QUEUED_PAGES
-        && spentPages + queue.size() + pageCount
-            <= Math.max(MIN_BUDGET_PAGES, context.computeMaxPoolDelay());
+    return queue.size() < MAX_QUEUED_PAGES && queue.size() + pageCount <= budgetPages;
   }
 
   /**
@@ -96,7 +112,7 @@ public final class PageRewrites {
       extents.add(Slots.getExtentNumber(queue.firstLong()));
       slots.add(queue.removeFirstLong());
     }
-    spentPages += Math.max(RequestSizes.GROUP_PAGES, slots.size());
+    budgetPages -= Math.max(RequestSizes.GROUP_PAGES, slots.size());
     return slots;
   }
 }
