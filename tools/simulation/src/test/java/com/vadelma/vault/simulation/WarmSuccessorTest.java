@@ -151,9 +151,10 @@ class WarmSuccessorTest {
     shard.promoteSuccessor();
     long flushCount = shard.metrics.getCount(Counter.FLUSHES);
     var results = new Results();
-    IntStream.range(0, 200).forEach(index -> shard.sendOperation(index, index % 2 == 0, results));
+    // These retire enough pages to make a flush due.
+    IntStream.range(0, 400).forEach(index -> shard.sendOperation(index, index % 2 == 0, results));
     shard.runFor(500);
-    assertThat(results.successCount).isEqualTo(200);
+    assertThat(results.successCount).isEqualTo(400);
     assertThat(shard.metrics.getCount(Counter.FLUSHES)).isEqualTo(flushCount);
 
     shard.runFor(500);
