@@ -43,6 +43,12 @@ options and numbers.
 The suites missed both: their workload never reuses a key for another request, and they accepted
 any cause of a refusal. `DirectoryTest` now holds the first.
 
+## Pads after a takeover
+
+`PADS_SURVIVE_A_LOSS` failed in 1 of 300 seeds. A new leader counted a node towards a pad's quorum because it answered probes, 29 ms before
+its listing showed that it lacked the extent. Another node was down. Pads now need a quorum of listed nodes. The check of log extents still counts
+unlisted ones, or each takeover would start rewrites.
+
 ## An idle shard's space
 
 `SPACE_IS_BOUNDED` failed in 1 of 40,000 seeds, with 1,219 stored pages against a limit of 1,176. The

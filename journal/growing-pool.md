@@ -52,8 +52,40 @@ A provider that omits log extents, reports forgeries and reports low space for a
 Two options were rejected without a run. Logging the whole pool again would release the extent, but costs gigabytes for one extent.
 Logging only live pages would tell the provider how many of an extent's entries have left. A rewrite uses `Relocate`, which 0.2.0 applies.
 
-Its price is that a dead extent stays until the window passes it. Rewritten pages also lengthen the window, so a new leader overestimates
-the ages of the entries before them. That was not measured.
+Its price is that a dead extent stays until the window passes it.
+
+### Rewrites before a takeover
+
+A new leader takes an entry's age from the pages after it in the window, which include rewritten ones. That was listed as a small, unmeasured
+leak, which was a wrong guess. A leader could rewrite as many pages as the longest delay, and a provider can also cause the takeover. In
+`PoolDelayLeakageTest`, entries that had just been fetched were left with under 0.1% of their delay.
+
+| Option | Verdict |
+| --- | --- |
+| Mark rewritten pages in the directory | Exact, but not built. It needs a command that 0.2.0 cannot apply, and counts over the window. |
+| Send the clock to the successor | Not built. A provider can cut off the successor too. |
+| Draw a whole delay for each inherited entry | Not built. Frequent takeovers would keep the window at its bound. |
+| **A small budget, which the new leader assumes to be spent** | Those entries keep over 97%. Other inherited entries wait up to a fifth of the longest delay more. |
+
+The budget fell from the longest delay plus 1/2 of the retired pages to 1/16 of it plus 1/8. A lost log extent beyond that waits for repair.
+With the lying provider above, a fetch and a chart still score 0.007 and 0.038. Two known times after changes of leader fell from
+0.230, 0.294, 0.332 and 0.168 to 0.116, 0.290, 0.302 and 0.136, but the larger pool has a part in that. The first 2,048 pages of each leader remain unaccounted.
+
+### A faster sweep
+
+Reports of forged data extents start sweeps, which advance the pool's clock. In these runs, on 200,000 records at a load of 1, a temporary patch of
+`ProviderLies` made one node report them from the start of scoring. *Slow* sends one operation in eight rounds.
+
+| Provider | Pages read per operation | Fetch | Chart | Naming; its chance |
+| --- | --- | --- | --- | --- |
+| Honest | 2.7 | 0.006 | 0.030 | 0.017; 0.0006 |
+| Lying | 3.0 | 0.006 | 0.028 | 0.019; 0.0007 |
+| Honest, slow | 2.9 | 0.006 | 0.028 | 0.025; 0.0007 |
+| Lying, slow | 3.5 | 0.006 | 0.029 | 0.021; 0.0008 |
+| Lying, without the limit of three sweeps | 14.3 | 0.002 | 0.001 | 0.030; 0.006 |
+
+The guess was that a sweep separates the requests made during it. But it also relocates their records again, which erases more than it shows.
+The attacker was not told which requests fell in a sweep, and false reports of spare space were not tried.
 
 ## The traced run
 
