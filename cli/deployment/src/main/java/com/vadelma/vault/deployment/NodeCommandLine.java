@@ -49,6 +49,8 @@ final class NodeCommandLine {
       long youngMib = Math.min(MAX_PROVIDER_YOUNG_GENERATION_MIB, heapMib / 2);
       command.add("-XX:MaxNewSize=" + youngMib + "m");
       if (options.detached) {
+        // On a busy machine G1 would shrink it, and pause four times as often.
+        command.add("-XX:NewSize=" + youngMib + "m");
         // The nodes share a disk, so they commit flushes in turn; see journal/shared-disk.md.
         command.add("-Dvadelma.commit.interval.millis=" + COMMIT_INTERVAL_MILLIS);
       }
