@@ -79,6 +79,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 - [Finding the bottleneck on one machine](throughput.md)
 - [Runs on one machine](one-machine-runs.md)
 - [Tuning for one machine after release 0.2.0](one-machine-tuning.md)
+- [Twenty-seven nodes on one disk and 32 vCPUs](shared-disk.md)
 - [Scaling out](scaling.md)
 - [Shards of full size on separate machines](full-size-runs.md)
 - [The latency of a round across machines](round-latency.md)

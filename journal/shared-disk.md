@@ -43,7 +43,7 @@ A second series used the committed schedule. Four of its six runs lost 4 to 7 co
 | Mean write, the same | 0.44 → 0.30 ms | 0.37 → 0.21 ms |
 | Slow stores: unbound, pairs of vCPUs, one set of 12 | 5.4, 2.3, 2.8% | 2.6, 1.1, 0.8% |
 
-So committing in turn cuts the device's latency by a third or more in all three series, and the slow share in only one. The guess that it would
+So committing in turn cuts the device's latency by about a third or more in all three series, and the slow share in only one. The guess that it would
 matter more than the scheduler was wrong. Only `cluster start` turns it on, since a node with its own disk gains nothing.
 
 Unbound, the threads that clients wait for spend 4 to 6 core-seconds a second in run queues, with 13 vCPUs idle. This virtual machine's kernel boots with an
@@ -69,7 +69,7 @@ The scrub allocated twice the 8 MiB/s that it reads, by calculation a quarter of
 | Threads | Share | Of that, in the kernel |
 | --- | --- | --- |
 | Nodes' network | 22% | 31% |
-| Raft | 14% | 38% |
+| Raft | 15% | 38% |
 | Gateways' storage connections | 14% | 37% |
 | Nodes' writers | 12% | 54% |
 | Shard | 11% | 9% |
@@ -78,5 +78,5 @@ The scrub allocated twice the 8 MiB/s that it reads, by calculation a quarter of
 | Flush | 4% | 3% |
 
 No Java method has over 0.5% by itself. The JVM's cipher and checksum intrinsics take 4.5%, BoringSSL 4.4%, and waking and switching threads about 9%. The nodes answer 10,000
-requests a second, each for about 200 µs in their own threads and 130 µs in the gateway's connections. So only fewer requests and syncs can
+requests a second, each for about 200 µs in their network threads and 130 µs in the gateway's connections. So only fewer requests and syncs can
 halve the CPU time; replacing Netty's pipeline, by estimate, would save an eighth.
