@@ -348,7 +348,9 @@ public final class FetchTable {
     /** The copy has the inherited entries that have yet to enter the pool. */
     private @Nullable PageEntry findPooledEntry(int index) {
       PageEntry pooled = pool.findEntry(tag, location.version(), toFragmentIndex(index));
-      if (pooled != null) {
+      // An ObliviousPool inherits nothing. The copy has its written-back entries until their log
+      // pages are released, and would be a second cache outside the memory limit.
+      if (pooled != null || pool instanceof ObliviousPool) {
         return pooled;
       }
       long slot = findSlot(index);

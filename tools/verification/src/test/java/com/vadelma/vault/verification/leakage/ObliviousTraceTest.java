@@ -101,7 +101,7 @@ final class ObliviousTraceTest {
     int readCount;
   }
 
-  private static final class Trace implements ShardObserver {
+  private static final class Trace implements ShardObserver, ShardMetrics {
     final Map<String, long[]> histograms = new HashMap<>();
     final Map<String, Integer> putCounts = new HashMap<>();
     final Set<Label> otherDeletions = new HashSet<>();
@@ -113,6 +113,7 @@ final class ObliviousTraceTest {
     private int treeNodeCount;
     private int readCount;
     private int answerCount;
+    private long missCount;
 
     Trace(String defect, Pattern pattern) {
       var random = new SplittableRandom(pattern.name().hashCode());
@@ -126,7 +127,7 @@ final class ObliviousTraceTest {
               ShardSettings.DEFAULT,
               64 * 1000,
               Set.of(),
-              ShardMetrics.NONE,
+              this,
               this,
               transport ->
                   (node, request, timeoutNanos, callback) -> {
@@ -155,6 +156,10 @@ final class ObliviousTraceTest {
         shard.runFor(50_000_000);
       }
       assertEquals(RECORD_COUNT + ROUND_COUNT * OPERATION_COUNT, answerCount);
+      assertEquals(
+          ROUND_COUNT * FETCH_COUNT,
+          missCount,
+          "volumes are equal only if every fetch of " + pattern + " is a cache miss");
     }
 
     private void submitOperation(
@@ -183,6 +188,11 @@ final class ObliviousTraceTest {
     @Override
     public void onSlotRead(Label label, @Nullable RecordTag tag, boolean isClosing) {
       roundLabels.add(label);
+    }
+
+    @Override
+    public void addCount(Counter counter, long amount) {
+      missCount += counter == Counter.CACHE_MISSES ? amount : 0;
     }
 
     long[] getHistogram(String feature) {
