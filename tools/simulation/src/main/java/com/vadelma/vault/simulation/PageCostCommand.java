@@ -30,6 +30,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -97,6 +98,15 @@ public final class PageCostCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "The seed of keys and traffic.")
   long seed = 1;
 
+  @Option(names = "--oblivious", description = "Use the oblivious store with these settings.")
+  @Nullable String obliviousSettings;
+
+  @Option(
+      names = "--traffic-seconds",
+      description =
+          "Instead count shard 0's traffic on 4+2 stripes for this long, after an equal warm-up.")
+  int trafficSeconds;
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new PageCostCommand())
@@ -113,7 +123,7 @@ public final class PageCostCommand implements Callable<Integer> {
             .forEach(line -> recordSizes.add(line.length()));
       }
     }
-    measureCosts()
+    (trafficSeconds > 0 ? new PageCostRun(this, 0).measureTraffic() : measureCosts())
         .forEach((name, value) -> System.out.printf(Locale.ROOT, "%-28s %8.4f%n", name, value));
     return 0;
   }

@@ -11,17 +11,25 @@ import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.ShardReplica;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import com.vadelma.vault.shard.store.oblivious.ObliviousSettings;
 import com.vadelma.vault.simulation.PageCostMeter.Quantity;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one production shard in virtual time under its part of a benchmark workload. */
@@ -38,6 +46,9 @@ final class PageCostRun {
   private final PageCostMeter meter;
   private final ShardReplica replica;
   private final Queue<Integer> deletedIndexes = new ArrayDeque<>();
+  private final Map<Label, Long> bytesByExtent = new HashMap<>();
+  private long putBytes;
+  private long readLabelCount;
   private int fetchedIndex;
   private long fetchedVersion = Precondition.ABSENT;
 
@@ -45,7 +56,10 @@ final class PageCostRun {
     this.options = options;
     this.shard = shard;
     random = new SplittableRandom(options.seed * options.shardCount + shard).split();
-    host = new VirtualShard(options.seed, random.split());
+    host = new VirtualShard(options.seed, random.split(), options.trafficSeconds > 0 ? 6 : 3);
+    if (options.obliviousSettings != null) {
+      host.useObliviousStore(ObliviousSettings.parseSettings(options.obliviousSettings));
+    }
     RecordLocator locator = host.createLocator();
     tags = new RecordTag[options.recordCount];
     Arrays.setAll(tags, index -> locator.computeTag(formatId(index)));
@@ -61,17 +75,78 @@ final class PageCostRun {
             options.disabledMechanisms,
             meter,
             meter,
-            transport -> transport);
+            transport ->
+                (node, request, timeoutNanos, callback) -> {
+                  countRequest(request);
+                  transport.send(node, request, timeoutNanos, callback);
+                });
   }
 
-  /** Loads the records, runs until the sweep has passed twice, and counts a third pass. */
-  Map<Enum<?>, Long> measureSteadyState() {
+  private void countRequest(Request request) {
+    if (request instanceof Request.Put put) {
+      putBytes += put.shares().length;
+      bytesByExtent.merge(put.extent(), (long) put.shares().length, Long::sum);
+    } else if (request instanceof Request.Get get) {
+      readLabelCount += get.labels().size();
+    } else if (request instanceof Request.Delete delete) {
+      delete.extents().forEach(bytesByExtent::remove);
+    }
+  }
+
+  private void loadRecords() {
     for (int index = 0; index < tags.length; index++) {
       waitForArrival();
       if (isInShard(index)) {
         storeRecord(index, Precondition.NONE, true);
       }
     }
+  }
+
+  /** Returns the costs of one window. Its CPU time covers the shard, the workers and the mocks. */
+  Map<String, Double> measureTraffic() {
+    loadRecords();
+    runTrafficWindow();
+    meter.takeTotals();
+    putBytes = 0;
+    readLabelCount = 0;
+    long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    runTrafficWindow();
+    long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos;
+    Map<Enum<?>, Long> totals = meter.takeTotals();
+    ToDoubleFunction<Enum<?>> total = key -> totals.getOrDefault(key, 0L);
+    double operationCount = total.applyAsDouble(Quantity.OPERATIONS);
+    var rows = new LinkedHashMap<String, Double>();
+    rows.put("put_kb", putBytes / operationCount / 1000);
+    rows.put("read_labels", readLabelCount / operationCount);
+    rows.put("cpu_us", cpuNanos / operationCount / 1000);
+    rows.put("misses", total.applyAsDouble(Counter.CACHE_MISSES) / operationCount);
+    rows.put("failed_operations", total.applyAsDouble(Quantity.FAILED_OPERATIONS));
+    rows.put("deferred_blocks", total.applyAsDouble(Counter.DEFERRED_BLOCKS));
+    rows.put(
+        "stored_per_live_byte",
+        bytesByExtent.values().stream().mapToDouble(Long::doubleValue).sum()
+            / getRecords().getLiveBytes());
+    return rows;
+  }
+
+  private void runTrafficWindow() {
+    long endNanos = host.getNowNanos() + SECONDS.toNanos(options.trafficSeconds);
+    while (host.getNowNanos() < endNanos) {
+      sendNextOperation();
+    }
+  }
+
+  private void sendNextOperation() {
+    waitForArrival();
+    int index = keys.drawIndex(host.getNowNanos());
+    if (isInShard(index)) {
+      sendOperation(index);
+    }
+  }
+
+  /** Loads the records, runs until the sweep has passed twice, and counts a third pass. */
+  Map<Enum<?>, Long> measureSteadyState() {
+    loadRecords();
     runSweepPass();
     runSweepPass();
     meter.takeTotals();
@@ -87,11 +162,7 @@ final class PageCostRun {
   private void runSweepPass() {
     Extent newest = replica.getDirectory().getPages().getDataExtents().stream().toList().getLast();
     while (newest.getState().compareTo(Extent.State.FENCED) < 0) {
-      waitForArrival();
-      int index = keys.drawIndex(host.getNowNanos());
-      if (isInShard(index)) {
-        sendOperation(index);
-      }
+      sendNextOperation();
     }
   }
 
