@@ -56,6 +56,35 @@ final class KnownFetch {
     }
   }
 
+  private KnownFetch(ReadTrace.Fetch fetch, List<ReadTrace.LabelRead> labels) {
+    firstRound = fetch.round();
+    interval = fetch.getInterval();
+    followsStore = fetch.followsStore();
+    ages = labels.stream().mapToInt(label -> firstRound - label.putRound()).toArray();
+    for (int index = 0; index < ages.length; index++) {
+      correctReads.set(index, labels.get(index).fetchIndex() == fetch.index());
+    }
+  }
+
+  /** Returns the fetches of which {@code provider} holds a share, the shortest interval first. */
+  static List<KnownFetch> listTracedFetches(ReadTrace trace, int provider, boolean isChart) {
+    int roundCount = isChart ? PutTimeModel.CHART_ROUNDS : 1;
+    return trace.fetches.stream()
+        .filter(fetch -> fetch.isChart() == isChart)
+        .filter(fetch -> fetch.round() + roundCount <= trace.getRoundCount())
+        .map(
+            fetch ->
+                new KnownFetch(
+                    fetch,
+                    IntStream.range(fetch.round(), fetch.round() + roundCount)
+                        .boxed()
+                        .flatMap(round -> trace.listLabels(round, provider).stream())
+                        .toList()))
+        .filter(fetch -> !fetch.correctReads.isEmpty())
+        .sorted(Comparator.comparingInt(fetch -> fetch.interval))
+        .toList();
+  }
+
   /** Returns the fetches of records outside charts, the shortest interval first. */
   static List<KnownFetch> listRecordFetches(Observation run) {
     return createFetches(run, listMisses(run, false).stream().map(List::of).toList());

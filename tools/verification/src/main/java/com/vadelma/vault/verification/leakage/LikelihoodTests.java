@@ -77,14 +77,21 @@ final class LikelihoodTests {
    * the true-positive rate at {@link #FALSE_POSITIVE_RATE}.
    */
   static Score measureFetchConfirmation(Observation run) {
-    return new LikelihoodTests(
-            KnownFetch.listRecordFetches(run), RECORD_QUERY_FRACTION, run.random())
+    return scoreRecordFetches(KnownFetch.listRecordFetches(run), run.random());
+  }
+
+  static Score scoreRecordFetches(List<KnownFetch> fetches, Random random) {
+    return new LikelihoodTests(fetches, RECORD_QUERY_FRACTION, random)
         .confirmFetches(NULL_SAMPLE_COUNT);
   }
 
   /** The same for a chart, whose records are stored and fetched together, against other charts. */
   static Score measureChartConfirmation(Observation run) {
-    return new LikelihoodTests(KnownFetch.listChartFetches(run), CHART_QUERY_FRACTION, run.random())
+    return scoreChartFetches(KnownFetch.listChartFetches(run), run.random());
+  }
+
+  static Score scoreChartFetches(List<KnownFetch> fetches, Random random) {
+    return new LikelihoodTests(fetches, CHART_QUERY_FRACTION, random)
         .confirmFetches(CHART_NULL_SAMPLE_COUNT);
   }
 
@@ -93,8 +100,11 @@ final class LikelihoodTests {
    * the greatest posterior. Of every 4,000 guesses, the 500 with the greatest posterior are scored.
    */
   static Score measureTwoTimesByPosterior(Observation run) {
-    var tests =
-        new LikelihoodTests(KnownFetch.listRecordFetches(run), RECORD_QUERY_FRACTION, run.random());
+    return scoreLabelGuesses(KnownFetch.listRecordFetches(run), run.random());
+  }
+
+  static Score scoreLabelGuesses(List<KnownFetch> fetches, Random random) {
+    var tests = new LikelihoodTests(fetches, RECORD_QUERY_FRACTION, random);
     int guessCount = tests.queries.size() * TOP_GUESS_COUNT / MAX_QUERY_COUNT;
     return guessCount < MIN_GUESS_COUNT
         ? Score.TOO_FEW_SAMPLES

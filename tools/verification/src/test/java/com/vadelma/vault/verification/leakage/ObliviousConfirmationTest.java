@@ -1,10 +1,11 @@
 package com.vadelma.vault.verification.leakage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.deployment.SettingsOverrides;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -28,10 +29,16 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs {@link BayesAttacker} on the traced workload of 200,000 records. Needs 8 GB of heap. */
+/** Runs the confirmation tests on the traced workload of 200,000 records. Needs 8 GB of heap. */
 final class ObliviousConfirmationTest {
   private static final int BLOCK_BYTES = 170;
   private static final int SCORED_PERIODS = 3;
+
+  /**
+   * A block's 6 labels hold 4 shares. A guess that avoids the dummies of a path gains this factor
+   * without any knowledge of the record.
+   */
+  private static final double LABELS_PER_SHARE = 1.5;
 
   @ParameterizedTest
   @ValueSource(strings = {"NONE", "NO_DUMMY_READS"})
@@ -74,10 +81,39 @@ final class ObliviousConfirmationTest {
             LinkingTest.CHART_LINKING)) {
       Score score = test.traceFunction.apply(trace, new Random(1));
       System.out.println("defect=" + defect + " " + test.name() + " " + score);
-      beatsChance |=
-          score.success() > score.chance() + 4 * Math.sqrt(score.chance() / score.guessCount());
+      beatsChance |= exceedsRate(score, score.chance());
     }
-    assertEquals(!defect.equals("NONE"), beatsChance);
+    boolean likelihoodBeatsChance = runLikelihoodTests(trace, defect);
+    assertEquals(!defect.equals("NONE"), beatsChance, "BayesAttacker");
+    assertEquals(!defect.equals("NONE"), likelihoodBeatsChance, "LikelihoodTests");
+  }
+
+  /** Returns whether any of the {@link LikelihoodTests} beats chance for any provider. */
+  private static boolean runLikelihoodTests(ReadTrace trace, String defect) {
+    boolean beatsChance = false;
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      var random = new Random(provider);
+      List<KnownFetch> recordFetches = KnownFetch.listTracedFetches(trace, provider, false);
+      Score fetch = LikelihoodTests.scoreRecordFetches(recordFetches, random);
+      Score label = LikelihoodTests.scoreLabelGuesses(recordFetches, random);
+      Score chart =
+          LikelihoodTests.scoreChartFetches(
+              KnownFetch.listTracedFetches(trace, provider, true), random);
+      System.out.printf(
+          "defect=%s provider=%d fetch=%s chart=%s label=%s%n",
+          defect, provider, fetch, chart, label);
+      beatsChance |=
+          exceedsRate(fetch, fetch.chance())
+              | exceedsRate(chart, chart.chance())
+              | exceedsRate(label, LABELS_PER_SHARE * label.chance());
+    }
+    return beatsChance;
+  }
+
+  /** Returns whether {@code score} is more than 4 standard deviations above {@code rate}. */
+  private static boolean exceedsRate(Score score, double rate) {
+    assertNotEquals(0, score.guessCount(), "the run gave too few samples");
+    return score.success() > rate + 4 * Math.sqrt(rate / score.guessCount());
   }
 
   private record ObservedPut(int provider, int round, boolean isPadArray, long[] labels) {}
