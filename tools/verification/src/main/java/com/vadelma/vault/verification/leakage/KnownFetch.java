@@ -56,6 +56,15 @@ final class KnownFetch {
     }
   }
 
+  /** Combines the reads of {@code observed} with the previous access of {@code other}. */
+  KnownFetch(KnownFetch observed, KnownFetch other) {
+    firstRound = observed.firstRound;
+    ages = observed.ages;
+    correctReads.or(observed.correctReads);
+    interval = other.interval;
+    followsStore = other.followsStore;
+  }
+
   private KnownFetch(ReadTrace.Fetch fetch, List<ReadTrace.LabelRead> labels) {
     firstRound = fetch.round();
     interval = fetch.getInterval();
@@ -66,7 +75,7 @@ final class KnownFetch {
     }
   }
 
-  /** Returns the fetches of which {@code provider} holds a share, the shortest interval first. */
+  /** Returns the fetches as {@code provider} sees them, the shortest interval first. */
   static List<KnownFetch> listTracedFetches(ReadTrace trace, int provider, boolean isChart) {
     int roundCount = isChart ? PutTimeModel.CHART_ROUNDS : 1;
     return trace.fetches.stream()
@@ -80,7 +89,7 @@ final class KnownFetch {
                         .boxed()
                         .flatMap(round -> trace.listLabels(round, provider).stream())
                         .toList()))
-        .filter(fetch -> !fetch.correctReads.isEmpty())
+        .filter(fetch -> fetch.ages.length > 0)
         .sorted(Comparator.comparingInt(fetch -> fetch.interval))
         .toList();
   }

@@ -58,6 +58,9 @@ final class LikelihoodTests {
   private final List<KnownFetch> queries;
   private final Random random;
 
+  /** If positive, replaces the ground truth of how many labels each scored fetch needs. */
+  private int fixedPageCount;
+
   /** A high quantile of the ages at read, by which a provider can estimate the sweep's period. */
   private final int periodRounds;
 
@@ -109,6 +112,20 @@ final class LikelihoodTests {
     return guessCount < MIN_GUESS_COUNT
         ? Score.TOO_FEW_SAMPLES
         : tests.findBestScore(scale -> tests.scoreTopGuesses(scale, guessCount));
+  }
+
+  /**
+   * Confirms fetches from the provider's view alone: ground truth only trains the classifier, which
+   * assumes the mean number of needed labels for every fetch.
+   */
+  static Score scoreWithoutLabelCounts(List<KnownFetch> fetches, boolean isChart, Random random) {
+    var tests =
+        new LikelihoodTests(
+            fetches, isChart ? CHART_QUERY_FRACTION : RECORD_QUERY_FRACTION, random);
+    double meanCount =
+        fetches.stream().mapToInt(fetch -> fetch.correctReads.cardinality()).average().orElse(1);
+    tests.fixedPageCount = Math.max(1, (int) Math.round(meanCount));
+    return tests.confirmFetches(isChart ? CHART_NULL_SAMPLE_COUNT : NULL_SAMPLE_COUNT);
   }
 
   /** The first scale suits a page written with its store, and the others a delayed flush. */
@@ -220,7 +237,7 @@ final class LikelihoodTests {
     int index = Collections.binarySearch(fetchesByRound, query, ROUND_ORDER);
     int neighborCount =
         Math.max(
-            MIN_NEIGHBOR_COUNT + query.ages.length / query.correctReads.cardinality(),
+            MIN_NEIGHBOR_COUNT + query.ages.length / Math.max(1, query.correctReads.cardinality()),
             (int) (NEIGHBOR_FRACTION * fetchesByRound.size()));
     int start = Math.max(0, index - neighborCount);
     int end = Math.min(fetchesByRound.size(), index + neighborCount + 1);
@@ -257,7 +274,9 @@ final class LikelihoodTests {
     /** Returns the log likelihood ratio that the reads of {@code observed} fetch {@code query}. */
     double computeLogRatio(KnownFetch query, KnownFetch observed) {
       int pageCount =
-          Math.min(query.correctReads.cardinality(), observed.correctReads.cardinality());
+          fixedPageCount > 0
+              ? Math.min(fixedPageCount, observed.ages.length)
+              : Math.min(query.correctReads.cardinality(), observed.correctReads.cardinality());
       double knownLikelihood =
           sumSubsetProducts(
               observed.ages,

@@ -17,6 +17,7 @@ import com.vadelma.vault.simulation.VirtualShard;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ObliviousConfirmationTest {
   private static final int BLOCK_BYTES = 170;
   private static final int SCORED_PERIODS = 3;
+  private static final int SWAP_DISTANCE = 1000;
 
   /**
    * A block's 6 labels hold 4 shares. A guess that avoids the dummies of a path gains this factor
@@ -90,24 +93,45 @@ final class ObliviousConfirmationTest {
 
   /** Returns whether any of the {@link LikelihoodTests} beats chance for any provider. */
   private static boolean runLikelihoodTests(ReadTrace trace, String defect) {
-    boolean beatsChance = false;
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      var random = new Random(provider);
-      List<KnownFetch> recordFetches = KnownFetch.listTracedFetches(trace, provider, false);
-      Score fetch = LikelihoodTests.scoreRecordFetches(recordFetches, random);
-      Score label = LikelihoodTests.scoreLabelGuesses(recordFetches, random);
-      Score chart =
-          LikelihoodTests.scoreChartFetches(
-              KnownFetch.listTracedFetches(trace, provider, true), random);
-      System.out.printf(
-          "defect=%s provider=%d fetch=%s chart=%s label=%s%n",
-          defect, provider, fetch, chart, label);
-      beatsChance |=
-          exceedsRate(fetch, fetch.chance())
-              | exceedsRate(chart, chart.chance())
-              | exceedsRate(label, LABELS_PER_SHARE * label.chance());
-    }
-    return beatsChance;
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .parallel()
+        .mapToObj(provider -> scoreProvider(trace, defect, provider))
+        .toList()
+        .contains(true);
+  }
+
+  private static boolean scoreProvider(ReadTrace trace, String defect, int provider) {
+    var random = new Random(provider);
+    List<KnownFetch> fetches = KnownFetch.listTracedFetches(trace, provider, false);
+    List<KnownFetch> fetchesWithShares =
+        fetches.stream().filter(fetch -> !fetch.correctReads.isEmpty()).toList();
+    Score fetch = LikelihoodTests.scoreWithoutLabelCounts(fetches, false, random);
+    Score chart =
+        LikelihoodTests.scoreWithoutLabelCounts(
+            KnownFetch.listTracedFetches(trace, provider, true), true, random);
+    Score label = LikelihoodTests.scoreLabelGuesses(fetchesWithShares, random);
+    System.out.printf(
+        "defect=%s provider=%d fetch=%s chart=%s label=%s%n",
+        defect, provider, fetch, chart, label);
+    System.out.printf(
+        "defect=%s provider=%d with label counts: true_intervals=%s swapped_intervals=%s%n",
+        defect,
+        provider,
+        LikelihoodTests.scoreRecordFetches(fetchesWithShares, random),
+        LikelihoodTests.scoreRecordFetches(swapIntervals(fetchesWithShares), random));
+    return exceedsRate(fetch, fetch.chance())
+        | exceedsRate(chart, chart.chance())
+        | exceedsRate(label, LABELS_PER_SHARE * label.chance());
+  }
+
+  /** Gives each fetch the previous access of one some rounds later, so that no leak remains. */
+  private static List<KnownFetch> swapIntervals(List<KnownFetch> fetches) {
+    List<KnownFetch> byRound =
+        fetches.stream().sorted(Comparator.comparingInt(fetch -> fetch.firstRound)).toList();
+    return IntStream.range(0, byRound.size() - SWAP_DISTANCE)
+        .mapToObj(index -> new KnownFetch(byRound.get(index), byRound.get(index + SWAP_DISTANCE)))
+        .sorted(Comparator.comparingInt(fetch -> fetch.interval))
+        .toList();
   }
 
   /** Returns whether {@code score} is more than 4 standard deviations above {@code rate}. */
