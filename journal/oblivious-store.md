@@ -10,13 +10,15 @@ the disk bytes for `hospital`, twice for `uniform`, and 17 s for a change of lea
 
 **The log with its shuffle pool stays the default.** The model's costs were right for `hospital` and low for `uniform`. With 5% memory
 the oblivious store writes 1.8 and 2.4 times the bytes, and saturates at 0.8 and 0.6 times the rate; in the quietest pair of runs, at 0.66 and 0.41.
-The default already misses its speed goals, and it has failover and repair. The gap is small enough to reconsider once
-a confirmed fetch of a chart is unacceptable, since the attacker does no better than chance on it.
-One of two comparisons of traces [fails without a known cause](#leakage-tests), and must be explained first.
+The default has failover and repair, and no cheaper parameter saves more than 16% of the bytes. The gap is small enough to reconsider once
+a confirmed fetch of a chart is unacceptable: no attacker that was run confirms a fetch better than chance, and workloads of equal volumes gave
+traces of the arrays that could not be told apart. The highest rate within 25 ms is [only estimated](#the-highest-rate-within-25-ms).
 
 ## What was built
 
-Commit d6bc6ce4 has the store that was timed, and 6a32a72c its tests. The next commit reverts both.
+Commit d6bc6ce4 has the store that was timed, and 6a32a72c its tests. Commit 2c18469d reverts both.
+Five more commits on 6a32a72c are merged without their changes: a75a8d59 fixes the store, be48edc2 and eac5230d add measurements, and 499495cc and
+89b652a4 the likelihood tests. Check out 89b652a4 to repeat the experiments.
 `VADELMA_OBLIVIOUS` selects it through `Mechanisms`. It uses the real write-ahead log, Raft, backup, 4+2 stripes and unchanged provider nodes.
 
 | Part | Implementation |
@@ -33,6 +35,7 @@ These omissions favor it:
 
 ## Timings
 
+The first two tables predate a75a8d59, so they include hits from memory outside the limit.
 `tools/bench/oblivious-comparison` ran three times on each store, alternating, on one machine with 32 vCPUs (AMD EPYC): three shards,
 six nodes per provider, HTTP/2 and `--cache-mib 10`. The default is commit 8b1d7d88. Memory is 10% with 155,000 records and 5% with 310,000, so
 the two also differ in size. **Windows are 5 s for saturation and 3 s for rates, before steady state.** No operation failed and no byte was wrong.
@@ -71,9 +74,53 @@ Storing the 310,000 records ran at 27,000 to 32,000 a second by default, and 11,
 The guess that a commit before each miss would break 25 ms was wrong on one machine, so the oblivious rates were chosen too low, and only bound
 its limit from below. Across machines that commit adds a round trip, which was not measured.
 
+### The highest rate within 25 ms
+
+`tools/bench/oblivious-rates` ran both stores at be48edc2 on the same kind of machine and cluster, alternating, with the cheaper `slack=2`. Each run has two windows
+of 7 s per case; a window within the limit raises the next rate, and any other lowers it. **This did not give three valid runs:**
+
+- The hypervisor withheld 1.1 to 2.7 cores on average in the default's runs 1 and 2 and the oblivious run 1, and at most 0.3 in the others.
+- A timeout of 125 s ended all oblivious runs early, so each began at the initial rates again and lacks its last windows. It ended two of the default's after their last window.
+- `uniform` with 10% memory comes seconds after the start, and each first window of `uniform` seconds after a load. Some of these fail where a higher rate passes later.
+
+Thousand operations/s, and the larger p99 in ms; bold is within the limit. No operation failed and no byte was wrong in these windows.
+
+| Workload, memory | Store | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- |
+| `hospital`, 5% | Default | 30: 34; 23.1: 29 | 20.1: 27; 17.5: 25.1 | **15.2: 22; 17.5: 19** |
+| | Oblivious | | | **20: 20** |
+| `hospital`, 10% | Default | 30: 45; 23.1: 38 | 20.1: 40; 17.5: 27 | **15.2: 21; 17.5: 20** |
+| | Oblivious | 20: 64; 15.4: 43 | 20: 26; **15.4: 21** | **20: 23**; 26: 27 |
+| `uniform`, 5% | Default | 12: 31; 9.2: 52 | 8: 27; **7: 23** | **8: 22; 9.2: 19** |
+| | Oblivious | 6: 198 | 6: 59; 4.6: 40 | 6: 158; **4.6: 20** |
+| `uniform`, 10% | Default | 12: 643; 9.2: 73 | 8: 104; 7: 44 | 6.1: 42; 5.3: 25.1 |
+| | Oblivious | 6: 181; 4.6: 31 | 6: 43; **4.6: 20** | **6: 20; 7.8: 20** |
+
+On a quiet machine the oblivious store thus held 20,000/s of `hospital` and missed 26,000/s; with 5% memory it held 4,600/s of `uniform` in one window of two. The default has no
+upper bound from a quiet run: it held 30,000/s in the earlier one, and 9,200/s of `uniform` here. With `slack=2`, up to 26 blocks were deferred in a window of `uniform`.
+
 ## Making it cheaper
 
-Each option alone in the model, for `hospital` on a shard of 103,000 records. Space is per share set, before parity.
+The built store in virtual time, on one shard of 103,000 records with 4+2 stripes: one window of 60 s after 60 s of warm-up, at 10,000 operations/s of `hospital`
+and 4,000 of `uniform`. The command is `tools/simulation/run page-cost --shards 1 --records 103000 --traffic-seconds 60 --oblivious SETTINGS`, with `--rate` and `--memory-fraction`.
+Each cell is `hospital` / `uniform`. CPU time is that of the shard and its workers, without network or disk, on a loaded machine, so only large differences count.
+
+| Memory | Store | KB put/op | Labels read/op | CPU µs/op | Stored bytes per live byte |
+| --- | --- | --- | --- | --- | --- |
+| 5% | Default | 11.7 / 33.6 | 1.5 / 5.2 | 57 / 190 | 23.7 / 22.5 |
+| | Oblivious, as built | 19.9 / 68.2 | 9.9 / 38.7 | 109 / 316 | 22.2 / 23.1 |
+| | `slack=2` | 18.6 / 63.5 | 9.1 / 35.6 | 110 / 313 | 21.2 / 22.0 |
+| | `block_bytes=512` | 17.7 / 57.7 | 16.7 / 63.8 | 155 / 542 | 20.3 / 21.1 |
+| | `spare_ratio=3` | 16.7 / 67.3 | 8.4 / 36.9 | 94 / 294 | 31.2 / 31.6 |
+| 10% | Default | 10.1 / 32.2 | 1.2 / 5.0 | 61 / 118 | 23.7 / 23.0 |
+| | Oblivious, as built | 15.5 / 57.5 | 7.1 / 31.9 | 86 / 364 | 25.7 / 25.6 |
+| | `depth=2,fan_out=5,stash_fraction=0.7` | 15.9 / 55.0 | 7.4 / 30.3 | 95 / 340 | 24.0 / 23.9 |
+
+No option closes the gap. Only `slack=2` costs nothing elsewhere, once deferred blocks are durable; it deferred 33 in `uniform`. Smaller blocks take 1.4 to 1.7 times the CPU time.
+`spare_ratio=3` takes 1.4 times the space, and its window is no longer than a period of the pad arrays, so its savings of 16% and 1% are uncertain. The shallower tree loses
+in cache hits what it saves for `hospital`. As built, these windows give 1.5 to 2.0 times the default's bytes, where the short ones on real nodes gave 1.8 to 2.4.
+
+The model's predictions follow, for each option alone and `hospital`. Space is per share set, before parity.
 
 | Option | Disk KB/op | Random reads/op | Space |
 | --- | --- | --- | --- |
@@ -87,21 +134,32 @@ Each option alone in the model, for `hospital` on a shard of 103,000 records. Sp
 | A cache of 1.5% for 2.5%, and a larger stash | 18.4 | 2.98 | 3.65 |
 | 10% memory, a cache of 3%, depth 2 and fan-out 5 | 13.7 | 1.90 | 3.62 |
 
-The runs with 10% memory kept the parameters of 5%, so they lack the last row's gain. Three savings that the model lacks were built, and not
+The timed runs with 10% memory kept the parameters of 5%. Three savings that the model lacks were built, and not
 measured alone: a rebuild reads only unread slots, a round reads a generation from memory until it is stored, and trees use the nodes' short-lived
 stream, so that they share no segment with pad arrays.
 
 ## Leakage tests
 
 `ObliviousConfirmationTest` runs the suite's `BayesAttacker` in virtual time, on 200,000 records at 30 operations per round, with one seed.
-The default [scores 0.082 to 0.099](growing-pool.md) for a chart at that size. The tests of `LikelihoodTests` need pages as ground truth, and were not run.
+The default [scores 0.082 to 0.099](growing-pool.md) for a chart at that size. The last three rows are `LikelihoodTests`, as the range over the four providers.
 
 | Test | Samples | Chance | Oblivious | Control without dummy reads |
 | --- | --- | --- | --- | --- |
-| Confirming a fetch | 83,876 | 0.001 | 0.0011 | 0.0014 |
-| Confirming a chart | 1,912 | 0.001 | 0.0016 | 0.026 |
-| The same, at 1% false positives | 1,912 | 0.01 | 0.014 | 0.124 |
-| Naming a chart's previous access | 4,000 | 0.0009 | 0.0009 | 0.0051 |
+| Confirming a fetch, by its posterior | 97,928 | 0.001 | 0.0010 | 0.0017 |
+| Confirming a chart, by its posterior | 1,968 | 0.001 | 0.0015 | 0.019 |
+| The same, at 1% false positives | 1,968 | 0.01 | 0.015 | 0.118 |
+| Naming a chart's previous access | 4,000 | 0.0009 | 0.0014 | 0.0078 |
+| Confirming a fetch from a known store | 24,483 | 0.001 | 0.0009-0.0013 | 0.0021-0.0027 |
+| Confirming a chart from a known store | 492 | 0.001 | 0.002-0.004, which is 1 or 2 charts | 0.016-0.024 |
+| Naming a fetch's label from two known times | 13,363 | 0.165 | 0.158-0.163 | 0.39-0.40 |
+
+The limit, set beforehand, is 4 standard deviations above chance. A random label is right with probability 0.11, but 6 labels hold 4 shares,
+so avoiding a path's dummies gains a factor of 1.5 without any knowledge of the record.
+
+**Unchanged, the likelihood test of a fetch failed: 0.0036 to 0.0042** (499495cc). It takes from the ground truth how many of the provider's labels each fetch needs, and scores
+a true pair with the query's count but a false pair with the smaller of two counts. For blocks that count varies, and it is secret.
+With the previous accesses swapped between fetches, which removes any leak, it still scored 0.0029 to 0.0039. The table's version assumes the mean count for every fetch, and keeps
+the fetches of which the provider holds no share. It has the same limit, and detects the control for every provider, by a smaller margin than the 0.007 to 0.009 before.
 
 `ObliviousTraceTest` compares the four providers' pooled traces with those of a scan, over 10,000 rounds of 16 fetches and 5 stores without a cache.
 The score is the largest chi-square statistic, as a standard normal score, of ages, intervals, labels and reads per generation. Its limit of 4.5 was set beforehand.
@@ -113,11 +171,18 @@ The score is the largest chi-square statistic, as a standard normal score, of ag
 | | A stash hit reads a random path | 958,979 | Yes | 27 |
 | | Sizes follow occupancy | 950,475 | No | 28 |
 | | No dummy reads | 13,300 | Yes | 308 |
-| Random among 1,000 records | None | 715,539 | No | **155** |
+| Random among 1,000 records | None | 959,015 | Yes | 1.4 |
+| | A read keeps its position | 958,653 | Yes | 40 |
+| | A stash hit reads a random path | 959,050 | Yes | 38 |
+| | Sizes follow occupancy | 958,886 | No | 0.7 |
+| | No dummy reads | 404,388 | Yes | 159 |
 
-So a scan and 21 busy records could not be told apart, but **the test fails on its second workload, and the cause was not found.** That trace has
-three quarters of the expected 960,000 reads, and other writes, which depend only on the count and time of steps. This suggests that the test did not produce equal
-volumes, but a leak is not excluded. Outside the arrays, the three workloads deleted 5,708, 5,740 and 5,700 extents of the log and the backup.
+Outside the arrays, the scan and these two workloads deleted 5,708, 5,740 and 5,708 extents of the log and the backup.
+
+The second workload first scored **155**, with 715,539 reads. The flaw was in the build, and not in the argument. `FetchTable` also looks in the leader's copy for its successor,
+which keeps a written-back entry until its log page is released, a whole cycle of evictions later. That was a second cache, outside the memory limit. Only this workload fetches
+recently stored records: just 119,291 of its 160,000 fetches missed, at 6 slots each. Since a75a8d59 the copy serves no fetch of this store. The test had assumed equal volumes, and now asserts
+the number of misses; its limit, workloads and seeds are unchanged.
 
 ## The model's argument
 
@@ -128,7 +193,7 @@ Building it showed what the argument leaves out:
 | --- | --- |
 | Rebuilds are not atomic. A round that waited for a rebuild only if it held the real share would show that in its timing. | A round waits for every array that it touches. |
 | An eviction between two reads of a round needs that round's results. | Steps follow all reads of a round. |
-| Releasing a log page when its block leaves the stash shows the block's tree. | Release waits for a whole cycle of evictions. A deferred block then has no durable copy; none was deferred in any timed window. |
+| Releasing a log page when its block leaves the stash shows the block's tree. | Release waits for a whole cycle of evictions. A deferred block then has no durable copy; none was deferred in any timed window with the default slack. |
 | The log and the backup are outside the argument. They show the rates of stores and deletes, and a log extent is deleted earlier if its records were overwritten. | Open. The window needs a fixed length. |
 | Volumes depend on the cache. A provider that knows when a record is fetched on a quiet shard sees whether it was cached, and its size above 8 blocks. | Open. Only a constant rate of rounds hides it. |
 | A pad keeps its value across generations, so stolen keys link all its copies. Erasure waits for a rebuild, and an idle shard has none. | Open. It needs cover steps. |
@@ -161,3 +226,5 @@ default's refill, no miss can be served early, since a miss that waited would sh
 
 - The first build skipped the sweep's periodic update, which also renews the idle write budget. Stores stopped seconds after the load.
 - `MemoryProviders` ignores the owner of a listing, so in virtual time the leader logs the arrays as extents that no gateway wrote. Real nodes do not list them.
+- The trace test's controls passed for any difference in either workload, so while the second one differed anyway, only their printed scores showed anything.
+- The search for the highest rate was not rehearsed to its end, and its timeout came from an estimate.
