@@ -14,8 +14,8 @@ import com.vadelma.vault.protocol.Response.ExtentSummary;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -115,11 +115,14 @@ final class DocumentCopies<T> {
     int blockCount = sealed.bytes().length / blockBytes;
     for (int start = 0; start < blockCount; start += BLOCKS_PER_REQUEST) {
       List<Label> labels = computeLabels(sealed.name(), start, blockCount);
-      byte[] blocks =
-          Arrays.copyOfRange(
-              sealed.bytes(), start * blockBytes, (start + labels.size()) * blockBytes);
+      List<Label> sorted = labels.stream().sorted().toList();
+      var blocks = ByteBuffer.allocate(labels.size() * blockBytes);
+      for (Label label : sorted) {
+        blocks.put(sealed.bytes(), (start + labels.indexOf(label)) * blockBytes, blockBytes);
+      }
       var put =
-          new Request.Put(cipher.computeOwner(), Label.fromBytes(sealed.name()), labels, blocks);
+          new Request.Put(
+              cipher.computeOwner(), Label.fromBytes(sealed.name()), sorted, blocks.array());
       sendRequest(put, Response.Done.class);
     }
   }
@@ -161,7 +164,10 @@ final class DocumentCopies<T> {
         start < summary.shareCount() && blockCount == start && sealed.size() <= MAX_DOCUMENT_BYTES;
         start += BLOCKS_PER_REQUEST) {
       List<Label> labels = computeLabels(name, start, summary.shareCount());
-      for (byte[] block : sendRequest(new Request.Get(labels), Response.Shares.class).shares()) {
+      List<Label> sorted = labels.stream().sorted().toList();
+      Response.Shares response = sendRequest(new Request.Get(sorted), Response.Shares.class);
+      for (Label label : labels) {
+        byte[] block = response.shares().get(sorted.indexOf(label));
         if (block == null || block.length > blockBytes) {
           break;
         }
@@ -173,7 +179,10 @@ final class DocumentCopies<T> {
     return document == null ? null : decodeCopy(document);
   }
 
-  /** Returns the labels of the request that starts with the block at {@code startIndex}. */
+  /**
+   * Returns, in block order, the labels of the request that starts with the block at {@code
+   * startIndex}.
+   */
   private List<Label> computeLabels(byte[] name, int startIndex, int blockCount) {
     return IntStream.range(startIndex, Math.min(blockCount, startIndex + BLOCKS_PER_REQUEST))
         .mapToObj(index -> Label.fromBytes(cipher.computeBlockLabel(name, index)))
