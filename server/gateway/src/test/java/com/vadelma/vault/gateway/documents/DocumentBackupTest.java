@@ -107,6 +107,21 @@ class DocumentBackupTest {
   }
 
   @Test
+  void requestsAreSortedByLabel() {
+    backup.writeValue(createCredentials(2, 1000), MEMBERSHIP, 0);
+    backup.readNewestValue(INITIAL, MEMBERSHIP);
+
+    assertThat(requests)
+        .filteredOn(Request.Put.class::isInstance)
+        .isNotEmpty()
+        .allSatisfy(put -> assertThat(((Request.Put) put).labels()).isSorted());
+    assertThat(requests)
+        .filteredOn(Request.Get.class::isInstance)
+        .isNotEmpty()
+        .allSatisfy(get -> assertThat(((Request.Get) get).labels()).isSorted());
+  }
+
+  @Test
   void unreachableProvidersAreNotCounted() {
     responseEditor =
         (node, response) -> node.provider() == 0 ? response : new Response.Unreachable("stopped");
