@@ -90,20 +90,10 @@ final class PeerMonitor implements AutoCloseable {
   private void pollPeer(String peer) throws InterruptedException {
     while (true) {
       long connectNanos = System.nanoTime();
-      try (PeerConnection connection = network.openConnection(peer)) {
-        while (true) {
-          long requestNanos = System.nanoTime();
-          byte[] reply =
-              connection.sendRequest(FrameType.STATUS, 0, new byte[0], PeerNetwork.REQUEST_TIMEOUT);
-          PeerReport report = Json.MAPPER.readValue(reply, PeerReport.class);
-          samples.put(peer, new Sample(requestNanos, report));
-          stoppedPeers.remove(peer);
-          boolean isUnrelated =
-              !report.groups().isEmpty()
-                  && Collections.disjoint(report.groups().keySet(), hostedShards);
-          Thread.sleep(isUnrelated ? UNRELATED_POLL_INTERVAL : POLL_INTERVAL);
-        }
+      try {
+        pollOnConnection(peer, network.openConnection(peer));
       } catch (IOException | RuntimeException e) {
+        network.closeSpareConnections(peer);
         if (samples.remove(peer) != null) {
           LOG.warn("gateway {} is unreachable: {}", peer, e.toString());
           continue;
@@ -112,6 +102,34 @@ final class PeerMonitor implements AutoCloseable {
           stoppedPeers.add(peer);
         }
         Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  /** Polls until {@code connection} fails, or becomes a spare for the next change of leader. */
+  private void pollOnConnection(String peer, PeerConnection connection)
+      throws IOException, InterruptedException {
+    boolean isSpare = false;
+    try {
+      while (!isSpare) {
+        long requestNanos = System.nanoTime();
+        byte[] reply =
+            connection.sendRequest(FrameType.STATUS, 0, new byte[0], PeerNetwork.REQUEST_TIMEOUT);
+        PeerReport report = Json.MAPPER.readValue(reply, PeerReport.class);
+        samples.put(peer, new Sample(requestNanos, report));
+        stoppedPeers.remove(peer);
+        boolean isUnrelated =
+            !report.groups().isEmpty()
+                && Collections.disjoint(report.groups().keySet(), hostedShards);
+        isSpare = !isUnrelated && network.offerSpareConnection(peer, connection);
+        // Connects again at once, since only a failed poll shows that the spares are broken.
+        if (!isSpare) {
+          Thread.sleep(isUnrelated ? UNRELATED_POLL_INTERVAL : POLL_INTERVAL);
+        }
+      }
+    } finally {
+      if (!isSpare) {
+        connection.close();
       }
     }
   }

@@ -357,7 +357,7 @@ public final class FollowerAppender extends LogAppenderBase {
   private PeerConnection getOrOpenConnection() throws IOException {
     PeerConnection current = connection;
     if (current == null) {
-      current = network.openConnection(getFollowerId().toString());
+      current = network.acquireConnection(getFollowerId().toString());
       connection = current;
     }
     return current;

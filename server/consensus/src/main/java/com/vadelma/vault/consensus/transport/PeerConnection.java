@@ -9,6 +9,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -105,6 +106,10 @@ public final class PeerConnection implements AutoCloseable {
   /** Lets {@link PeerNetwork} close the connection {@code timeout} from now. */
   void setTimeout(Duration timeout) {
     deadlineNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  boolean isConnectedTo(InetSocketAddress address) {
+    return address.equals(socket.getRemoteSocketAddress());
   }
 
   boolean isExpired() {

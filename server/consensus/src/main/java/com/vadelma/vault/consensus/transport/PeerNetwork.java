@@ -65,6 +65,8 @@ public final class PeerNetwork implements AutoCloseable {
   private final Set<PeerConnection> connections = ConcurrentHashMap.newKeySet();
   private final Map<String, ClientFactory> clientFactories = new ConcurrentHashMap<>();
 
+  private final Map<String, SpareConnections> sparesByPeer = new ConcurrentHashMap<>();
+
   /** The accepted sockets that have not yet carried a request. Guarded by itself. */
   private final EvictionQueue<Socket> handshakes = new EvictionQueue<>();
 
@@ -104,10 +106,30 @@ public final class PeerNetwork implements AutoCloseable {
     }
   }
 
+  /** Returns a spare connection, which needs no handshake, or else a new one. */
+  public PeerConnection acquireConnection(String peer) throws IOException {
+    PeerConnection spare = getSpares(peer).takeConnection(getAddress(peer));
+    return spare != null ? spare : openConnection(peer);
+  }
+
+  /** Takes over {@code connection}, which has just carried a reply, if a spare is needed. */
+  public boolean offerSpareConnection(String peer, PeerConnection connection) {
+    return getSpares(peer).offerConnection(connection);
+  }
+
+  /** Call it when {@code peer} may have restarted. */
+  public void closeSpareConnections(String peer) {
+    getSpares(peer).closeConnections();
+  }
+
+  private SpareConnections getSpares(String peer) {
+    return sparesByPeer.computeIfAbsent(peer, _ -> new SpareConnections());
+  }
+
   /** Sends one request on a connection of its own. */
   public byte[] sendRequest(String peer, FrameType type, int shard, byte[] payload)
       throws IOException {
-    try (PeerConnection connection = openConnection(peer)) {
+    try (PeerConnection connection = acquireConnection(peer)) {
       return connection.sendRequest(type, shard, payload, REQUEST_TIMEOUT);
     }
   }

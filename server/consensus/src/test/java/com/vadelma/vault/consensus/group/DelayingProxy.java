@@ -24,6 +24,7 @@ final class DelayingProxy implements AutoCloseable {
 
   volatile Supplier<Duration> oneWayDelay = () -> Duration.ZERO;
   volatile boolean holdsReplies;
+  volatile boolean ignoresNewConnections;
   private final ServerSocket listener = new ServerSocket(0, 64, InetAddress.getLoopbackAddress());
   private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
   private final int targetPort;
@@ -61,6 +62,9 @@ final class DelayingProxy implements AutoCloseable {
 
   private void connectClient(Socket client) {
     clients.add(client);
+    if (ignoresNewConnections) {
+      return;
+    }
     try {
       var server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
       startForwarding(client, server, false);

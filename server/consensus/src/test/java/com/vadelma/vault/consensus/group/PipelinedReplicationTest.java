@@ -90,6 +90,16 @@ class PipelinedReplicationTest {
     assertThat(cluster.nodes.get(0).server.getGroup(0).getState().term()).isGreaterThan(2);
   }
 
+  @Test
+  void newLeaderIsElectedAndCommitsWithoutAHandshake() throws Exception {
+    // Lets the polls replace the spare connections that the first election used.
+    Thread.sleep(1000);
+    cluster.proxies.forEach(proxy -> proxy.ignoresNewConnections = true);
+    startElection(cluster.nodes.get(1));
+
+    waitUntil("g1 commits in its term", () -> cluster.nodes.get(1).isLeading(0));
+  }
+
   private void proposeBurst(Random random, AtomicInteger commitCount) throws Exception {
     for (int count = 0; count < 5; count++) {
       Node leader = cluster.findLeader(0);
