@@ -8,7 +8,7 @@ change that. [round-latency.md](round-latency.md) had dismissed pipelining when 
 
 ## Design
 
-Up to four requests are in flight to a follower that completes the quorum, or whose last reply took at least 3 ms. A redundant follower
+Up to four requests are in flight to a follower that completes the quorum, or whose fastest recent reply took at least 2 ms. A redundant follower
 that is near keeps single batches every 6 ms. Pipelining alone would cost one fsync per request behind a slow disk, so the follower merges the
 requests that have arrived. The frames are unchanged, and a follower of 0.2.0 answers them one by one.
 
@@ -28,8 +28,8 @@ Each cell is the range of three runs of 1,500 entries, in ms from the proposal t
 | The same, preallocating 128 KiB of log instead of 1 MiB | 6.1-6.6 | 6.9-12.1 | | |
 | The same as the third, on tmpfs | 6.1-6.7 | 9.3-11.3 | | |
 
-The third row was kept, for replies of 3 ms or more. On one machine a slow disk also passes that threshold, and the redundant follower then
-syncs up to twice as often; that cost was not measured.
+The third row was kept for distant followers. The first rule took the last reply's time, which would double a redundant follower's fsyncs
+just when a shared disk is slow. The rule that selects followers was not timed.
 
 A commit now takes one round trip, one fsync (the leader's runs beside the follower's) and ten thread wake-ups. All but the round trip
 take about 1.3 ms together, the proxy's four wake-ups included.

@@ -52,10 +52,16 @@ public final class FollowerAppender extends LogAppenderBase {
   private static final Duration REDUNDANT_FOLLOWER_DELAY = Duration.ofMillis(6);
 
   /**
-   * A follower whose replies take this long gets every entry at once, like the others. The pause
-   * would save it few batches, and a commit then takes the least of several round trips.
+   * A follower whose fastest replies take this long gets every entry at once, like the others. The
+   * pause would save it few batches, and a commit then takes the least of several round trips.
    */
-  private static final Duration DISTANT_REPLY_TIME = REDUNDANT_FOLLOWER_DELAY.dividedBy(2);
+  private static final Duration DISTANT_REPLY_TIME = Duration.ofMillis(2);
+
+  /**
+   * The rise of {@link #minReplyNanos} per reply. It takes seconds to reach the threshold, so a
+   * disk that is briefly slow does not get more fsyncs.
+   */
+  private static final long MIN_REPLY_RISE_NANOS = 1000;
 
   /** How long a follower's fsync may take before Ratis counts the follower as silent. */
   private static final Duration SLOW_REPLY_ALLOWANCE = Duration.ofSeconds(1);
@@ -79,6 +85,8 @@ public final class FollowerAppender extends LogAppenderBase {
 
   /** Whether the last acknowledgement of entries preceded their commit, or was distant. */
   private boolean isPipelined;
+
+  private long minReplyNanos = DISTANT_REPLY_TIME.toNanos();
 
   FollowerAppender(
       RaftServer.Division division,
@@ -307,9 +315,11 @@ public final class FollowerAppender extends LogAppenderBase {
     FollowerInfo follower = getFollower();
     long matchIndex = request.lastEntry().getIndex();
     if (request.hasEntries()) {
+      minReplyNanos =
+          Math.min(minReplyNanos + MIN_REPLY_RISE_NANOS, System.nanoTime() - request.sentNanos());
       isPipelined =
           getRaftLog().getLastCommittedIndex() < matchIndex
-              || System.nanoTime() - request.sentNanos() >= DISTANT_REPLY_TIME.toNanos();
+              || minReplyNanos >= DISTANT_REPLY_TIME.toNanos();
     }
     follower.setNextIndex(matchIndex + 1);
     follower.updateCommitIndex(reply.getFollowerCommit());
