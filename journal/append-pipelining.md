@@ -38,7 +38,10 @@ take about 1.3 ms together, the proxy's four wake-ups included.
 | --- | --- |
 | Commit and apply on the appender's thread, and reply from the follower's log worker | Not built. It removes three of the ten wake-ups, by reflection into Ratis's locking. |
 | ReadIndex for fetches | Not built. A fetch's log entry leaves beside the probes of the providers, which it must also await. Only the fsync would be saved, and an entry must still follow each request, or backup batches show a quiet shard's deletes. |
+| Propose a durable log batch without waiting for the pacer | Not kept. In virtual time at that round trip, the store p50 fell by up to 0.7 ms and the p99 stayed near 20 ms, for up to 3% more log entries. |
 | A lease for fetches | Rejected. The providers' round trip would remain, and correctness would depend on clocks. |
+
+Ratis interns each `TermIndex`, and scans the tables of all terms at every 4,096th. One such scan took 46 ms. Its effect on commits was not measured.
 
 ## Tests
 

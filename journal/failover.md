@@ -311,6 +311,27 @@ is still cold after a restart.
 Two sources of errors were in the client. After a pause of over 5 s a gateway refuses until it has pulled the credentials, but its probe answered 200 and drew
 traffic back. And a request that met a stopping gateway's closed port failed without ever being sent.
 
+### Where the remaining pause goes
+
+Stores still waited up to 0.7 s on separate machines. A scratch build logged each step of eight transfers, with 0.7 and 1 million records, pages of 512 bytes
+and 4,000 operations/s. The machine's load average was near 100, so only the proportions mean much. A run at full size on another machine timed out.
+
+| Step | Waits for | ms |
+| --- | --- | --- |
+| The old leader ends its operations and its stream | 2 to 4 round trips | 13-106 |
+| Election, up to the first commit | 3 round trips and about 7 fsyncs in series | 126-284 |
+| The epoch's first entry, the copy index and the listings | 2 round trips, and 34-93 ms of the shard thread | 104-381 |
+| Log extents are opened and their pads written | 2 round trips, behind the backlog of fetches | 116-506 |
+| The first log batch commits | 2 round trips | 28-208 |
+
+No step dominates. Fetches resume after the third, so only stores wait for the last two. In virtual time with pages of 3,072 bytes, a new leader
+sends 19 MB of pads and backup before its first log batch, and stores wait 45-56, 107-192 and 232-287 ms on links of 1,000, 250 and 150 MB/s.
+
+The election also opened three connections in turn, which cost six more round trips. `SpareConnections` removes those, and the table
+includes it. A test shows the count; the gain was not timed, and 500 ms is not shown. The next step would be to hand the ready log extents to the successor.
+
+In one of these runs, requests waited for up to 17 s and 542 were refused, after a gateway's return. Its logs were lost, and the other run had no such period.
+
 ### A slow gateway
 
 The signal is the least probe round trip of 10 s. A median would also rise on a leader that is merely saturated, and move
