@@ -73,17 +73,31 @@ a store. Until the cutover, each write of the class is also made in the child. T
 checker. It injects a fault after each committed step, or recovers a random subset of the shards at one step. A child that ignores each kind of request, and
 an activation without a freeze, each violate the expected rule. Each simulated shard has its own provider nodes.
 
-Not done: a split of a full shard, and the leakage suite during a split. A provider can see that a split runs, and can count the child's log pages, from
-which it learns about how much data moves. A new child is a small shard, and hides as little as one until it has grown.
-
 175 seeds passed: 15 without faults, 80 with faults and 80 with a recovery. `SplitAvailabilityTest` splits 2,000 records with an 8 s outage of
-the child, which refuses no request. It first failed, because its clients asked a child that had no leader yet: a router must ask the parent first.
+the child, which refuses no request. It first failed, because its clients asked a child that had no leader yet: a router must ask the parent first,
+as the gateway's does. The split was then reverted (ffc14e21) until it had run on real processes.
 
-## What is left
+These runs shared 32 cores with other work, at load averages of 100 to 240, so their times are only upper bounds.
 
-1. Revert the revert, and keep this file. Run the whole test suite, which has never run with these commits.
-2. Pass `ShardSplitTest` and the fault scenario `shard-split` on real clusters, and grow one from 3 to 16 gateways.
-3. Add mutations that remove the two waits for the backup, the generation check and the pool's check for duplicates. No test is yet known to fail without them.
-4. Have the code reviewed independently, including the exemption of a parent's drops from `WRITE_FOLLOWS_CONTACT`.
-5. Count a split's operations apart from clients' in the metrics.
-6. Measure a split of a full shard, and run the leakage suite during one.
+| Run | Result |
+| --- | --- |
+| `ShardSplitTest`: 1, 2 and 4 shards, exports during the split, and recoveries | Passed |
+| `shard-split`, seed 1: 3 to 9 shards while each of 4 gateways is killed | Passed; 1,586 of 7,698 calls refused or unknown, with no retries and a gateway down most of the time |
+| `ClusterGrowthTest -Dgrowth.gatewayCount=16 -Dgrowth.recordCount=20000` | Passed; the split took 102 s, and none of its 9,100 calls failed. An earlier run had 3 of 9,111. |
+| `check-upgrade roll` from 0.2.0 | A mixed cluster refused the split both times. The run then failed on 13 refused requests during the roll, before its own split. |
+| `SplitLeakageTest`: the child's write that follows a known read of the parent | The flush is named for 0.051 of 2,979 records, with 48 flushes; the log batch, as the control, for 0.558 |
+
+What failed on the way:
+
+- Adding 13 gateways never finished, before any split. A gateway left a group that it was still joining, because the next gateway had changed
+  the placement, and [Ratis never timed it out](raft-library.md). The change now fails after 30 s and is planned again.
+- 1,084 requests were not sorted by label. The membership of 16 gateways needs several blocks, and its backup sent them in block order. It sorts them now.
+- 14 labels were written twice. Gateways that back up one version of a document at the same time write identical copies, by design. The
+  growth test leaves those puts out, and then finds none among 1.8 million labels.
+- `shard-split` first timed out on its own request to start the split, which used the load's client: 4 s and no retry. It now uses the command line's settings.
+
+## Not done
+
+- A split of a full shard, and the statistical leakage suite with clients active during one.
+- Mutations that remove the two waits for the backup, the generation check and the pool's check for duplicates. No test is known to fail without them.
+- Metrics that count a split's operations apart from clients'.
