@@ -66,6 +66,7 @@ of new load. So space is bounded, but an idle shard kept such a surplus.
 | `pauseNode` returned when `kill` did. SIGSTOP wakes only a JVM's main thread, and the others run until that one is scheduled. | `AvailabilityTest` once got 200 from a cluster with a paused provider. With the nodes' main threads at nice 19 on a busy core, 11 of 15 fetches got 200, each sent after a thread was seen running. Disk images could also be copied during a write. | A pause waits until /proc shows every thread stopped, for PostgreSQL too: 0 of 15. `NodeProcessTest` fails without the wait. The fault suite now also checks the first 500 ms of an outage. |
 | The checks of the refill window allowed for no lost get. | False alarms in 2 of 1,000 seeds: a window of 994 pages that was 28 a tenth of a second later, and a page that was read three times without any get. | The bound is checked 2 s later. A page is excused only if three of its holders were silent at each provider. |
 | An entry's delay began when its page arrived, so the pages retired during a late read did not count. | Seed 4712 on 0905b8a, the one failure in 10,000: an idle shard kept a window of 616 pages. | Entries that keep the window above twice the longest delay are flushed at once. |
+| `PADS_SURVIVE_A_LOSS` excused undetected corruption of an acknowledged piece, but not of a repaired one. | A false alarm in 1 of 400 seeds. A trace showed the piece intact until the injected bit flips. | A piece counts if its disk was corrupted after the put. Asking the node for its labels failed, since that reply is asynchronous, and so did recording the listings that leaders received. |
 
 ## Wrong guesses
 

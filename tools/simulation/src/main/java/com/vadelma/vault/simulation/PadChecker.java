@@ -112,15 +112,22 @@ final class PadChecker {
                 .formatted(slot, pieceCount, Arrays.toString(nodeIds)));
   }
 
-  /** Also counts a piece whose node crashed before it could acknowledge the put. */
+  /**
+   * Also counts a piece that was repaired, or whose node crashed before it could acknowledge the
+   * put. A leader cannot know whether later bit flips on that node have hit it.
+   */
   private int countStoredPieces(Label shareLabel, int[] nodeIds) {
     int count = 0;
     for (int column = 0; column < nodeIds.length; column++) {
       Label pieceLabel = cluster.traffic.findPieceLabel(shareLabel, column);
-      if (pieceLabel == null
-          || (nodeIds[column] != ABSENT_NODE_ID
-              && cluster.storageNodes.get(nodeIds[column] - 1).holdsShare(pieceLabel))) {
+      if (pieceLabel == null) {
         count++;
+      } else if (nodeIds[column] != ABSENT_NODE_ID) {
+        SimulatedStorageNode node = cluster.storageNodes.get(nodeIds[column] - 1);
+        boolean isCounted =
+            node.wasCorruptedAfter(cluster.traffic.getSentNanos(shareLabel))
+                || node.holdsShare(pieceLabel);
+        count += isCounted ? 1 : 0;
       }
     }
     return count;

@@ -44,6 +44,7 @@ final class SimulatedStorageNode implements SimulatedNode {
   private boolean failsNextSync;
   private boolean rejectsWrites;
   private long putBytes;
+  private long lastCorruptionNanos = Long.MIN_VALUE;
   private boolean forgesShares;
   private boolean forgesToPeers;
   private @Nullable ReplyForger replyForger;
@@ -122,7 +123,12 @@ final class SimulatedStorageNode implements SimulatedNode {
     disk = new MemoryDisk();
   }
 
+  boolean wasCorruptedAfter(long timeNanos) {
+    return lastCorruptionNanos > timeNanos;
+  }
+
   void corruptDisk() {
+    lastCorruptionNanos = cluster.events.getNowNanos();
     for (int count = 0; count < FLIPPED_BIT_COUNT; count++) {
       disk.flipBit(cluster.random);
     }
