@@ -52,13 +52,15 @@ and the comparison finds what is missing. So the copy needs no durable progress,
 | A delayed request overwrites its own retry | Each timeout raises the session's generation, and the child rejects lower ones. It runs one write of a tag at a time. |
 | A proposed write cannot be refused | The leader drains accepted writes before it proposes the freeze, so the directory never rejects one. |
 | A retried write is applied in both shards | The child gets the saved results. A key does not name its record, so it gets all of them. |
-| A retried copy puts one version into the child's shuffle pool twice | The pool indexes an entry once, so the live one would never be flushed. The child refuses the retry until the dead entries are gone. Found by reading the pool's code. |
+| A retried copy puts one version into the child's shuffle pool twice | The pool takes a version again beside its dead entries. At first it indexed an entry once, so the child had to refuse the retry until they were gone. |
 | The child fails, and only it can end a freeze | It must commit a log entry during the drain. If it fails after that, its class is unavailable until it returns, as it would be a moment later. |
 | A record's page is quarantined | Its copy is retried and counted in the status. The cutover waits until it is readable, overwritten or deleted. |
 | An export lists a record twice or never | A shard lists only what it owns, and names the children that own the rest. The first version refused exports for the whole split. |
 | A recovery finds no backup of a new child | It is restored empty if its parent's intact backup has no freeze of its class. `--accept-empty-shard` would also have covered shards with records. |
 | A recovery with damage loses a child's activation, and its parent has finished | A child also serves once the map is settled. Found by reading: the class would have been refused for ever. |
 | A recovery has an old shard map | It fails if a restored directory names a child that the map lacks. |
+| Every gateway loses its map, and the operator splits again | A child does not know its class, so an old one would report itself active, and the parent would drop records without a copy. A split is refused while a gateway stores a shard that its map lacks. Found in an independent review. |
+| A gateway starts with an old map and a child's log | It reports that log as unknown, not empty, so that no peer sets its vote threshold without it. Found in the same review. |
 | A gateway of release 0.2.0 reads a snapshot | A shard writes the new snapshot version only once a split has changed it. |
 
 ## Cost
@@ -99,5 +101,5 @@ What failed on the way:
 ## Not done
 
 - A split of a full shard, and the statistical leakage suite with clients active during one.
-- Mutations that remove the two waits for the backup, the generation check and the pool's check for duplicates. No test is known to fail without them.
+- Mutations that remove the two waits for the backup and the generation check. No test is known to fail without them.
 - Metrics that count a split's operations apart from clients'.

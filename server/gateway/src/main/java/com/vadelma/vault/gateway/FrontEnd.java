@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.gateway.access.Authenticator;
 import com.vadelma.vault.gateway.audit.AuditLog;
@@ -163,7 +164,11 @@ final class FrontEnd {
     var splitter =
         resources.add(
             new ShardSplitter(
-                documents.getShardMap(), shards, routerList.getFirst(), callHandlers));
+                ConsensusConfig.getDirectory(config),
+                documents,
+                shards,
+                routerList.getFirst(),
+                callHandlers));
     routes.add(splitter.getRoute());
     var membershipRoutes =
         new MembershipRoutes(

@@ -82,6 +82,11 @@ class ShardSplitTest {
       splitShards(cluster, 2).assertSuccess();
       cluster.assertRecords(records);
 
+      replaceShardMap(cluster, ShardMap.createInitial(1));
+      cluster.nodes.startAll();
+      assertThat(splitShards(cluster, 3).assertExitCode(5).errorText())
+          .contains("stores the shards [1], which its shards.json lacks");
+
       replaceGatewayState(cluster, started.finishSplit().planSplit(3).startSplit().finishSplit());
       assertThat(TestCluster.runRecover(cluster.nodes).errorText())
           .contains("shard 2", "--accept-empty-shard");
@@ -102,11 +107,17 @@ class ShardSplitTest {
     return cluster.runCli("shards", "split", "--to=" + shardCount, "--wait=120");
   }
 
-  /** Kills the gateways, deletes their Raft state, and gives their bundles {@code map}. */
   private static void replaceGatewayState(TestCluster cluster, ShardMap map) throws IOException {
-    cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+    replaceShardMap(cluster, map);
     for (String name : cluster.nodes.getGatewayNames()) {
       DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory(name).resolve("raft"));
+    }
+  }
+
+  /** Kills the gateways, and gives their bundles {@code map}. */
+  private static void replaceShardMap(TestCluster cluster, ShardMap map) throws IOException {
+    cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+    for (String name : cluster.nodes.getGatewayNames()) {
       Path bundle = cluster.nodes.getNode(name).bundleDirectory();
       ShardMapFile.writeDurably(map, bundle.resolve("shards.json"));
       Files.deleteIfExists(bundle.resolve("shards.json.ballot"));

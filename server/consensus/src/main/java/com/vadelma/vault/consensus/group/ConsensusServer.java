@@ -48,6 +48,10 @@ public final class ConsensusServer implements AutoCloseable {
   private final PeerNetwork network;
   private final PeerMonitor monitor;
   private final Map<Integer, GroupMember> groups = new ConcurrentHashMap<>();
+
+  /** The groups on disk that the shard map lacked at the start, until a newer map names them. */
+  private final Set<Integer> unopenedGroups = ConcurrentHashMap.newKeySet();
+
   private final List<Runnable> overrideListeners = new CopyOnWriteArrayList<>();
   private final Thread thread;
   private final Thread erasureThread;
@@ -62,6 +66,8 @@ public final class ConsensusServer implements AutoCloseable {
     DurableFiles.createDirectories(config.directory());
     // Opens every group on disk before it listens, because peers treat a group that is missing from
     // a report as one with an empty log.
+    unopenedGroups.addAll(
+        GroupSeeder.listGroupsFrom(config.directory(), config.shardCount().getAsInt()));
     updateGroups();
     try {
       network.startListening(this::handleRequests);
@@ -196,6 +202,7 @@ public final class ConsensusServer implements AutoCloseable {
           && (config.getDesiredMembers(shard).contains(config.gatewayName())
               || Files.exists(GroupStorage.locateGroup(config.directory(), shard).root()))) {
         groups.put(shard, new GroupMember(config, shard, network, monitor, host));
+        unopenedGroups.remove(shard);
       }
     }
   }
@@ -254,6 +261,7 @@ public final class ConsensusServer implements AutoCloseable {
   private PeerReport createReport() {
     Map<Integer, MemberState> states = new HashMap<>();
     Set<Integer> warmShards = new HashSet<>();
+    unopenedGroups.forEach(shard -> states.put(shard, MemberState.UNKNOWN));
     groups.forEach(
         (shard, group) -> {
           states.put(shard, group.getState());

@@ -1,6 +1,7 @@
 package com.vadelma.vault.consensus.group;
 
 import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.consensus.ratis.CheckpointFile;
 import com.vadelma.vault.consensus.ratis.FileEraser;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
@@ -34,6 +36,14 @@ public final class GroupSeeder {
   /** Returns whether {@code directory} holds files of {@code shard}. */
   public static boolean hasGroup(Path directory, int shard) {
     return Files.exists(GroupStorage.locateGroup(directory, shard).root());
+  }
+
+  /** Returns the shards from {@code firstShard} on that have a group in {@code directory}. */
+  public static List<Integer> listGroupsFrom(Path directory, int firstShard) {
+    return IntStream.range(firstShard, GatewayConfig.MAX_SHARD_COUNT)
+        .filter(shard -> hasGroup(directory, shard))
+        .boxed()
+        .toList();
   }
 
   /**

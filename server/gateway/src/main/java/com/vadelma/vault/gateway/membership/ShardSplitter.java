@@ -1,7 +1,10 @@
 package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.EventLoopScheduler;
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
+import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.documents.ReplicatedDocument;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
@@ -15,12 +18,16 @@ import com.vadelma.vault.gateway.routing.ShardMap;
 import com.vadelma.vault.gateway.routing.ShardTable;
 import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.shard.api.SplitStatus;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,23 +43,36 @@ public final class ShardSplitter implements AutoCloseable {
   private static final PeerMethod<Integer, SplitStatus> FETCH_STATUS =
       new PeerMethod<>("split.status", Integer.class, SplitStatus.class);
 
+  /** Returns the shards that have a Raft group on a gateway's disk, but are not in its map. */
+  private static final PeerMethod<Boolean, int[]> LIST_UNMAPPED_SHARDS =
+      new PeerMethod<>("split.unmapped-shards", Boolean.class, int[].class);
+
   /** The body of {@code PUT /v1/admin/shards}, and of its response. */
   public record Target(int shardCount) {}
 
   private final ReplicatedDocument<ShardMap> shardMap;
+  private final Supplier<Membership> membership;
   private final ShardTable shards;
   private final Router router;
   private final Thread thread;
 
   public ShardSplitter(
-      ReplicatedDocument<ShardMap> shardMap,
+      Path raftDirectory,
+      ClusterDocuments documents,
       ShardTable shards,
       Router router,
       CallHandlers handlers) {
-    this.shardMap = shardMap;
+    shardMap = documents.getShardMap();
+    membership = documents.getMembership();
     this.shards = shards;
     this.router = router;
     handlers.addHandler(FETCH_STATUS, shard -> shards.requireShard(shard).getSplitStatus().get());
+    handlers.addHandler(
+        LIST_UNMAPPED_SHARDS,
+        _ ->
+            GroupSeeder.listGroupsFrom(raftDirectory, shards.getShardCount()).stream()
+                .mapToInt(Integer::intValue)
+                .toArray());
     thread =
         Thread.ofVirtual()
             .name("shard-splitter")
@@ -83,8 +103,31 @@ public final class ShardSplitter implements AutoCloseable {
           "The split is refused: every gateway must be reachable and run release 0.3.0 or later."
               + " Run 'vadelma status'.");
     }
+    checkMapIsComplete();
     shardMap.updateValue(current -> planSplit(current, target.shardCount()));
     return target;
+  }
+
+  /**
+   * Refuses if the gateways have lost the map of an earlier split. A new plan would give other
+   * classes to its children, and their parents would drop those classes without a copy.
+   */
+  private void checkMapIsComplete() throws InterruptedException {
+    for (String gateway : membership.get().listGatewayNames()) {
+      int[] unmapped;
+      try {
+        unmapped = router.callGateway(gateway, LIST_UNMAPPED_SHARDS, true).get();
+      } catch (ExecutionException e) {
+        throw new ProblemException(
+            Problem.CONFLICT, "The split is refused: gateway " + gateway + " does not answer.");
+      }
+      if (unmapped.length > 0) {
+        throw new ProblemException(
+            Problem.CONFLICT,
+            "The split is refused: gateway %s stores the shards %s, which its shards.json lacks. Restore that file, or run 'vadelma recover --replace-state'."
+                .formatted(gateway, Arrays.toString(unmapped)));
+      }
+    }
   }
 
   private static ShardMap planSplit(ShardMap current, int shardCount) {
