@@ -57,6 +57,13 @@ it was released. The count stayed flat while the shard was idle, and fell to 350
 of new load. So space is bounded, but an idle shard kept such a surplus.
 [full-disks.md](full-disks.md) has the fix. That seed was not replayed, since the engine had changed.
 
+## Pads on a node that has just returned
+
+A node counted towards a pad's quorum from its first reply, before its listing showed what it had missed or lost. With a second node
+down, a flush could build a page on a pad that would not survive one more loss. `PADS_SURVIVE_A_LOSS` found it in 1 of 300 seeds, after
+an unrelated change had altered the random choices. An earlier failure of that invariant had been blamed on
+[a change to the scheduling](shard-thread-cost.md#tried-slicing-a-backlog), and was not traced. Now only verified nodes count; `PadQuorumTest` fails without that.
+
 ## In the tests
 
 | Bug | Effect | Fix |

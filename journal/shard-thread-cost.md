@@ -57,5 +57,46 @@ waiting operations, three times in one JVM on a shared machine.
 | Page reads started | 1,334, 1,302, 1,258 | 931, 938, 1,132 |
 | CPU time, ms | 77, 29, 34 | 34, 33, 31 |
 
-It is not kept. With compiled code the longest task did not shrink; the refill's first batch is the untested suspect. One of the simulation's seeds also failed
+It was not kept then, but is part of the next section. With compiled code the longest task did not shrink; the refill's first batch is the untested suspect. One of the simulation's seeds also failed
 `PADS_SURVIVE_A_LOSS` with it, after several disks had been wiped.
+
+## Second pass: work off the thread, and one index
+
+`perf` with the CPU clock sampled the leader of `tools/bench/large-shard` at 13,125/s, on a shared machine. A temporary log line gave the start
+and end of each task over 3 ms, which assigned the samples to tasks. Unlike JFR, this shows the kernel and the collector's barriers.
+Its pages of 512 bytes overstate the backup, which had 4.6% on separate machines. Each column is one run of 20 s, in percent of that run's samples.
+
+| Work | Before | After | Change |
+| --- | --- | --- | --- |
+| Sealing and splitting the backup | 16.0 | 0 | On the worker thread |
+| Callbacks of a log entry | 8.9 | 6.5 | The pool has no index of its own. The successor's copy finds its entries, and reports those that die. |
+| Delivering read pages | 5.7 | 5.0 | Entries are decoded and their ids hashed on the transport's threads. |
+| Starting a fetch, with its prefetch | 7.5 | 6.6 | The cache has one table, and a hit only relinks a node. |
+| `Directory.applyLogEntry` | 8.6 | 11.4 | It now also frees dead pool entries. |
+| Share reads | 6.0 | 6.6 | A prefetch pass; no gain is visible. |
+| Sealing log batches | 3.0 | 4.1 | Unchanged, so it is a yardstick |
+| ZGC's barriers, outside compiled code | 7.1 | 8.1 | Unchanged |
+| The thread's load | 73% | 63% | The machine's load differed between the runs. |
+
+The changes were not timed one by one. **The aim was half the CPU time, and it is missed.** The profile is flat and mostly cache misses.
+
+| Long task | Found | Now |
+| --- | --- | --- |
+| `TermIndex.valueOf`, which at every 4,096th value scans Ratis's tables of old terms | 46 ms, once in 20 s | Not called on this thread |
+| A log entry, then its answers, several rounds and a flush | 12 to 31 ms with a backlog | The log entry, each round and each flush have their own tasks. |
+| The cache's `LinkedHashMap` rehashes all records | By reading the code | Linear hashing splits two buckets per insertion. |
+| Repair computes all labels of an extent, twice | By counting steps | Once, on the worker thread |
+| A new leader starts up to 32,768 waiting operations | By reading the code | 256 per task |
+| A new leader's first flushes run `Long.compress` in the interpreter | 18 ms | A multiplication |
+| A new leader's first task: the snapshot for its full backup, in cold code | 52 ms | **Remains.** A snapshot visits every extent. |
+| The tick that checks each waiting fetch against the refill | 18 to 21 ms | Prefetched, and **not sliced** |
+| One full read round, or the log entry of one flush | 3 to 15 ms | **Remains.** Both have fixed limits. |
+
+`findLastPinningExtent`, the fallback of `UnreadPages` and the list copy at a takeover were in none of the longest tasks, and are unchanged.
+
+**Not built: sealing log batches on another thread.** A batch takes a few tenths of a millisecond. Two more wake-ups and a second
+wait for the shard thread would probably cost a store more than that.
+
+Two tests depend on their seed, which showed when the random choices changed. In `noStoreWaitsForALateProviderWithoutSpareNodes` the ready log
+extents barely last for the 100 ms of load: a store waited in 1 of 197 cases before these changes, and in 1 of 200 after. It is unchanged.
+`idleShardSweepsUntilNodesHaveTheirReserve` never reached low space for 2 of 22 seeds before and 5 of 22 after, and now reads the store three times.
