@@ -405,8 +405,13 @@ public class ShufflePool {
       super(pooled);
     }
 
+    /** The relocation of a dead entry would move a later import of its version. */
     @Override
     public void onPageDurable(long slot) {
+      if (!pooled.isLive) {
+        removeEntry(pooled);
+        return;
+      }
       proposer.enqueueCommand(
           pooled.createRelocation(slot),
           result -> {

@@ -21,8 +21,8 @@ final class Flushes {
   private final RoundPlanner planner;
   private final FlushWriter writer;
   private final ShufflePool pool;
-  private boolean isTurnScheduled;
-  private boolean hasTurn;
+  private boolean isFlushTaskScheduled;
+  private boolean maySendFlush;
 
   Flushes(LeaderContext context, RoundPlanner planner, FlushWriter writer, ShufflePool pool) {
     this.context = context;
@@ -36,14 +36,14 @@ final class Flushes {
    * entry of the present event would otherwise wait.
    */
   void sendDueFlushes() {
-    boolean isBlocked = hasTurn && !trySendFlush();
-    hasTurn = false;
-    if (!isBlocked && !isTurnScheduled && findCapacity() != null) {
-      isTurnScheduled = true;
+    boolean isBlocked = maySendFlush && !trySendFlush();
+    maySendFlush = false;
+    if (!isBlocked && !isFlushTaskScheduled && findCapacity() != null) {
+      isFlushTaskScheduled = true;
       context.execute(
           () -> {
-            isTurnScheduled = false;
-            hasTurn = true;
+            isFlushTaskScheduled = false;
+            maySendFlush = true;
           });
     }
   }

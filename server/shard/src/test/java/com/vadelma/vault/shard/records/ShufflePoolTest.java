@@ -248,6 +248,20 @@ class ShufflePoolTest {
   }
 
   @Test
+  void entryThatDiesInAFlushIsNotRelocated() {
+    storeRecord(0, 1, 10);
+    pool.flushEntriesThrough(0);
+    PageDraft page = pool.packPage();
+    applyCommands(new Command.Delete(new RecordTag(0, 0), Precondition.NONE, null));
+
+    page.onDurable(7);
+
+    proposer.proposeLogEntries();
+    assertThat(proposals.getFirst().commands()).isEmpty();
+    assertThat(pool.size()).isZero();
+  }
+
+  @Test
   void backlogTakesTheCreditOfStores() {
     IntStream.range(0, 2500).forEach(id -> storeRecord(id, 1, 400));
 

@@ -255,17 +255,6 @@ public final class Inventory {
     return part != null && hasCompleteQuorum(part, node -> node.canServeExtent(extent.getNumber()));
   }
 
-  /**
-   * Like {@link #hasReadableQuorum}, without the nodes that have not been listed since they or this
-   * leader started. Such a node may never have received the extent.
-   */
-  boolean hasVerifiedQuorum(Extent extent, int provider) {
-    ExtentPart part = index.findPart(extent.getNumber(), provider);
-    return part != null
-        && hasCompleteQuorum(
-            part, node -> node.isVerified() && node.canServeExtent(extent.getNumber()));
-  }
-
   /** Returns whether no extent lacks a copy. The backlog alone lags a node's failure by a tick. */
   boolean isEveryCopyInService() {
     return nodes.getNodes().stream()

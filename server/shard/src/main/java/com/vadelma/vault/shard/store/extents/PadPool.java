@@ -258,7 +258,7 @@ public class PadPool {
   }
 
   private boolean hasUsablePads(Extent extent, int provider) {
-    return !hasLostPads(extent, provider) && inventory.hasVerifiedQuorum(extent, provider);
+    return !hasLostPads(extent, provider) && inventory.hasReadableQuorum(extent, provider);
   }
 
   /** Returns whether the pads of {@code extent} at {@code provider} will never be usable. */
