@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The request is a probe with a reserved request id, because a node of release 0.1.0 closes the
  * connection on an unknown frame. The reply is {@link Response.Done}, to which every later release
- * appends its version as a string.
+ * appends its version as a string. Release 0.1.0 rejects the probe of another provider node, but
+ * serves its reads.
  */
 public final class ReleaseHandshake {
   /** "VDLHELLO", and one more for bulk. Other request ids count up from a random 64-bit value. */
@@ -47,6 +48,9 @@ public final class ReleaseHandshake {
 
   /** Returns the state and release in a {@code frame} whose request id has been read. */
   static NodeState decodeReply(ByteBuf frame) {
+    if (frame.getUnsignedByte(frame.readerIndex()) == ReplyCodec.REJECTED) {
+      return ReplyCodec.decode(frame, new Request.Probe(), Release.FIRST_VERSION).state();
+    }
     ByteBuf done = frame.readSlice(ReplyCodec.DONE_BYTES);
     String release = frame.isReadable() ? WireFormat.readString(frame) : Release.FIRST_VERSION;
     WireFormat.checkFullyRead(frame);

@@ -30,7 +30,7 @@ public final class ReplyCodec {
   private static final int SHARES = 2;
   private static final int EXTENTS = 3;
   private static final int LABELS = 4;
-  private static final int REJECTED = 5;
+  static final int REJECTED = 5;
 
   private static final int MIN_BUFFER_BYTES = 48;
   private static final int SUMMARY_BYTES = Label.BYTES + Integer.BYTES + Long.BYTES;

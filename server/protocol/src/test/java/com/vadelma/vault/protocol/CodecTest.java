@@ -146,6 +146,13 @@ class CodecTest {
   }
 
   @Test
+  void firstReleaseRejectsThePeersHandshake() {
+    ByteBuf reply = encodeBody(new Response.Rejected(STATE, "a peer may only read"));
+
+    assertThat(ReleaseHandshake.decodeReply(reply).release()).isEqualTo("0.1.0");
+  }
+
+  @Test
   void otherVersionIsRefused() {
     ByteBuf frame = RequestCodec.encode(ALLOCATOR, 1, new Request.Probe()).setByte(4, 2);
     assertThatThrownBy(() -> skipHeader(frame, 1)).hasMessageContaining("protocol version 2");
