@@ -87,6 +87,7 @@ These runs shared 32 cores with other work, at load averages of 100 to 240, so t
 | `shard-split`, seed 1: 3 to 9 shards while each of 4 gateways is killed | Passed; 1,586 of 7,698 calls refused or unknown, with no retries and a gateway down most of the time |
 | `ClusterGrowthTest -Dgrowth.gatewayCount=16 -Dgrowth.recordCount=20000` | Passed; the split took 102 s, and none of its 9,100 calls failed. An earlier run had 3 of 9,111. |
 | `check-upgrade roll` from 0.2.0 | A mixed cluster refused the split both times. The run then failed on 13 refused requests during the roll, before its own split. |
+| A cluster of 0.2.0, upgraded with all gateways stopped, then split from 3 to 5 shards without load | All 5,000 records read back. |
 | `SplitLeakageTest`: the child's write that follows a known read of the parent | The flush is named for 0.051 of 2,979 records, with 48 flushes; the log batch, as the control, for 0.558 |
 
 What failed on the way:
