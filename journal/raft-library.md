@@ -131,7 +131,7 @@ By the source, a commit waits for nine wake-ups in series, besides those inside 
 Ratis's server executor, connection, appender, leader's event thread, state machine updater, shard.
 
 **Metadata.** Ratis writes 1 MiB of zeros ahead and calls `fdatasync`, so only one sync per MiB of log, and those of a
-new segment, change a size or allocate blocks. Only those should wait for a journal commit; this machine has no journal,
+new segment, change a size or allocate blocks. Only those should wait for a journal commit; the test machine has no journal,
 so that was not measured. Every sync also flushes the device's cache, which other processes fill.
 
 **A wrong guess.** `/proc/PID/io` showed 2.8 MB written per entry. The zeros create large folios, and the kernel charges

@@ -85,7 +85,7 @@ final class StoredDataFixture {
         directory,
         "--create --xz --sort=name --numeric-owner --owner=0 --group=0 cluster-id etags.json"
             + " fixed-settings.json admin.token data audit vadelma-secrets authority/keyring"
-            + " bundles/g*/keyring* bundles/g*/credentials.json*",
+            + " bundles/g*/keyring* bundles/g*/credentials.json* bundles/g*/shards.json*",
         archive);
   }
 

@@ -24,7 +24,7 @@ class StoredDataFixtureWriter {
   /**
    * Stores the records under two key generations and kills the cluster, so that the last ones are
    * only in the write-ahead log. Extents have three copies at provider 3, and stripes at the
-   * others. The providers also hold a backup of the credentials.
+   * others. The providers also hold a backup of the credentials, and the shard has been split.
    */
   @Test
   void writeFixture() throws IOException {
@@ -39,7 +39,11 @@ class StoredDataFixtureWriter {
       cluster.storeRecords(StoredDataFixture.generateRecords());
       storeEveryThirdRecord(cluster, 2, etags);
       cluster.client.delete(StoredDataFixture.DELETED_ID);
-      cluster.runCli("credentials", "issue", "lab", "--rights=read", "--rate=9").assertSuccess();
+      cluster
+          .runCli(
+              "credentials", "issue", "lab", "--rights=read,export", "--rate=9", "--expires=90d")
+          .assertSuccess();
+      cluster.runCli("shards", "split", "--to=2", "--wait=120").assertSuccess();
       cluster.runCli("keys", "rotate").assertSuccess();
       KeyRotationTest.activateKeys(cluster, "g0").assertSuccess();
       storeEveryThirdRecord(cluster, 0, etags);
