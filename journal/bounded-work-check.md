@@ -45,6 +45,25 @@ as many events while idle. That was not confirmed by a second run, and it does n
 pooled entry's extent grew tenfold, and the timing wheel's buckets grow with the pool. So the run shows no scan of the whole shard, but it does
 not show that the two sizes behave alike.
 
+### The cause
+
+The check counted directly after its uniform load, when the cache is cold and the sweep is in live pages. That phase lasts for a number
+of operations that grows with the shard. These single runs count again later; cells are steps and pages read per operation.
+
+| Operations per record before the count | 100,000 records | 1 million | 10 million | Later build: 100,000 | 3.75 million |
+| --- | --- | --- | --- | --- | --- |
+| Almost none | 730; 0.64 | 880; 0.92 | 1,568; 1.80 | 466; 0.63 | 857; 1.52 |
+| 0.25 | 779; 0.47 | 760; 0.69 | 828; 0.72 | 482; 0.56 | 501; 0.69 |
+| 1 | 740; 0.41 | 787; 0.62 | 881; 0.67 | 483; 0.47 | 528; 0.64 |
+| Steps per repair task | 114,056 | 117,468 | 118,627 | 4,341 | 2,496 |
+| Steps per inherited page | 416 | 371 | 385 | 334 | 302 |
+| Steps per idle second | 29,143 | 34,668 | 51,193 | 29,566 | 44,466 |
+
+So an operation takes 1.06 to 1.19 times the steps at 100 times the records, and the check now warms up in proportion to the size.
+`DueHeap.remove` did scan, at 10 steps per operation, and now takes a handle. The later build is that of
+[the second pass](shard-thread-cost.md#second-pass-work-off-the-thread-and-one-index); it was not run with 10 million records.
+An idle second still exceeds the test's limit of 1.3 at these sizes. Listings are longer, and each slice of a scan is an event.
+
 ## Longest tasks at 3.75 million records
 
 From `large-shard` with 32 nodes per provider, in ms of CPU time. These are single runs at load averages of 40 to 90.
