@@ -3,6 +3,27 @@
 [docs/performance.md](../docs/performance.md) has the machine, the commands and the current figures. This page has all the runs.
 Each comparison had its own host. Pairs are fetch / store, and steal is the mean number of cores that the hypervisor withheld.
 
+## Commit 10c3ebe against release 0.1.0
+
+performance.md has the sequence and the figures of these six runs. 6c01109 ran first in each pair, with `--cache-mib 8`, warm-ups of 10 s and the same
+binding to CPUs. Its window was 60 s to save machine time. Its shorter warm-ups make the comparison favour the newer commit at 20,000/s, and
+probably 6c01109 in `uniform`, where less had been written before the window. The rate was chosen before the runs, and no other was tried.
+
+The short windows followed the long one in this order, with `--reuse`:
+
+| Window | Warm-up + window, s | Options | Disk KB per operation |
+| --- | --- | --- | --- |
+| Charts | 2 + 6 | `--http2 --rate 20000 --burst-share 0.05 --cold-bursts --batch` | 17.0–18.3 |
+| Low rate | 2 + 4 | `--http2 --rate 1000` | 215–262 |
+| `uniform` | 2 + 6 | `--http2 --workload uniform --rate 8000` | 44–55 |
+| Plain client | 3 + 6 | `--no-routing --burst-share 0.25 --growth-share 0.05 --rate 20000` | 16.4–19.6 |
+| Saturation | 2 + 6 | `--http2 --clients 1024` | 11.4–11.6; 6c01109 15.5–19.2 |
+
+- The guess that 20,000/s would hold three times was wrong. The run that failed had no steal. Its device latency was not recorded, so the
+  disk's [slow state](shared-disk.md) is only the likely cause. The chart p99 of 740 ms was not traced.
+- The hit rate is 0.73, against 0.78 in release 0.2.0, and saturation moves 19.5 KB per operation over the network, against 16.6. The larger
+  shuffle pool, which takes memory from the cache, is the suspect.
+
 ## Release 0.2.0
 
 ### Method
