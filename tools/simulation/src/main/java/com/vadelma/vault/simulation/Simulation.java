@@ -36,7 +36,7 @@ final class Simulation {
   private static final int CONVERGENCE_TIMEOUT_SECONDS = 120;
   private static final int IDLE_SECONDS = 3;
 
-  /** The time in which a get that a fault has lost times out, and its page is read and flushed. */
+  /** The time in which a request that a fault has lost times out, and its page is flushed. */
   private static final long READ_RETRY_NANOS = SECONDS.toNanos(3);
 
   /** The pages that may be retired while the window's oldest entry waits for a flush to commit. */
@@ -312,12 +312,17 @@ final class Simulation {
     Invariant.SPACE_IS_BOUNDED.check(
         pageCount <= computeMaxStoredPages(),
         () -> pageCount + " stored pages for " + estimateLivePages() + " live pages");
-    checkLogSpace(computeMaxWindowPages() + countPagesBehindFailedReads());
-    if (!isLogBounded(computeMaxWindowPages())) {
-      // The log needed the exemption for failed reads, so it must be bounded once that ends.
-      cluster.events.runFor(readRetryEndNanos - cluster.events.getNowNanos());
-      checkLogSpace(computeMaxWindowPages());
+    long checkNanos = cluster.events.getNowNanos();
+    if (checkNanos < readRetryEndNanos && !isLogBounded(computeMaxWindowPages())) {
+      // Only a get or a flush that a fault has lost may keep the log long, and only until its
+      // retry.
+      boolean isExcused = isLogBounded(computeMaxWindowPages() + countPagesBehindFailedReads());
+      String description = describeLog();
+      cluster.events.runFor(readRetryEndNanos - checkNanos);
+      Invariant.LOG_IS_BOUNDED.check(
+          isExcused || cluster.traffic.wasLostFlushPutPending(checkNanos), () -> description);
     }
+    Invariant.LOG_IS_BOUNDED.check(isLogBounded(computeMaxWindowPages()), this::describeLog);
   }
 
   /**
@@ -325,9 +330,6 @@ final class Simulation {
    * measured from the oldest live page that the leader wrote to the log and need not read.
    */
   private int countPagesBehindFailedReads() {
-    if (cluster.events.getNowNanos() >= readRetryEndNanos) {
-      return 0;
-    }
     PageTable pages = cluster.getCommittedDirectory().getPages();
     return (int)
         Arrays.stream(pages.getRecentlyRetiredPages())
@@ -338,10 +340,8 @@ final class Simulation {
             .count();
   }
 
-  private void checkLogSpace(int maxWindowPages) {
-    Invariant.LOG_IS_BOUNDED.check(
-        isLogBounded(maxWindowPages),
-        () -> countLogSlots() + " log slots, and a window of " + countWindowPages() + " pages");
+  private String describeLog() {
+    return countLogSlots() + " log slots, and a window of " + countWindowPages() + " pages";
   }
 
   private boolean isLogBounded(int maxWindowPages) {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Watches the traffic between gateways and storage nodes and checks the invariants that concern it.
  */
 final class TrafficChecker {
+  /** The time in which the entries of a failed flush are flushed again and committed. */
+  private static final long FLUSH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final Supplier<Directory> committed;
   private final ItemNames names;
   private final Scenario scenario;
@@ -50,6 +54,10 @@ final class TrafficChecker {
 
   /** Per gateway and provider, the event that sent the latest request to have been answered. */
   private final Map<String, long[]> contactEventNumbers = new HashMap<>();
+
+  private final List<LostPut> lostFlushPuts = new ArrayList<>();
+
+  private record LostPut(long sentNanos, long timeoutNanos) {}
 
   /** A share that was sent. The two node sets are bit masks of node ids. */
   private static final class Share {
@@ -129,6 +137,22 @@ final class TrafficChecker {
       durableLabels = listing.labels();
     }
     durableLabels.forEach(label -> getShare(label).acknowledgingNodes |= 1L << node.id());
+  }
+
+  void onRequestEnded(Request request, long sentNanos, Response response) {
+    if (response instanceof Response.Unreachable
+        && request instanceof Request.Put put
+        && put.stream() == Request.Put.Stream.DATA) {
+      lostFlushPuts.add(new LostPut(sentNanos, events.getNowNanos()));
+    }
+  }
+
+  /** Returns whether a flush's put that was lost had not been repeated by {@code timeNanos}. */
+  boolean wasLostFlushPutPending(long timeNanos) {
+    return lostFlushPuts.stream()
+        .anyMatch(
+            put ->
+                put.sentNanos() < timeNanos && timeNanos <= put.timeoutNanos() + FLUSH_RETRY_NANOS);
   }
 
   void onReplyReceived(String receiver, StorageMember node, long sentEventNumber) {
