@@ -73,7 +73,7 @@ an unrelated change had altered the random choices. An earlier failure of that i
 | The checks of the refill window allowed for no lost get. | False alarms in 2 of 1,000 seeds: a window of 994 pages that was 28 a tenth of a second later, and a page that was read three times without any get. | The bound is checked 2 s later. A page is excused only if three of its holders were silent at each provider. |
 | An entry's delay began when its page arrived, so the pages retired during a late read did not count. | Seed 4712 on 0905b8a, the one failure in 10,000: an idle shard kept a window of 616 pages. | Entries that keep the window above twice the longest delay are flushed at once. |
 | `PADS_SURVIVE_A_LOSS` excused undetected corruption of an acknowledged piece, but not of a repaired one. | A false alarm in 1 of 400 seeds. A trace showed the piece intact until the injected bit flips. | A piece counts if its disk was corrupted after the put. Asking the node for its labels failed, since that reply is asynchronous, and so did recording the listings that leaders received. |
-| `LOG_IS_BOUNDED` allowed for a lost get directly after the faults, but not for a lost put. | False alarms in seeds 214551, 220375 and 224834 on a3942a29. The check came 1.1 s after the faults, around the timeout of a lost flush, which is 1.2 s. Windows of 597 to 772 pages were 13 to 49 a tenth of a second later. The first guess, a spent budget for rewrites, was wrong. | Such a put excuses the first check until 0.2 s after its timeout. The same bound must hold 3 s after the faults. |
+| `LOG_IS_BOUNDED` allowed for a lost get directly after the faults, but not for a lost put. | False alarms in seeds 214551, 220375 and 224834 on a3942a29, and in 226259, where the window had shrunk but its extents were not yet released. The check came 1.1 s after the faults, around the timeout of a lost flush, which is 1.2 s. Windows of 597 to 772 pages were 13 to 49 a tenth of a second later. The first guess, a spent budget for rewrites, was wrong. | Such a put excuses the first check until 0.2 s after its timeout. The same bound must hold 3 s after the faults. |
 
 ## Wrong guesses
 
