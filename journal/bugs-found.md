@@ -63,6 +63,12 @@ down, a flush could build a page on a pad that would not survive one more loss. 
 an unrelated change had altered the random choices. An earlier failure of that invariant had been blamed on
 [a change to the scheduling](shard-thread-cost.md#tried-slicing-a-backlog), and was not traced. Now only verified nodes count; `PadQuorumTest` fails without that.
 
+A long run found a second case, in seed 219885. A lost put does not make a node with suspended writes unreachable, so such a node counted
+after its crash until another request failed. Now a node does not count from a lost request to its next reply.
+
+Seeds 211445 and 224454 of that run were false alarms of `SHARES_DURABLE_BEFORE_PROPOSAL`. A deposed leader proposed a batch after its successor had
+replaced two nodes of the extent, and the checker counted the pieces on the new nodes. It now counts those on the nodes with which the extent was opened.
+
 ## In the tests
 
 | Bug | Effect | Fix |

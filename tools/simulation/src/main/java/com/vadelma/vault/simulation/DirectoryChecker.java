@@ -15,9 +15,11 @@ import com.vadelma.vault.protocol.Label;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -29,6 +31,7 @@ final class DirectoryChecker {
   private final RecoveryChecker recovery;
   private final WriteAheadLogChecker log;
   private final PadChecker pads;
+  private final Map<Long, int[][]> initialReplicasByExtent = new HashMap<>();
   private final Set<RecordTag> storedTags = new LinkedHashSet<>();
   private final Set<Long> fencedExtents = new HashSet<>();
 
@@ -89,9 +92,12 @@ final class DirectoryChecker {
   private void checkDurability(long slot, int provider) {
     Extent extent = committed.get().getPages().findExtent(Slots.getExtentNumber(slot));
     if (extent != null) {
+      // Repair changes the nodes only of a closed extent, of which a deposed leader does not know.
+      int[][] initialReplicas = initialReplicasByExtent.get(extent.getNumber());
       int count =
           traffic.countPieces(
-              names.computeShareLabel(provider, extent, slot), extent.getReplicas(provider));
+              names.computeShareLabel(provider, extent, slot),
+              initialReplicas == null ? extent.getReplicas(provider) : initialReplicas[provider]);
       Invariant.SHARES_DURABLE_BEFORE_PROPOSAL.check(
           count >= TrafficChecker.getQuorum(extent, provider),
           () -> "a share of slot " + slot + " is durable at " + count + " nodes");
@@ -101,6 +107,12 @@ final class DirectoryChecker {
   void onLogEntryCommitted(long term, byte[] bytes) {
     LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
     List<Result> results = committed.get().applyLogEntry(term, logEntry);
+    for (int index = 0; results != null && index < results.size(); index++) {
+      if (logEntry.commands().get(index) instanceof Command.OpenExtent open
+          && results.get(index).status() == Result.Status.APPLIED) {
+        initialReplicasByExtent.put(open.number(), open.replicas());
+      }
+    }
     if (results != null && logEntry.sequence() == 0) {
       log.onEpochBegan(logEntry.epoch());
     }

@@ -257,9 +257,7 @@ public final class Inventory {
 
   /** Returns whether no extent lacks a copy. The backlog alone lags a node's failure by a tick. */
   boolean isEveryCopyInService() {
-    return nodes.getNodes().stream()
-            .allMatch(
-                node -> (node.isReachable() && node.isVerified()) || countExtentsOn(node) == 0)
+    return nodes.getNodes().stream().allMatch(node -> node.isServing() || countExtentsOn(node) == 0)
         && countBacklog() == 0;
   }
 

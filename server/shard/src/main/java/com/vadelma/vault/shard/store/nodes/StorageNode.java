@@ -21,6 +21,13 @@ public final class StorageNode {
   List<StorageNode> providerNodes = List.of();
 
   boolean reachable = true;
+
+  /**
+   * Whether a request has failed without a reply since the last one that had any. A lost put does
+   * not make a node with suspended writes unreachable, although the node may be down.
+   */
+  boolean hasLostRequest;
+
   boolean probing;
   int outstandingRequests;
   long lastReplyNanos;
@@ -98,7 +105,12 @@ public final class StorageNode {
    * Until it is verified, nothing shows which extents it missed or lost while it was down.
    */
   public boolean canServeExtent(long extentNumber) {
-    return reachable && verified && !unconfirmedExtents.contains(extentNumber);
+    return isServing() && !unconfirmedExtents.contains(extentNumber);
+  }
+
+  /** Returns whether the node is verified, and its latest request had a reply. */
+  public boolean isServing() {
+    return reachable && verified && !hasLostRequest;
   }
 
   /** Returns the extent of each unanswered put. */

@@ -274,11 +274,12 @@ public final class StorageNodes implements ProviderHealth {
             context.barrier.onProviderReplied(node.getProvider(), ticket);
             lastRepliedSentNanos += Math.max(0, sentNanos - lastRepliedSentNanos);
             recordReply(node, reply);
-          } else if (node.reachable
-              && node.lastReplyNanos - sentNanos <= 0
-              && !(request instanceof Request.Put && node.areWritesSuspended)) {
-            node.reachable = false;
-            summarizeHealth();
+          } else if (node.lastReplyNanos - sentNanos <= 0) {
+            node.hasLostRequest = true;
+            if (node.reachable && !(request instanceof Request.Put && node.areWritesSuspended)) {
+              node.reachable = false;
+              summarizeHealth();
+            }
           }
           if (request instanceof Request.Put put) {
             writeMonitor.recordPutOutcome(node, put.stream(), response, sentNanos);
@@ -306,6 +307,7 @@ public final class StorageNodes implements ProviderHealth {
   private void recordReply(StorageNode node, Response.Reply reply) {
     node.lastReplyNanos = context.nanoTime();
     node.awaitedSinceNanos = node.lastReplyNanos;
+    node.hasLostRequest = false;
     boolean hasSpaceChanged = node.isLowOnSpace() != reply.state().lowSpace();
     boolean isNewIncarnation =
         node.state == null || node.state.incarnation() != reply.state().incarnation();

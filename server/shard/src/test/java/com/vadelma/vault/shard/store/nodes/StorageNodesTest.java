@@ -39,6 +39,30 @@ class StorageNodesTest {
   }
 
   @Test
+  void nodeWithSuspendedWritesServesNoExtentFromALostPutUntilItsNextReply() throws Exception {
+    var fixture = new ShardFixture(1);
+    var rejection = new Response.Rejected(new Response.NodeState(1, false), "full");
+    var response = new AtomicReference<Response>(rejection);
+    var nodes =
+        fixture.createNodes(
+            fixture.createContext(), (_, _, _, callback) -> callback.accept(response.get()));
+    StorageNode node = nodes.getNodes(0).getFirst();
+    var put = new Request.Put(1, new Label(1, 1), List.of(), new byte[0]);
+    nodes.sendRequest(node, put, _ -> {});
+    fixture.runFor(Duration.ofMillis(10));
+    node.markVerified();
+
+    for (Response next : List.of(new Response.Unreachable("closed"), rejection)) {
+      response.set(next);
+      nodes.sendRequest(node, put, _ -> {});
+      fixture.runFor(Duration.ofMillis(10));
+
+      assertThat(node.isReachable()).isTrue();
+      assertThat(node.canServeExtent(0)).isEqualTo(next.equals(rejection));
+    }
+  }
+
+  @Test
   void rejectedPutSuspendsWritesUntilTheNodeStoresAProbe() throws Exception {
     var fixture = new ShardFixture(1);
     var state = new Response.NodeState(1, false);
