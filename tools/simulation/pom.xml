@@ -39,6 +39,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>0.2C</forkCount>
+          <!-- With the default of a quarter of the memory each, the forks together can exceed it. -->
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx10g</argLine>
         </configuration>
       </plugin>
     </plugins>
