@@ -62,23 +62,26 @@ final class MarkerExperiment {
   /** A third marker, stored in the clear, is the control: the search must find it in each part. */
   private static CheckResult checkServerFiles(PostgresqlServer server)
       throws IOException, SQLException {
-    server.executeSql("CREATE TABLE control AS SELECT '" + CONTROL_MARKER + "'");
+    // Twice, since a page header of the WAL can split one occurrence.
+    server.executeSql("CREATE TABLE control AS SELECT '" + CONTROL_MARKER.repeat(2) + "'");
     server.shutDownCleanly();
     Path data = server.getDataDirectory();
-    boolean isControlFound =
+    List<Path> partsWithoutControl =
         Stream.of(data.resolve("base"), data.resolve("pg_wal"), server.getLogFile())
-            .allMatch(
+            .filter(
                 part ->
                     FileSearch.listFiles(part).parallelStream()
-                        .anyMatch(file -> FileSearch.containsMarker(file, CONTROL_MARKER)));
+                        .noneMatch(file -> FileSearch.containsMarker(file, CONTROL_MARKER)))
+            .toList();
     List<Path> files = new ArrayList<>(FileSearch.listFiles(data));
     files.add(server.getLogFile());
     List<Path> leakingFiles =
         files.parallelStream().filter(MarkerExperiment::containsAnyMarker).toList();
     return new CheckResult(
         "No id or content is in PostgreSQL's files, WAL or log",
-        leakingFiles.isEmpty() && isControlFound,
-        "found in " + leakingFiles + " of " + files.size() + " files; control: " + isControlFound);
+        leakingFiles.isEmpty() && partsWithoutControl.isEmpty(),
+        "found in %s of %d files; the control is missing in %s"
+            .formatted(leakingFiles, files.size(), partsWithoutControl));
   }
 
   private static CheckResult checkServerShares(PostgresqlServer server) throws SQLException {
