@@ -16,10 +16,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,8 +70,8 @@ class ClusterGrowthTest {
   }
 
   /**
-   * Runs the exact leakage checks without the puts of the membership's and the shard map's backups.
-   * Gateways that back up one version at the same time write identical labels and bytes.
+   * Runs the exact leakage checks without repeated puts of the membership's and the shard map's
+   * backups. Gateways that back up one version at the same time write identical labels and bytes.
    */
   private static void checkRequestLogs(TestCluster cluster, Path directory) throws IOException {
     Keyring keyring = new ProviderDisks(cluster.nodes).getKeyring();
@@ -82,14 +84,17 @@ class ClusterGrowthTest {
         owners.add(HexFormat.of().toHexDigits(owner));
       }
       Path copies = Files.createDirectory(directory.resolve("p" + provider));
+      var documentLabels = new HashSet<String>();
+      Predicate<String> isKept =
+          line ->
+              owners.stream().noneMatch(line::contains)
+                  || documentLabels.add(line.replaceFirst(".*\"label\":\"(\\w+)\".*", "$1"));
       for (String name : cluster.nodes.getProviderNodeNames(provider)) {
         Path file = Objects.requireNonNull(cluster.nodes.getNode(name).requestLog());
         try (Stream<String> lines = Files.lines(file)) {
           Files.write(
               copies.resolve(name + ".jsonl"),
-              lines
-                  .filter(line -> line.endsWith("}") && owners.stream().noneMatch(line::contains))
-                  .toList());
+              lines.filter(line -> line.endsWith("}")).filter(isKept).toList());
         }
       }
       arguments.add("--provider-logs=" + copies);
