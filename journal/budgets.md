@@ -10,8 +10,11 @@
 | [The log against release 0.1.0](one-machine-runs.md#the-log-against-release-010) | one, 32 vCPUs | 38 |
 | [Tuning for one machine](one-machine-tuning.md) | one, 32 vCPUs | 34 |
 | [A full shard against release 0.2.0](one-machine-tuning.md#a-full-shard-against-release-020) | one, 32 vCPUs | 28 |
+| [The oblivious store](oblivious-store.md) | one, 32 vCPUs | 31 |
+| [Pipelined appends](append-pipelining.md), and traces of a transfer | one, 32 vCPUs | 13 |
+| [Nodes that share a disk](shared-disk.md), and three runs of 120 s | one, 32 vCPUs | 48 |
 
-Together these took about 216 of the 360 minutes allowed after release 0.1.0, builds included.
+Together these took about 308 of the 360 minutes allowed after release 0.1.0, builds included.
 
 ## Separate machines
 
@@ -21,6 +24,7 @@ Together these took about 216 of the 360 minutes allowed after release 0.1.0, bu
 | [Seeds, power loss](write-ahead-log.md#checks) and the [full-size leakage runs](log-leakage.md) of the write-ahead log | up to 21 with 8 cores | 83 |
 | [One shard, four and sixteen shards of full size](full-size-runs.md); leakage runs; 2,000 seeds on d86adef, of which none failed | up to 256, with 480 cores | 806 |
 | [Four shards with traces](full-size-runs.md#what-moves-the-p99); idle for about half of the time | 54, with 96 cores | 114 |
-| One shard with traces, and the leakage suite | up to 68, with 316 cores | about 225 |
+| One shard with traces, and the leakage suite | up to 68, with 316 cores | 241 |
+| [One shard with network probes](full-size-runs.md#the-networks-tail), power loss, seeds and the leakage suite | up to 52, with 188 cores | about 280 |
 
-Of the 2,000 core-hours allowed after release 0.1.0, about 1,230 are used.
+Of the 2,000 core-hours allowed after release 0.1.0, about 1,530 are used.

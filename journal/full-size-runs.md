@@ -62,3 +62,42 @@ before them gave 48 / 60. At 30 ms the fetch p99 is over four round trips; a rec
 Four shards of that build, on five gateways and 12 nodes per provider (8+2), gave 101 / 113 and 86 / 115 at 52,500/s, for 40 s each;
 a profiler ran in the second. Shard threads were 57 to 77% busy, their longest tasks took 14 to 38 ms, and leaders lost 0.2 to 1.1 cores.
 Most nodes were 35 to 70% busy, three quarters of it in the kernel. The slice misses the limit, so no run at full size followed.
+
+## The network's tail
+
+One shard ran on one set of machines for two hours, without emulated delay. From the row for 506e86ab on, each gateway also
+sent 100 UDP packets a second to the generator's machine and timed their echo.
+
+| Build and leader | Sweep | Steal, cores | Shard thread | Fetch / store p99 at 13,125/s |
+| --- | --- | --- | --- | --- |
+| c60709b7 on g0, 25 s | running | 0.06 | 82% | 51 / 64 |
+| The same, 40 s | running | 0.09 | 86% | 89 / 116 |
+| With huge pages for ZGC, 40 s | running | 0.18 | 74% | 72 / 90 |
+| With generational Shenandoah and huge pages, 40 s | running | 0.26 | 74% | 172 / 182 |
+| Pipelined appends and a lighter thread, on g0, 135 s | running | 0.63 | 82% | 120 / 143 |
+| The same on g1, with g0 stopped, 45 s | running | 0.11 | 72% | 45 / 55 |
+| With huge pages on g1, with g0 stopped, three runs of 120 s | running | 0.9 | 66% | store 690, 304, 306; 0.1 to 2.5% refused |
+| 506e86ab on g0, 120 s | running | 0.17 | | 49 / 59 |
+| The same, three runs of 120 s | idle | 0.01 | | 28 / 31, 37 / 41, 31 / 37 |
+| The same, three runs of 120 s | running | 0.44 | | 77 / 96, 79 / 96, 66 / 81 |
+
+The rows of scaling.md with a round trip, with ‡, for 20,000/s and for the plain client are from 506e86ab. Its last six runs at 13,125/s had
+seven nodes per provider. Other jobs of ours used 16 more machines meanwhile, and may have shared their hosts.
+
+The p99 of a second follows the UDP echo, which involves no code of the product. Its correlation with that second's worst round trip was
+0.84, 0.57 and 0.60 in the last three rows, and 0.74 for the plain client. With steal it was 0.36, 0.21, 0.55 and 0.75. In the slow
+runs a store waited 1 to 2 ms for the thread and 3 for its batch, as in the fast ones, but 8 to 14 ms each for providers and the commit, against 4.
+So the thread no longer sets the p99; the tunnel does, and it slows with the host's load. Gateway g2 had a round trip of 7 to 10 ms whenever it led,
+at half the rate.
+
+The product contributes to that tail. The median round trip was 2.1 ms while the leader sent under 1 MB in 10 ms, and 5 to 6 ms while it
+sent a flush of 3 to 6 MB, which was 40% of the time. The rows with and without the sweep differ in steal too, so its 35 MB/s are not isolated.
+
+| Tried | Result |
+| --- | --- |
+| Huge pages for the heap | The thread fell from 82-86% to 74%, as it had from 69% to 60% before. Now a default, with a step in the installation. |
+| Pacing flushes and log pads to 1.25 or 2 times their mean rate, switched every 4 s | Median p99 of a second: 103 without, 114 and 107 with. Not kept. The host had 0.6 cores of steal, so a quiet host may differ. |
+| `SCHED_OTHER`, `SCHED_IDLE` for bulk threads, both, and nice 10, switched every 4 s | Mean p99 of a second: 84 as released; 84, 81, 82 and 86. Not kept. |
+
+A history of 225,000 calls through the faults of scaling.md passed its check. The waits of 13 s after destroyed machines did not recur on this one shard.
+No slice or full cluster was run on these builds, since one shard misses the limit in steady state.
