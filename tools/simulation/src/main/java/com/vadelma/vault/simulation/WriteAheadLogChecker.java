@@ -141,9 +141,15 @@ final class WriteAheadLogChecker {
       get.labels().forEach(label -> checkRead(epoch, label));
     } else if (request instanceof Request.Put put
         && put.stream() == Request.Put.Stream.LOG
+        && !isWriteProbe(node, put)
         && closingLabels.add(put.labels().getFirst())) {
       checkClosingShare(epoch, node.provider(), put.labels().size());
     }
+  }
+
+  /** A write probe has random bytes, and its extent label is the node's id and 0. */
+  private static boolean isWriteProbe(StorageMember node, Request.Put put) {
+    return put.extent().equals(new Label(node.id(), 0)) && put.labels().size() == 1;
   }
 
   private void checkRead(long epoch, Label label) {

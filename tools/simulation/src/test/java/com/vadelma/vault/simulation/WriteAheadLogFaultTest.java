@@ -149,6 +149,32 @@ class WriteAheadLogFaultTest {
         .isLessThan(0.52);
   }
 
+  /** A write probe uses the stream of the rejected put, and holds no share of a page. */
+  @Test
+  void writeProbesDoNotCountAsClosedLogPages() {
+    startCluster(3);
+    recorder.responseFilter =
+        (entry, response, callback) ->
+            callback.accept(
+                isLogPutToProviderZero(entry) && response instanceof Response.Reply reply
+                    ? new Response.Rejected(reply.state(), "read-only disk")
+                    : response);
+    load.runLoad(500);
+    recorder.clearEntries();
+
+    cluster.events.runFor(SECONDS.toNanos(600));
+
+    assertThat(recorder.entries.stream().filter(WriteAheadLogFaultTest::isLogPutToProviderZero))
+        .hasSizeGreaterThan(2000);
+    assertThat(recorder.firstLogProvider).isEqualTo(-1);
+  }
+
+  private static boolean isLogPutToProviderZero(RequestRecorder.Entry entry) {
+    return entry.node().provider() == 0
+        && entry.request() instanceof Request.Put put
+        && put.stream() == Request.Put.Stream.LOG;
+  }
+
   @Test
   void stalledBatchIsSentAgainToAnotherProvider() {
     startCluster(3);
