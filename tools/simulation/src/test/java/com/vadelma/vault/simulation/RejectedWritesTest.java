@@ -10,8 +10,10 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.ShardMetrics.Counter;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +35,9 @@ class RejectedWritesTest {
 
   /** The extents for which provider 0 has been sent log pads. */
   private final Set<Label> logPadExtents = new HashSet<>();
+
+  /** The first label of each backup put that provider 0 has been sent. */
+  private final Set<Label> backupBatchLabels = new HashSet<>();
 
   @Test
   void rejectingProviderStopsAllWritesUntilItRecovers() {
@@ -86,6 +91,33 @@ class RejectedWritesTest {
     cluster.events.runFor(SECONDS.toNanos(60));
 
     assertThat(healthyPieceCount).isLessThan(MAX_FALLBACK_PIECES);
+  }
+
+  /** Without requests, a backup batch is due only after 256 log entries. */
+  @Test
+  void failedRepairsCauseNoBackupBatches() {
+    startCluster(3);
+    var repairCount = new AtomicInteger();
+    isRejected =
+        (_, request) -> {
+          boolean isRepair = !(request instanceof Request.Put);
+          repairCount.addAndGet(isRepair ? 1 : 0);
+          return isRepair;
+        };
+    SimulatedStorageNode node = cluster.getProviderNodes(FAULTY_PROVIDER).getFirst();
+    node.crash();
+    node.wipeDisk();
+    node.start();
+    cluster.events.runFor(SECONDS.toNanos(10));
+    repairCount.set(0);
+    backupBatchLabels.clear();
+    long initialLogEntryCount = cluster.metrics.getCount(Counter.LOG_ENTRIES);
+
+    cluster.events.runFor(SECONDS.toNanos(60));
+
+    long logEntryCount = cluster.metrics.getCount(Counter.LOG_ENTRIES) - initialLogEntryCount;
+    assertThat(repairCount.get()).isGreaterThan(10);
+    assertThat((long) backupBatchLabels.size()).isLessThanOrEqualTo(logEntryCount / 256 + 1);
   }
 
   @Test
@@ -188,6 +220,8 @@ class RejectedWritesTest {
         healthyPieceCount += node.provider() == 0 ? put.labels().size() : 0;
         if (node.provider() == 0 && put.stream() == Request.Put.Stream.LOG_PADS) {
           logPadExtents.add(put.extent());
+        } else if (node.provider() == 0 && put.stream() == Request.Put.Stream.BACKUP) {
+          backupBatchLabels.add(put.labels().getFirst());
         }
       }
       boolean isWrite =

@@ -16,6 +16,7 @@ public final class Barrier {
   private final ArrayDeque<PartialWaiter> contactWaiters = new ArrayDeque<>();
   private final long[] contactedTickets = new long[Membership.PROVIDER_COUNT];
   private long lastTicket;
+  private long lastRequestTicket;
   private long roundTicket;
   private long commitDueTicket;
   private long committedTicket;
@@ -23,6 +24,12 @@ public final class Barrier {
   private record PartialWaiter(long ticket, Runnable action) {}
 
   public void addWaiter(Runnable action) {
+    addMaintenanceWaiter(action);
+    lastRequestTicket = lastTicket;
+  }
+
+  /** Like {@link #addWaiter}, but does not advance {@link #getLastRequestTicket}. */
+  public void addMaintenanceWaiter(Runnable action) {
     commitDueTicket = ++lastTicket;
     waiters.add(action);
   }
@@ -31,6 +38,7 @@ public final class Barrier {
   public void addContactWaiter(Runnable action) {
     waiters.add(() -> {});
     contactWaiters.add(new PartialWaiter(++lastTicket, action));
+    lastRequestTicket = lastTicket;
   }
 
   /**
@@ -44,6 +52,11 @@ public final class Barrier {
 
   public long getLastTicket() {
     return lastTicket;
+  }
+
+  /** Returns the last ticket that does not belong to a maintenance waiter. */
+  public long getLastRequestTicket() {
+    return lastRequestTicket;
   }
 
   /** Returns the last ticket that a round has left for. */

@@ -199,9 +199,9 @@ public final class BackupWriter implements DirectoryBackup {
     if (inventory.hasFoundUnknownExtent()) {
       return;
     }
-    if (sentTicket < context.barrier.getLastTicket()
+    if (sentTicket < context.barrier.getLastRequestTicket()
         || tail.getPosition() - durablePosition > MAX_IDLE_LOG_ENTRY_COUNT) {
-      sentTicket = context.barrier.getLastTicket();
+      sentTicket = context.barrier.getLastRequestTicket();
       requiredPosition = tail.getPosition();
     }
     if (IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::hasRepliedRecently)) {

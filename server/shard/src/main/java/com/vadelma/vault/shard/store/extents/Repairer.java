@@ -391,7 +391,7 @@ public final class Repairer {
    * pass.
    */
   private void endTask(Task task) {
-    context.barrier.addWaiter(
+    context.barrier.addMaintenanceWaiter(
         () -> {
           runningTasks.remove(task.part());
           updateQueue(task.part());
