@@ -62,6 +62,13 @@ A node counted towards a pad's quorum from its first reply, before its listing s
 down, a flush could build a page on a pad that would not survive one more loss. `PADS_SURVIVE_A_LOSS` found it in 1 of 300 seeds, after
 an unrelated change had altered the random choices. An earlier failure of that invariant had been blamed on
 [a change to the scheduling](shard-thread-cost.md#tried-slicing-a-backlog), and was not traced. Now only verified nodes count; `PadQuorumTest` fails without that.
+
+A long run found a second case, in seed 219885. A lost put does not make a node with suspended writes unreachable, so such a node counted
+after its crash until another request failed. Now a node does not count from a lost request to its next reply.
+
+Seeds 211445 and 224454 of that run were false alarms of `SHARES_DURABLE_BEFORE_PROPOSAL`. A deposed leader proposed a batch after its successor had
+replaced two nodes of the extent, and the checker counted the pieces on the new nodes. It now counts those on the nodes with which the extent was opened.
+
 ## Backup batches of an idle shard
 
 `WRITES_STOP` failed in 1 of 7,000 seeds (204869 on a3942a29). Repairs to a lying node kept failing, and each
@@ -72,12 +79,6 @@ in a minute, and now cause at most the one that is due every 256 log entries.
 
 Deletions of orphans and of old backups still cause a batch, which only the idle budget limits. With a maintenance ticket for
 them too, the idle shard of `BackupTest` kept three extents of fallback pads where the test expects two, so that was dropped.
-
-A long run found a second case, in seed 219885. A lost put does not make a node with suspended writes unreachable, so such a node counted
-after its crash until another request failed. Now a node does not count from a lost request to its next reply.
-
-Seeds 211445 and 224454 of that run were false alarms of `SHARES_DURABLE_BEFORE_PROPOSAL`. A deposed leader proposed a batch after its successor had
-replaced two nodes of the extent, and the checker counted the pieces on the new nodes. It now counts those on the nodes with which the extent was opened.
 
 ## In the tests
 
@@ -90,7 +91,6 @@ replaced two nodes of the extent, and the checker counted the pieces on the new 
 | An entry's delay began when its page arrived, so the pages retired during a late read did not count. | Seed 4712 on 0905b8a, the one failure in 10,000: an idle shard kept a window of 616 pages. | Entries that keep the window above twice the longest delay are flushed at once. |
 | `PADS_SURVIVE_A_LOSS` excused undetected corruption of an acknowledged piece, but not of a repaired one. | A false alarm in 1 of 400 seeds. A trace showed the piece intact until the injected bit flips. | A piece counts if its disk was corrupted after the put. Asking the node for its labels failed, since that reply is asynchronous, and so did recording the listings that leaders received. |
 | `LOG_IS_BOUNDED` allowed for a lost get directly after the faults, but not for a lost put. | False alarms in seeds 214551, 220375 and 224834 on a3942a29, and in 226259, where the window had shrunk but its extents were not yet released. The check came 1.1 s after the faults, around the timeout of a lost flush, which is 1.2 s. Windows of 597 to 772 pages were 13 to 49 a tenth of a second later. The first guess, a spent budget for rewrites, was wrong. | Such a put excuses the first check until 0.2 s after its timeout. The same bound must hold 3 s after the faults. |
-
 | `NO_PROVIDER_CLOSES_MOST_OF_THE_LOG` counted write probes, which use the stream of the rejected put, as log pages. | A false alarm in 1 of 7,000 seeds (204556 on a3942a29): of one provider's 971 pages, 811 were probes and 160 were shares. | The checker skips probes. Its limit is unchanged. |
 
 ## Wrong guesses

@@ -48,7 +48,7 @@ blocks, each on the newest commit at its start. [bugs-found.md](bugs-found.md) e
 
 ## The first independent check
 
-A reviewer who wrote none of the code repeated the check on commit 2a2738a, after a change
+A model that wrote none of the code repeated the check on commit 2a2738a, after a change
 to the sweep. The machine had 32 cores and a load average near 200.
 
 | Run | Result |
@@ -94,7 +94,7 @@ with code 2 before it starts a node, unless `--scenario` leaves that scenario ou
 
 ## The independent check of unwritten stores, early pages and erasure coding
 
-A reviewer who wrote none of the code used a client and a checker that share no code with the
+A model that wrote none of the code used a client and a checker that share no code with the
 repository. Twelve tasks each send bursts of 2 to 9 concurrent requests to one record, at random gateways:
 stores of up to 70 KB, fetches and deletes, with conditions and with idempotency keys that are sent twice at
 once, repeated later or reused for another request. Another 24 tasks create and fetch other records through
@@ -318,7 +318,7 @@ ended in that second, and a trial showed that its stopped children then get SIGH
 
 ### The independent check
 
-A reviewer who wrote none of the fixes listed the promises, and checked recorded client traffic against them with a
+A model that wrote none of the fixes listed the promises, and checked recorded client traffic against them with a
 client and a checker of their own. The checker rejected each of its doctored histories. The scenarios were:
 
 - **Faults:** kills, pauses, an isolated gateway, a broken link between gateways, a gateway cut from one provider,
