@@ -45,9 +45,14 @@ public class ShufflePool {
 
   /**
    * Waiting entries get half of the memory, and up to this fraction if the memory is less than the
-   * shard needs. The ready entries and those in flushes add a few flushes.
+   * shard needs. The backlog of ready entries and those in flushes comes on top.
    */
   private static final double MAX_WAITING_MEMORY_FRACTION = 0.65;
+
+  /** A shard of 3.75 million records fills such a backlog in 3 s at 13,000 operations/s. */
+  private static final int LIVE_PAGES_PER_BACKLOG_PAGE = 200;
+
+  private static final double MAX_BACKLOG_MEMORY_FRACTION = 0.125;
 
   /** A flush takes at most the pool's pages divided by this. */
   private static final int FLUSHES_PER_POOL = 10;
@@ -129,6 +134,19 @@ public class ShufflePool {
   private long getFlushThresholdBytes() {
     int flushPages = getFlushPages();
     return (long) (flushPages + Math.min(flushPages, PACKING_SLACK_PAGES)) * context.pageCapacity;
+  }
+
+  /**
+   * Returns the bytes that may wait for a flush without using credit. A large shard thus goes on
+   * serving while its flushes stall, as they do until a new leader has loaded its pads.
+   */
+  private long getFreeBacklogBytes() {
+    long maxBacklogBytes =
+        Math.min(
+            context.estimateLivePages() / LIVE_PAGES_PER_BACKLOG_PAGE * context.pageCapacity,
+            (long) (MAX_BACKLOG_MEMORY_FRACTION * memory.getFairShareBytes()));
+    return getFlushThresholdBytes()
+        + Math.max(0, maxBacklogBytes - (long) PoolCredit.HEADROOM_PAGES * context.pageCapacity);
   }
 
   public int size() {
@@ -235,7 +253,7 @@ public class ShufflePool {
       makeReady(pooled);
     }
     releaseOverdueEntries();
-    credit.settleDebts(Math.max(0, totalBytes - waitingBytes - getFlushThresholdBytes()));
+    credit.settleDebts(Math.max(0, totalBytes - waitingBytes - getFreeBacklogBytes()));
     memory.setUsedBytes(totalBytes);
   }
 

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShufflePoolTest {
   private static final int PAGE_BYTES = 512;
@@ -42,7 +44,12 @@ class ShufflePoolTest {
   private long nextSlot;
 
   @BeforeEach
-  void createPool() throws Exception {
+  void createPoolWithoutMemory() throws Exception {
+    createPool(0);
+    openLogExtent(0);
+  }
+
+  private void createPool(long memoryBytes) throws Exception {
     var fixture = new ShardFixture(1);
     var context =
         new LeaderContext(
@@ -67,9 +74,8 @@ class ShufflePoolTest {
             directory.getRecords(),
             copy,
             proposer,
-            new SegmentedLruCache(0).createReservation());
+            new SegmentedLruCache(memoryBytes).createReservation());
     copy.setMoveListener(pool::onEntryMoved);
-    openLogExtent(0);
   }
 
   private void openLogExtent(long number) {
@@ -271,13 +277,36 @@ class ShufflePoolTest {
     assertThat(pool.getCredit().countFreePages(PoolCredit.Source.STORE)).isNegative();
   }
 
-  private void storeRecord(int id, long version, int byteCount) {
+  /** The directory counts 512 MiB of records, whose 200th exceeds the backlog of 1.1 MB. */
+  @ParameterizedTest
+  @CsvSource({"24, true", "4, false"})
+  void backlogOfALargeShardLeavesCreditIfMemoryAllows(int memoryMib, boolean hasCredit)
+      throws Exception {
+    createPool((long) memoryMib << 20);
+    IntStream.rangeClosed(1, 512).forEach(id -> addRecordToDirectory(-id, 1, 1 << 20));
+    IntStream.range(0, 2500).forEach(id -> storeRecord(id, 1, 400));
+    pool.onPagesRetired(1 << 20);
+
+    pool.releaseDueEntries();
+    pool.releaseDueEntries();
+
+    assertThat(pool.getCredit().countFreePages(PoolCredit.Source.STORE) > 0).isEqualTo(hasCredit);
+    assertThat(packDueEntries()).hasSize(2500);
+  }
+
+  private long addRecordToDirectory(int id, long version, int byteCount) {
     var tag = new RecordTag(id, 0);
     long slot = nextSlot++;
     applyCommands(
         new Command.AddLogPages(slot, 1),
         new Command.Store(
             tag, new RecordLocation(version, byteCount, 1, slot), Precondition.NONE, null));
+    return slot;
+  }
+
+  private void storeRecord(int id, long version, int byteCount) {
+    var tag = new RecordTag(id, 0);
+    long slot = addRecordToDirectory(id, version, byteCount);
     assertThat(
             pool.addEntry(tag, createEntry(version, byteCount), slot, PoolCredit.Source.STORE, 1))
         .isTrue();
