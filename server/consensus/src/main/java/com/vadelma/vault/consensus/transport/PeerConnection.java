@@ -169,12 +169,16 @@ public final class PeerConnection implements AutoCloseable {
     return revocations.getList().getEncoded();
   }
 
-  /** Reads one request and, after an append, the pipelined requests that have already arrived. */
+  /**
+   * Reads one request and, after a small append, the pipelined requests that have begun to arrive.
+   * On a slow link, several large appends would outlast the first one's timeout.
+   */
   List<Frame> readRequests() throws IOException {
     var requests = new ArrayList<Frame>();
     do {
       requests.add(readFrame());
     } while (requests.getLast().type() == FrameType.APPEND_ENTRIES
+        && requests.getLast().payload().length <= BUFFER_BYTES
         && requests.size() < MAX_MERGED_REQUEST_COUNT
         && socket.getInputStream().available() > MAX_TLS_CONTROL_BYTES);
     return requests;
