@@ -96,8 +96,8 @@ sent a flush of 3 to 6 MB, which was 40% of the time. The rows with and without 
 | Tried | Result |
 | --- | --- |
 | Huge pages for the heap | The thread fell from 82-86% to 74%, as it had from 69% to 60% before. Now a default, with a step in the installation. |
-| Pacing flushes and log pads to 1.25 or 2 times their mean rate, switched every 4 s | Median p99 of a second: 103 without, 114 and 107 with. Not kept. The host had 0.6 cores of steal, so a quiet host may differ. |
+| Pacing flushes and log pads to 1.25 or 2 times their mean rate, switched every 4 s | Median p99 of a second: 103 without, 114 and 107 with. Not kept; it is commit 6e795b8d. The host had 0.6 cores of steal, so a quiet host may differ. |
 | `SCHED_OTHER`, `SCHED_IDLE` for bulk threads, both, and nice 10, switched every 4 s | Mean p99 of a second: 84 as released; 84, 81, 82 and 86. Not kept. |
 
-A history of 225,000 calls through the faults of scaling.md passed its check. The waits of 13 s after destroyed machines did not recur on this one shard.
+A history of 235,000 calls through the faults of scaling.md passed its check. The waits of 13 s after destroyed machines did not recur on this one shard.
 No slice or full cluster was run on these builds, since one shard misses the limit in steady state.

@@ -86,3 +86,25 @@ The quota does set the fetch p99 and the chart time. Four fragments exceed the l
 the default: the rows for large records, other loads and chart confirmation were not run with them.
 
 The charts were generated by `LatencyFixture.startCharts` of commit 28a3152b. The shorter wait after a provider silence (fa8c4ba) was reverted, because the fault suite had not run on it.
+
+On 200,000 records at 13,125 operations/s, a quota of two lowered the fetch p99 only from 15 to 13 ms, and from 26 to 23 with slower
+providers. At 20,000/s it changed nothing. That is too little to spend leakage margin on.
+
+## Stalled flushes
+
+A leader that was cut off from one provider handed over, and requests then waited 8.4 s. Its successor sent no flush for 4 s, until it had
+compared its listings. The pool's headroom of 1,280 pages lasts a third of a second at 13,125 operations/s, whatever the shard's size, so
+every stall of the flushes soon stopped stores and misses too.
+
+The backlog may now take 1/200 of the shard before it uses credit. The cache gives up that memory, and the limits on pages in flight are unchanged.
+The table has single runs in virtual time, on 2 million records at 13,125/s. All flush puts were held once, and cells are the fetch / store p99 of the next 8 s.
+
+| Stall, ms | Before | After |
+| --- | --- | --- |
+| 300 | 14 / 17 | 14 / 17 |
+| 600 | 17 / 36 | 15 / 17 |
+| 1,100 | 369 / 516 | 15 / 17 |
+| 2,500 | 664 / 1,544, and 7,946 refusals | 15 / 290, and none |
+
+Raising the headroom itself was not built, since the sweep could then have had as many reads in flight. The guess that the headroom or the
+write window also explained the p99 of 144 ms with distant providers was wrong: tripling both changed no p99 in virtual time.
