@@ -71,10 +71,10 @@ final class DirectoryChecker {
         if (command instanceof Command.AddBatch batch) {
           addStripes(batch, provider);
         } else if (command instanceof Command.AddSlot add) {
-          checkDurability(add.slot(), provider);
+          checkDurability(logEntry.epoch(), add.slot(), provider);
         } else if (command instanceof Command.AddLogPages add) {
           for (int index = 0; index < add.pageCount(); index++) {
-            checkDurability(add.firstSlot() + index, provider);
+            checkDurability(logEntry.epoch(), add.firstSlot() + index, provider);
           }
         }
       }
@@ -89,18 +89,21 @@ final class DirectoryChecker {
     }
   }
 
-  private void checkDurability(long slot, int provider) {
+  private void checkDurability(long epoch, long slot, int provider) {
     Extent extent = committed.get().getPages().findExtent(Slots.getExtentNumber(slot));
     if (extent != null) {
-      // Repair changes the nodes only of a closed extent, of which a deposed leader does not know.
-      int[][] initialReplicas = initialReplicasByExtent.get(extent.getNumber());
+      // A deposed leader cannot know that its successor has replaced nodes of its extent.
+      boolean isDeposed = epoch == extent.getEpoch() && epoch != log.getCommittedEpoch();
+      int[][] initialReplicas = isDeposed ? initialReplicasByExtent.get(extent.getNumber()) : null;
+      Label label = names.computeShareLabel(provider, extent, slot);
       int count =
           traffic.countPieces(
-              names.computeShareLabel(provider, extent, slot),
+              label,
               initialReplicas == null ? extent.getReplicas(provider) : initialReplicas[provider]);
       Invariant.SHARES_DURABLE_BEFORE_PROPOSAL.check(
           count >= TrafficChecker.getQuorum(extent, provider),
           () -> "a share of slot " + slot + " is durable at " + count + " nodes");
+      traffic.onShareProposed(label);
     }
   }
 
@@ -128,6 +131,8 @@ final class DirectoryChecker {
       switch (command) {
         case Command.Store store -> storedTags.add(store.tag());
         case Command.AddLogPads(long number) -> logExtents.add(number);
+        case Command.AddLogPages add -> traffic.onPagesRetired(add.pageCount());
+        case Command.RetirePage _ -> traffic.onPagesRetired(1);
         case Command.Relocate _ -> relocationCount++;
         case Command.AdvanceExtent(long number, Extent.State state) ->
             checkStateChange(number, state);

@@ -125,7 +125,7 @@ final class PadChecker {
       } else if (nodeIds[column] != ABSENT_NODE_ID) {
         SimulatedStorageNode node = cluster.storageNodes.get(nodeIds[column] - 1);
         boolean isCounted =
-            node.wasCorruptedAfter(cluster.traffic.getSentNanos(shareLabel))
+            node.heldBeforeCorruption(cluster.traffic.getFingerprint(pieceLabel))
                 || node.holdsShare(pieceLabel);
         count += isCounted ? 1 : 0;
       }

@@ -85,7 +85,7 @@ final class SimulatedGateway implements SimulatedNode {
               response -> {
                 cluster.logChecker.onResponseReceived(name, node, response);
                 cluster.padChecker.onResponseReceived(name, node, sentNanos, response);
-                cluster.traffic.onRequestEnded(request, sentNanos, response);
+                cluster.traffic.onRequestEnded(node, request, sentNanos, response);
                 callback.accept(response);
               });
         };

@@ -8,6 +8,8 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.provider.StorageEnvironment;
 import com.vadelma.vault.provider.StorageService;
 import com.vadelma.vault.provider.StorageSettings;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -44,10 +46,16 @@ final class SimulatedStorageNode implements SimulatedNode {
   private boolean failsNextSync;
   private boolean rejectsWrites;
   private long putBytes;
-  private long lastCorruptionNanos = Long.MIN_VALUE;
   private boolean forgesShares;
   private boolean forgesToPeers;
   private @Nullable ReplyForger replyForger;
+
+  /**
+   * The fingerprints of the pieces that {@link #disk} held directly before any of its corruptions.
+   */
+  private LongSet fingerprintsBeforeCorruption = LongSet.of();
+
+  private LongSet imageFingerprintsBeforeCorruption = LongSet.of();
 
   SimulatedStorageNode(StorageMember member, SimulatedCluster cluster) {
     this.member = member;
@@ -113,22 +121,34 @@ final class SimulatedStorageNode implements SimulatedNode {
 
   void saveDiskImage() {
     diskImage = disk.copyDurableState();
+    imageFingerprintsBeforeCorruption = fingerprintsBeforeCorruption;
   }
 
   void restoreDiskImage() {
     disk = diskImage.copyDurableState();
+    fingerprintsBeforeCorruption = imageFingerprintsBeforeCorruption;
   }
 
   void wipeDisk() {
     disk = new MemoryDisk();
+    fingerprintsBeforeCorruption = LongSet.of();
   }
 
-  boolean wasCorruptedAfter(long timeNanos) {
-    return lastCorruptionNanos > timeNanos;
+  boolean heldBeforeCorruption(long fingerprint) {
+    return fingerprintsBeforeCorruption.contains(fingerprint);
   }
 
   void corruptDisk() {
-    lastCorruptionNanos = cluster.events.getNowNanos();
+    // Scans the disk, since a get would make the node detect earlier corruption.
+    var fingerprints = new LongOpenHashSet(fingerprintsBeforeCorruption);
+    disk.findLong(
+        value -> {
+          if (cluster.traffic.isFingerprint(value)) {
+            fingerprints.add(value);
+          }
+          return false;
+        });
+    fingerprintsBeforeCorruption = fingerprints;
     for (int count = 0; count < FLIPPED_BIT_COUNT; count++) {
       disk.flipBit(cluster.random);
     }

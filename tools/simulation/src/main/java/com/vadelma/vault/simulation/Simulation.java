@@ -313,16 +313,18 @@ final class Simulation {
         pageCount <= computeMaxStoredPages(),
         () -> pageCount + " stored pages for " + estimateLivePages() + " live pages");
     long checkNanos = cluster.events.getNowNanos();
-    if (checkNanos < readRetryEndNanos && !isLogBounded(computeMaxWindowPages())) {
+    if (checkNanos < readRetryEndNanos && countExcessLogPages() > 0) {
       // Only a get or a flush that a fault has lost may keep the log long, and only until its
       // retry.
-      boolean isExcused = isLogBounded(computeMaxWindowPages() + countPagesBehindFailedReads());
+      int excessPageCount = countExcessLogPages() - countPagesBehindFailedReads();
+      long epoch = cluster.logChecker.getCommittedEpoch();
       String description = describeLog();
       cluster.events.runFor(readRetryEndNanos - checkNanos);
       Invariant.LOG_IS_BOUNDED.check(
-          isExcused || cluster.traffic.wasLostFlushPutPending(checkNanos), () -> description);
+          excessPageCount <= cluster.traffic.countPagesBehindLostFlushes(epoch, checkNanos),
+          () -> description);
     }
-    Invariant.LOG_IS_BOUNDED.check(isLogBounded(computeMaxWindowPages()), this::describeLog);
+    Invariant.LOG_IS_BOUNDED.check(countExcessLogPages() <= 0, this::describeLog);
   }
 
   /**
@@ -344,9 +346,12 @@ final class Simulation {
     return countLogSlots() + " log slots, and a window of " + countWindowPages() + " pages";
   }
 
-  private boolean isLogBounded(int maxWindowPages) {
-    return countWindowPages() <= maxWindowPages
-        && countLogSlots() <= maxWindowPages + LOG_SLACK_SLOTS;
+  /**
+   * Returns by how many pages the window or the log exceeds its bound; at most 0 if neither does.
+   */
+  private int countExcessLogPages() {
+    return Math.max(countWindowPages(), countLogSlots() - LOG_SLACK_SLOTS)
+        - computeMaxWindowPages();
   }
 
   private int countWindowPages() {

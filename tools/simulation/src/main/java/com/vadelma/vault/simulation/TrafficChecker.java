@@ -17,12 +17,16 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +60,9 @@ final class TrafficChecker {
   private final Map<String, long[]> contactEventNumbers = new HashMap<>();
 
   private final List<LostPut> lostFlushPuts = new ArrayList<>();
+  private final NavigableMap<Long, Integer> retiredPageCountsByNanos = new TreeMap<>();
 
-  private record LostPut(long sentNanos, long timeoutNanos) {}
+  private record LostPut(long epoch, Label firstLabel, long sentNanos, long timeoutNanos) {}
 
   /** A share that was sent. The two node sets are bit masks of node ids. */
   private static final class Share {
@@ -70,6 +75,7 @@ final class TrafficChecker {
     @Nullable List<@Nullable Label> stripe;
 
     int readCount;
+    boolean isProposed;
 
     Share(Request.Put put, long sentNanos) {
       this.sentNanos = sentNanos;
@@ -111,6 +117,19 @@ final class TrafficChecker {
     return extentsByFingerprint.clone();
   }
 
+  boolean isFingerprint(long value) {
+    return extentsByFingerprint.containsKey(value);
+  }
+
+  long getFingerprint(Label label) {
+    Request.Put put = getShare(label).put;
+    return getFingerprint(put, put.labels().indexOf(label));
+  }
+
+  private long getFingerprint(Request.Put put, int index) {
+    return ByteBuffer.wrap(put.shares()).getLong((index + 1) * itemBytes - Long.BYTES);
+  }
+
   long getSentNanos(Label label) {
     return getShare(label).sentNanos;
   }
@@ -139,20 +158,43 @@ final class TrafficChecker {
     durableLabels.forEach(label -> getShare(label).acknowledgingNodes |= 1L << node.id());
   }
 
-  void onRequestEnded(Request request, long sentNanos, Response response) {
+  void onRequestEnded(StorageMember node, Request request, long sentNanos, Response response) {
     if (response instanceof Response.Unreachable
         && request instanceof Request.Put put
         && put.stream() == Request.Put.Stream.DATA) {
-      lostFlushPuts.add(new LostPut(sentNanos, events.getNowNanos()));
+      long epoch = names.decodeExtentLabel(node.provider(), put.extent()).epoch();
+      lostFlushPuts.add(
+          new LostPut(epoch, put.labels().getFirst(), sentNanos, events.getNowNanos()));
     }
   }
 
-  /** Returns whether a flush's put that was lost had not been repeated by {@code timeNanos}. */
-  boolean wasLostFlushPutPending(long timeNanos) {
-    return lostFlushPuts.stream()
-        .anyMatch(
-            put ->
-                put.sentNanos() < timeNanos && timeNanos <= put.timeoutNanos() + FLUSH_RETRY_NANOS);
+  void onShareProposed(Label label) {
+    List<@Nullable Label> stripe = getShare(label).stripe;
+    (stripe == null ? Stream.of(label) : stripe.stream().filter(Objects::nonNull))
+        .forEach(pieceLabel -> getShare(pieceLabel).isProposed = true);
+  }
+
+  void onPagesRetired(int pageCount) {
+    retiredPageCountsByNanos.merge(events.getNowNanos(), pageCount, Integer::sum);
+  }
+
+  /**
+   * Returns how many pages were retired up to {@code endNanos} while the leader of {@code epoch}
+   * continuously waited for flushes that lost a put and were never proposed.
+   */
+  int countPagesBehindLostFlushes(long epoch, long endNanos) {
+    long startNanos = endNanos;
+    lostFlushPuts.sort(Comparator.comparingLong(LostPut::sentNanos));
+    for (LostPut put : lostFlushPuts.reversed()) {
+      if (put.epoch() == epoch
+          && startNanos <= put.timeoutNanos() + FLUSH_RETRY_NANOS
+          && !getShare(put.firstLabel()).isProposed) {
+        startNanos = Math.min(startNanos, put.sentNanos());
+      }
+    }
+    return retiredPageCountsByNanos.subMap(startNanos, false, endNanos, true).values().stream()
+        .mapToInt(Integer::intValue)
+        .sum();
   }
 
   void onReplyReceived(String receiver, StorageMember node, long sentEventNumber) {
@@ -219,8 +261,7 @@ final class TrafficChecker {
       // The parity of a stripe with a single share equals that share.
       boolean isNewShare = earlier == null && !names.isParityLabel(node.provider(), id, label);
       sentShareCount += isDataExtent && isNewShare ? 1 : 0;
-      long fingerprint =
-          ByteBuffer.wrap(put.shares()).getLong((index + 1) * itemBytes - Long.BYTES);
+      long fingerprint = getFingerprint(put, index);
       // Leaves out the random bytes with which a leader probes a node's writes.
       if (id.isExtentOf(SimulatedGateway.SHARD)) {
         extentsByFingerprint.put(fingerprint, id);

@@ -178,6 +178,10 @@ final class WriteAheadLogChecker {
     }
   }
 
+  long getCommittedEpoch() {
+    return refillEpoch;
+  }
+
   boolean isLogOfCurrentLeader(Extent extent) {
     return extent.getFormat().isLog() && extent.getEpoch() == refillEpoch;
   }
