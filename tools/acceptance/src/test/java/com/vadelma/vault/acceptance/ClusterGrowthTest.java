@@ -84,12 +84,13 @@ class ClusterGrowthTest {
         owners.add(HexFormat.of().toHexDigits(owner));
       }
       Path copies = Files.createDirectory(directory.resolve("p" + provider));
-      var documentLabels = new HashSet<String>();
-      Predicate<String> isKept =
-          line ->
-              owners.stream().noneMatch(line::contains)
-                  || documentLabels.add(line.replaceFirst(".*\"label\":\"(\\w+)\".*", "$1"));
       for (String name : cluster.nodes.getProviderNodeNames(provider)) {
+        var documentLabels = new HashSet<String>();
+        Predicate<String> isKept =
+            line ->
+                !line.contains("\"op\":\"put\"")
+                    || owners.stream().noneMatch(line::contains)
+                    || documentLabels.add(line.replaceFirst(".*\"label\":\"(\\w+)\".*", "$1"));
         Path file = Objects.requireNonNull(cluster.nodes.getNode(name).requestLog());
         try (Stream<String> lines = Files.lines(file)) {
           Files.write(
