@@ -36,12 +36,16 @@ record GatewayChecks(Path clusterFile, VaultClient client, List<String> names) {
     }
   }
 
-  /** Uses a client as the command line does; the load's has a short timeout and never retries. */
+  /** Sends one attempt with the command line's timeout, which is longer than the load's. */
   void startSplit(int shardCount) throws IOException {
-    try (var operator = new VaultClient(ClientConfig.readClusterFile(clusterFile))) {
-      operator.call(
-          ApiRequest.of("PUT", "/v1/admin/shards")
-              .withBody(Json.toBytes(new ShardSplitter.Target(shardCount))));
+    try (var operator =
+        new VaultClient(ClientConfig.readClusterFile(clusterFile).disableRetries())) {
+      new GatewayChecks(clusterFile, operator, names)
+          .sendChecked(
+              "SPLIT_FINISHES",
+              names.getFirst(),
+              ApiRequest.of("PUT", "/v1/admin/shards")
+                  .withBody(Json.toBytes(new ShardSplitter.Target(shardCount))));
     }
   }
 
