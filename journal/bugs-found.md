@@ -67,7 +67,8 @@ A long run found a second case, in seed 219885. A lost put does not make a node 
 after its crash until another request failed. Now a node does not count from a lost request to its next reply.
 
 Seeds 211445 and 224454 of that run were false alarms of `SHARES_DURABLE_BEFORE_PROPOSAL`. A deposed leader proposed a batch after its successor had
-replaced two nodes of the extent, and the checker counted the pieces on the new nodes. It now counts those on the nodes with which the extent was opened.
+replaced two nodes of the extent, and the checker counted the pieces on the new nodes. For a deposed leader it now counts those on the nodes with which
+the extent was opened. A first version did so for every leader, which a second reading found weaker than needed.
 
 ## Backup batches of an idle shard
 
@@ -89,9 +90,11 @@ them too, the idle shard of `BackupTest` kept three extents of fallback pads whe
 | `pauseNode` returned when `kill` did. SIGSTOP wakes only a JVM's main thread, and the others run until that one is scheduled. | `AvailabilityTest` once got 200 from a cluster with a paused provider. With the nodes' main threads at nice 19 on a busy core, 11 of 15 fetches got 200, each sent after a thread was seen running. Disk images could also be copied during a write. | A pause waits until /proc shows every thread stopped, for PostgreSQL too: 0 of 15. `NodeProcessTest` fails without the wait. The fault suite now also checks the first 500 ms of an outage. |
 | The checks of the refill window allowed for no lost get. | False alarms in 2 of 1,000 seeds: a window of 994 pages that was 28 a tenth of a second later, and a page that was read three times without any get. | The bound is checked 2 s later. A page is excused only if three of its holders were silent at each provider. |
 | An entry's delay began when its page arrived, so the pages retired during a late read did not count. | Seed 4712 on 0905b8a, the one failure in 10,000: an idle shard kept a window of 616 pages. | Entries that keep the window above twice the longest delay are flushed at once. |
-| `PADS_SURVIVE_A_LOSS` excused undetected corruption of an acknowledged piece, but not of a repaired one. | A false alarm in 1 of 400 seeds. A trace showed the piece intact until the injected bit flips. | A piece counts if its disk was corrupted after the put. Asking the node for its labels failed, since that reply is asynchronous, and so did recording the listings that leaders received. |
-| `LOG_IS_BOUNDED` allowed for a lost get directly after the faults, but not for a lost put. | False alarms in seeds 214551, 220375 and 224834 on a3942a29, and in 226259, where the window had shrunk but its extents were not yet released. The check came 1.1 s after the faults, around the timeout of a lost flush, which is 1.2 s. Windows of 597 to 772 pages were 13 to 49 a tenth of a second later. The first guess, a spent budget for rewrites, was wrong. | Such a put excuses the first check until 0.2 s after its timeout. The same bound must hold 3 s after the faults. |
+| `PADS_SURVIVE_A_LOSS` excused undetected corruption of an acknowledged piece, but not of a repaired one. | A false alarm in 1 of 400 seeds. A trace showed the piece intact until the injected bit flips. | A piece counts if a scan of the disk found it directly before the bit flips, and no wipe or rollback has removed it. A first version counted every piece on a disk that was corrupted after the put, even one that the node never held. Asking the node for its labels failed, since that reply is asynchronous, and so did recording the listings that leaders received. |
+| `LOG_IS_BOUNDED` allowed for a lost get directly after the faults, but not for a lost put. | False alarms in seeds 214551, 220375 and 224834 on a3942a29, and in 226259, where the window had shrunk but its extents were not yet released. The check came 1.1 s after the faults, around the timeout of a lost flush, which is 1.2 s. Windows of 597 to 772 pages were 13 to 49 a tenth of a second later. The first guess, a spent budget for rewrites, was wrong. | Until 0.2 s after such a put's timeout, the first check also allows the pages retired since it was sent, if the current leader sent it and never proposed its flush. Consecutive lost flushes count from the first. A first version let any lost put excuse a window of any size. The same bound must hold 3 s after the faults. |
 | `NO_PROVIDER_CLOSES_MOST_OF_THE_LOG` counted write probes, which use the stream of the rejected put, as log pages. | A false alarm in 1 of 7,000 seeds (204556 on a3942a29): of one provider's 971 pages, 811 were probes and 160 were shares. | The checker skips probes. Its limit is unchanged. |
+| The shard-split scenario started its split with the load's timeout of 4 s. | A timeout, although nothing promises that limit. Why the call took longer is unknown. | One attempt with the command line's timeout of 10 s. A first version also retried, which would have hidden a 503. |
+| `ClusterGrowthTest` allowed no repeated label, but gateways that back up one version of a document at the same time write the same labels. | A false alarm of the leakage checks | It drops only a node's repeated puts of such a label. The request logs hold no share bytes, so it does not compare those. Earlier versions also dropped first puts and other operations. |
 
 ## Wrong guesses
 
