@@ -223,7 +223,10 @@ final class GroupBalancer {
     return report != null && condition.test(report);
   }
 
-  /** Returns the target of the next planned transfer, or else all members that could take over. */
+  /**
+   * Returns the target of the next planned transfer, or else the members that could take over. They
+   * are only standbys if one is ready, since any other member would then lead two shards.
+   */
   private List<String> listSuccessorCandidates(Map<String, PeerReport> reports) {
     List<String> candidates =
         readySinceNanos.keySet().stream()
@@ -231,10 +234,12 @@ final class GroupBalancer {
             .filter(peer -> !holdDowns.isHeldDown(peer))
             .sorted(compareMembers(reports))
             .toList();
+    List<String> standbys = candidates.stream().filter(config::isStandby).toList();
+    boolean hasReadyStandby = standbys.stream().anyMatch(peer -> isReadyFor(peer, MIN_READY_TIME));
     return findPreferredMember(config.getDesiredMembers(shard), reports)
         .filter(candidates::contains)
         .map(List::of)
-        .orElse(candidates);
+        .orElse(hasReadyStandby ? standbys : candidates);
   }
 
   private Optional<String> findPreferredMember(

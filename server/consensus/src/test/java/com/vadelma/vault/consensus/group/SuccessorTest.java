@@ -78,6 +78,26 @@ class SuccessorTest {
   }
 
   @Test
+  void standbyThatStartsLateBecomesTheSuccessor() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 2)) {
+      Node otherLeader = cluster.nodes.get(1);
+      Node standby = cluster.nodes.get(2);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> cluster.nodes.get(0).isLeading(0));
+      standby.stop();
+      int updateCount = getReplica(otherLeader).updateCount.get();
+      waitUntil(
+          "g1 is the successor", () -> getReplica(otherLeader).updateCount.get() > updateCount);
+
+      standby.start();
+
+      waitUntil(
+          "the standby is the successor",
+          () -> standby.replicas.containsKey(0) && getReplica(standby).updateCount.get() > 0);
+    }
+  }
+
+  @Test
   void drainingLeaderFinishesItsStreamFirst() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       Node leader = cluster.nodes.get(0);
