@@ -25,6 +25,8 @@ Together these took about 308 of the 360 minutes allowed after release 0.1.0, bu
 | [One shard, four and sixteen shards of full size](full-size-runs.md); leakage runs; 2,000 seeds on d86adef, of which none failed | up to 256, with 480 cores | 806 |
 | [Four shards with traces](full-size-runs.md#what-moves-the-p99); idle for about half of the time | 54, with 96 cores | 114 |
 | One shard with traces, and the leakage suite | up to 68, with 316 cores | 241 |
-| [One shard with network probes](full-size-runs.md#the-networks-tail), power loss, seeds and the leakage suite | up to 52, with 188 cores | about 280 |
+| [One shard with network probes](full-size-runs.md#the-networks-tail), power loss, seeds and the leakage suite | up to 52, with 188 cores | 228 |
+| [Sixteen shards in steady state](full-size-runs.md#sixteen-shards-in-steady-state), and a rehearsal | 215, with 376 cores | 340 |
+| The leakage suite and seeds on ab193ab6 | 28, with 112 cores | 76 |
 
-Of the 2,000 core-hours allowed after release 0.1.0, about 1,530 are used.
+Of the 2,000 core-hours allowed after release 0.1.0, about 1,890 are used.

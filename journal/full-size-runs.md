@@ -56,7 +56,7 @@ The machines use BBR, whose pacing was another suspect. The run of 300 s switche
 every 20 s. The mean p99 of a second was 41, 39, 68, 39, 50, 43, 46 and 40 with BBR, and 37, 40, 65, 47, 37, 41, 49 and 34 with CUBIC.
 That is no gain.
 
-The rows for pauses, packet loss and distant providers in scaling.md are from this shard and build, at 6,560/s. A run without faults just
+The one-shard rows for pauses and packet loss in scaling.md are from this shard and build, at 6,560/s. Providers 30 ms away gave 144 / 73. A run without faults just
 before them gave 48 / 60. At 30 ms the fetch p99 is over four round trips; a record's fragments are read in successive rounds, which is the suspect.
 
 Four shards of that build, on five gateways and 12 nodes per provider (8+2), gave 101 / 113 and 86 / 115 at 52,500/s, for 40 s each;
@@ -100,4 +100,40 @@ sent a flush of 3 to 6 MB, which was 40% of the time. The rows with and without 
 | `SCHED_OTHER`, `SCHED_IDLE` for bulk threads, both, and nice 10, switched every 4 s | Mean p99 of a second: 84 as released; 84, 81, 82 and 86. Not kept. |
 
 A history of 235,000 calls through the faults of scaling.md passed its check. The waits of 13 s after destroyed machines did not recur on this one shard.
-No slice or full cluster was run on these builds, since one shard misses the limit in steady state.
+A leader that was cut off from one provider left requests waiting for [8.4 s](slow-nodes.md#stalled-flushes).
+
+## Sixteen shards in steady state
+
+The full-size table of scaling.md is from one cluster. It ran 6dcc90f2 until everything was restarted, and ab193ab6 afterwards. The order was: load,
+network conditions, faults, restart, read-back, 210,000/s, `uniform`. The read-back served as the aging, which saved 7 minutes of 376 cores; a shard then stayed at
+9.1 to 9.3 million slots. The stores of the last two runs were therefore checked only by their fetches. 13,493 records had several valid versions.
+
+One gateway machine was replaced during the load, for 3 cores of steal. That was useless: it had 1.3 a minute later, and others then had 2.6.
+The earlier cluster had given 106 / 136, 149 / 195 and 236 / 213 before steady state, on other hosts, so the two runs compare no builds.
+
+Each gateway timed about 30 TCP handshakes a second with a closed port of a generator's machine. The table groups windows of 10 s of the 16 leaders at 210,000/s.
+
+| Median round trip, ms | Windows | Worst of a typical second, ms | Steal, cores | Requests over 50 ms at the gateway |
+| --- | --- | --- | --- | --- |
+| under 5 | 21 | 11 | 0.09 | 0.4% |
+| 5 to 7 | 122 | 14 | 0.22 | 0.9% |
+| 7 to 10 | 140 | 21 | 0.49 | 3.0% |
+| over 10 | 325 | 31 | 1.00 | 14.8% |
+
+That share correlates with steal at 0.84, with the round trip at 0.79, and with the sweep's rate at 0.04. Only the first row has the round trip that the goal
+assumes. The share omits the client's own hop, and the generators sent 2 to 20 ms late at their p99. By leader, a store spent 1 to 4 ms waiting for the
+thread, 6 to 24 at providers and 7 to 29 on its commit. The longest task of the last minute was 5 to 25 ms.
+
+| Finding | Action |
+| --- | --- |
+| The gateway that was cut off from a provider handed its shard to another leader, although a standby followed it. That leader had been ready first at the start, and a successor was kept for as long as it followed. Its seconds then had a p99 of 130 to 470 ms for a minute. | A ready standby now replaces such a successor. The fault was not repeated with that change. |
+| In that handover, 17 requests took over 2.5 s at the new leader, and clients waited up to 7.8 s. The suspect is the refill of the pages whose reads the cut had interrupted. | Open |
+| The standby that replaced a destroyed gateway spent about 0.1 s in one task, and refused 1,418 requests as overloaded, which clients retried. | Open |
+| `vadelma_bad_shares_total` stayed 0 until everything was killed. One leader then counted 37 in its first 20 s. | Not traced; pieces of puts that the kill interrupted would explain them. |
+| The read-back ran at 73,000 records/s. It began during the refill, and each generator lowers its concurrency when the slowest shard refuses. | |
+
+### Exact checks on separate machines
+
+Request logs of the full cluster were too large to copy. The checks ran on those of 3 shards with 20,000 cached records on 24 provider machines, with 922,000 labels.
+Five passed. "No label is read in two rounds" failed for 5,060 of 170,928 labels, as it must without `--had-faults` when reads are hedged: a hedge
+rebuilds a share from its stripe. A separate script grouped the pieces into stripes by their position in the puts. Each of those labels had at most one read outside a reconstruction.

@@ -74,3 +74,8 @@ A new user needed about 60 commands and 27 conditional changelog rows for the up
   keyrings are wrapped again, which makes every crash point safe.
 - **The erasure time comes from sampled extent numbers.** The age of the oldest extent looked sufficient, but it is on the directory's clock, which stops without a
   leader: after an outage of a day, it would claim a day too much.
+
+## Repair from a node of 0.1.0
+
+An upgrade from 0.1.0 waited for redundancy indefinitely, in two of two runs. An upgraded node begins a peer connection with a probe, which 0.1.0 rejects
+from a peer, and it took the rejection for a failure. The handshake now accepts it (c81e1987), and the cluster was redundant after 8.6 s.
