@@ -3,9 +3,80 @@
 [docs/performance.md](../docs/performance.md) has the machine, the commands and the current figures. This page has all the runs.
 Each comparison had its own host. Pairs are fetch / store, and steal is the mean number of cores that the hypervisor withheld.
 
+## Commit 16c06d7
+
+All runs had 310,000 records, a new cluster and this commit's generator. † marks a steal of over one core, which voids a window; the host was busy,
+and there was no time to repeat them. No answer of any release was wrong.
+
+### Saturation against release 0.2.0
+
+The variants and [the peer](peer-comparison.md#side-by-side-with-commit-16c06d7) alternated in rotating order, unbound, with `--clients 1024 --no-conditional`. Each cluster ran `uniform`
+for 9 + 20 s, before steady state, and then `hospital` for 3 + 15 s. "At once" is `-Dvadelma.commit.interval.millis=0`.
+[shared-disk.md](shared-disk.md#a-suspected-regression) has the conclusion.
+
+| | 16c06d7 | 16c06d7, commits at once | 0ff9ab8 |
+| --- | --- | --- | --- |
+| Loading, records/s (steal not evaluated) | 16,189, 20,100, 17,743 | 18,969, 20,448, 20,453 | 21,980 (discarded: a build overlapped it), 15,869, 16,996 |
+| `uniform`, operations/s | 16,659†, 21,093, 28,845 | 17,693, 26,650, 28,802 | 30,659, 23,022, 27,438 |
+| Mean device write, ms | 4.9, 2.5, 0.8 | 4.9, 1.1, 1.0 | 0.9, 2.0, 0.7 |
+| Steal | 2.8, 0.6, 0.3 | 0.5, 0.6, 0.2 | 0.1, 0.2, 0.7 |
+| Nodes' CPU µs; disk KB; network KB | 617–797; 32–34; 53–57 | 608–729; 32–34; 53–56 | 546–629; 32–33; 49–50 |
+| `hospital`, operations/s | 50,059†, 53,591†, 62,495 | 64,431, 30,313, 42,084 | 62,934, 65,135, 74,360 |
+| Mean device write, ms | 1.1, 1.1, 0.5 | 0.5, 3.6, 2.3 | 1.0, 0.6, 0.4 |
+| Steal | 2.2, 1.3, 0.8 | 0.95, 0.9, 0.4 | 0.1, 0.8, 0.2 |
+| Nodes' CPU µs; disk KB; network KB | 261–289; 11.9–12.3; 19.9–20.1 | 262–340; 11.8–12.3; 19.3–20.2 | 209–232; 10.9–11.2; 16.4–16.8 |
+| Hit rate | 0.73 | 0.73–0.74 | 0.78 |
+| Failed operations | 0 | 0, 964, 341 | 0 |
+
+The 964 failures came in a stall of 4 s, in which the device wrote 19 to 33 MB/s at about 115 ms a write. The 341 were not traced.
+
+### The hit rate
+
+`hospital` did lose: 64,400 against 71,400/s in the median second with a fast disk, and about 40 µs more per operation, most of it in the gateways.
+Commits ccf1c3ed and c5bd89d3 [gave the shuffle pool 65% of the memory](growing-pool.md#their-fixes) instead of half, to meet a limit on leakage. That leaves
+the cache 3.5 of 10 MiB instead of 5. One run with `--cache-mib 12` had a hit rate of 0.756 (void for timing), so memory explains at least half of the loss.
+The pool stays, since its limit is a promise. The successor's copy of the pool, up to 1.5 KB per operation, is the guess for the rest of the
+network traffic and CPU time; it was not timed by itself.
+
+### Three nodes, the baseline and `import`
+
+`hospital` ran for 10 + 20 s directly after loading, with the options above. Both builds had three nodes per provider. 92aee72 had its default
+six shards and `--cache-mib 8`; no other layout was tried for it.
+
+| | 16c06d7 | 92aee72 |
+| --- | --- | --- |
+| Operations/s | 42,337, 34,150, 35,117† | 24,996, 17,136, 18,520† |
+| p99, ms | 76 / 104, 90 / 129, 53 / 74 | 172 / 285, 197 / 292, 129 / 263 |
+| Steal | 0.1, 0.2, 7.1 | 0.3, 0.4, 3.0 |
+| Nodes' CPU µs | 268, 294, 391 | 438, 590, 543 |
+| Disk KB; network KB; stored bytes per live byte | 23–24; 31–32; 38–43 | 26–33; 34–43; 49–53 |
+| Loading, records/s | 21,679, 17,910, 15,198 | 11,167, 14,577, 7,305 |
+
+`import` read 310,000 resources of the benchmark's lognormal sizes from one NDJSON file into a new cluster with six nodes per provider. It ran at 21,173, 17,344†
+and 19,322† records/s (steal 0.5, 3.7, 1.7). While a new cluster loads, its write rate climbs for the first 8 to 10 s of 15, presumably as the JVMs compile, and ends
+at 0.9 to 1.3 GB/s. At 41 KB per record, 50,000/s would need 2 GB/s.
+
+### Faults and overload
+
+Each of three clusters was saturated with `uniform` (22,317, 28,420 and 21,323/s; steal at most 0.4), bound to CPUs, and then ran these `hospital` windows in order.
+
+| Window | Warm-up + window, s | Result | Steal |
+| --- | --- | --- | --- |
+| 14,000/s | 10 + 10 | p99 15 / 17, 19 / 28, 32 / 44 ms | 1.7†, 0.8, 2.0† |
+| The same, with SIGSTOP of 200 ms at each provider node, at exponential intervals with a mean of 20 s | 2 + 30 | 40, 23 and 36 pauses. p99 15 / 14, 15 / 14, 16 / 19; p99.9 27 / 38, 28 / 40, 28 / 40 ms | 0.5, 0.6, 1.9† |
+| 14,000/s with `--retry`. A gateway gets SIGKILL at 3 s, is restarted at 11 s, and leads at about 24 s. | 2 + 45 | p99 of all operations by second, after the kill: 918, 106, 29; 1,065, 90, 28; 950, 36, 31. At the return: 247, 29; 352, 46; 311, 33. | 2.0†, 3.8†, 1.7† |
+| 1,024 clients | 2 + 10 | Goodput 60,650, 65,464, 28,801/s | 4.5†, 2.9†, 1.2† |
+| Twice that window's rate, with `--retry` | 2 + 10 | Offered 118,862, 125,134, 57,370/s; goodput 78,329, 79,414, 55,345/s, of which stores 20,144, 20,559, 12,783 | 0.9, 0.8, 1.4† |
+
+- In the first two returns, the new leader logged its first event 164 and 192 ms after the transfer began. [failover.md](failover.md#where-the-remaining-pause-goes) has the steps.
+- The disk stalled during the third saturated window, and 344 operations failed. The rate derived from it was no overload.
+- The first two overloads refused 16,778 and 13,657 operations after all retries. The generator's send lag had a p99 of 3.8 and 5.3 s, so the
+  gateways saw less than the offered rate. Goodput above that of 1,024 clients shows that those do not quite saturate the cluster.
+- Pauses of gateways and late requests were not run.
+
 ## Commit 10c3ebe against release 0.1.0
 
-performance.md has the sequence and the figures of these six runs. 6c01109 ran first in each pair, with `--cache-mib 8`, warm-ups of 10 s and the same
+performance.md has the sequence and the open-loop figures of these six runs. 6c01109 ran first in each pair, with `--cache-mib 8`, warm-ups of 10 s and the same
 binding to CPUs. Its window was 60 s to save machine time. Its shorter warm-ups make the comparison favour the newer commit at 20,000/s, and
 probably 6c01109 in `uniform`, where less had been written before the window. The rate was chosen before the runs, and no other was tried.
 
@@ -19,10 +90,12 @@ The short windows followed the long one in this order, with `--reuse`:
 | Plain client | 3 + 6 | `--no-routing --burst-share 0.25 --growth-share 0.05 --rate 20000` | 16.4–19.6 |
 | Saturation | 2 + 6 | `--http2 --clients 1024` | 11.4–11.6; 6c01109 15.5–19.2 |
 
+- Saturated, `hospital` ran at 71,600, 74,100 and 74,600/s, with a p99 of 22–25 / 29–32 ms and 253–260 µs; 6c01109 at 69,800, 25,200 and 28,400.
+  `uniform` ran for 5 s at 12,900, 12,500 and 12,600, against 22,700, 18,000 and 8,100. Loading ran at 21,400, 20,000 and 19,400 records/s.
 - The guess that 20,000/s would hold three times was wrong. The run that failed had no steal. Its device latency was not recorded, so the
   disk's [slow state](shared-disk.md) is only the likely cause. The chart p99 of 740 ms was not traced.
 - The hit rate is 0.73, against 0.78 in release 0.2.0, and saturation moves 19.5 KB per operation over the network, against 16.6. The larger
-  shuffle pool, which takes memory from the cache, is the suspect.
+  shuffle pool, which takes memory from the cache, was the suspect; see [above](#the-hit-rate).
 
 ## Release 0.2.0
 

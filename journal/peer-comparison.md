@@ -64,3 +64,22 @@ With this much WAL the peer's limit for `hospital` is probably near 5,000, and t
 - Saturation over 20 s is a burst rate.
 - Hypervisor steal was under 0.3 cores, except in the `uniform` rows at 6,011 (1.8 cores) and
   9,016 (1.0).
+
+## Side by side with commit 16c06d7
+
+The client now takes a response without `Vadelma-Shard` for a proxy's, so the generator refused the peer's first 404. That check protects users, and stays.
+The peer's copy instead got one more call in `Gateway.dispatchRequest`: `putHeader("Vadelma-Shard", "0")`.
+
+Each run had a new cluster with 310,000 records, over HTTP/1.1. The saturated runs had 2,048 MB of WAL and alternated with
+[the vault's](one-machine-runs.md#saturation-against-release-020); the others had 3,072 MB. † marks a void run.
+
+| Run | Operations/s | Fetch / store p99, ms | Steal | Machine CPU µs/op |
+| --- | --- | --- | --- | --- |
+| `uniform`, 1,024 clients, 20 s | 24,482, 41,133†, 24,652†; later 23,816† | 33 / 640, 46 / 272, 36 / 674; 39 / 962 | 0.2, 1.1, 1.4; 3.0 | 325–340 |
+| `hospital`, 1,024 clients, 15 s | 44,070†, 37,101, 46,164† | 70 / 140, 165 / 238, 65 / 113 | 1.8, 0.5, 1.9 | 278–319 |
+| `hospital`, 5,000/s, 90 s | 5,001†, 5,013†, 5,011† | 508 / 1,215, 2,574 / 4,276, 1,272 / 2,525 | 1.7, 1.3, 3.9 | 1,640–1,759 |
+
+- The peer's void runs include its fastest, so the ratios in performance.md use the medians of all three. The two valid `hospital` runs alone would give 1.7 instead of 1.2.
+- **The runs at 5,000/s say nothing about the peer's limit.** In each, the device took 60 ms or more per write for 2 to 6 s, which set the p99. Whether the
+  peer's own writes caused those stalls was not traced.
+- The second of them had 225 refusals and 275 wrong answers. The peer answers 503 after its timeout of 5 s, and the store can still take effect.

@@ -49,6 +49,27 @@ matter more than the scheduler was wrong. Only `cluster start` turns it on, sinc
 Unbound, the threads that clients wait for spend 4 to 6 core-seconds a second in run queues, with 13 vCPUs idle. This virtual machine's kernel boots with an
 option to pack tasks onto few vCPUs, so the gain of binding may not carry over to other machines. That is a second reason why it is no default.
 
+## A suspected regression
+
+Three windows of 5 s had saturated `uniform` at 12,500 to 12,900/s, against 18,000 to 30,000 before. Three results within 3% looked like a cap in the code:
+the write window of 1,024 slots over a commit every 32 ms, or `LogPadBudget`. **That guess was wrong.** `bind-cpus` ran only after those windows.
+
+[Nine alternating runs](one-machine-runs.md#saturation-against-release-020) recorded the device in every second. Cells are the median operations/s of the seconds with at most one core of steal, and their number.
+
+| `uniform` | Mean write under 0.8 ms | 4 to 13 ms | Best second |
+| --- | --- | --- | --- |
+| Commits in turn | 31,000 (22) | 16,300 (5) | 33,500 |
+| Commits at once | 31,400 (19) | 17,100 (18) | 33,500 |
+| Release 0.2.0, which has neither the schedule nor the budget | 31,500 (27) | 15,700 (7) | 35,300 |
+
+The state of the device halves the rate, and the build changes little. The three windows had written 430 to 440 MB/s, their host's rate in the slow state.
+They probably agreed because each began after the same amount of writes. Nothing was changed.
+
+Loading a new cluster ran at 16,000 to 20,000 records/s, and at 16,000 to 17,000 in 0.2.0. Rates near 30,000 need a [warm cluster](one-machine-tuning.md#whole-clusters).
+Commits at once loaded faster in each round, by 17, 2 and 15%. But three later clusters with the schedule loaded 19,400 to 21,100/s, as fast as those without it.
+
+The device also has a third state: for 1 to 6 s a write takes 60 to 260 ms. It occurred under this product and under PostgreSQL.
+
 ## The nodes' JVM
 
 Three alternating runs each, with the pauses of all 24 nodes over 48 s.
