@@ -1,6 +1,8 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.RefusedException;
+import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.membership.ShardSplitter;
 import java.io.IOException;
@@ -29,11 +31,7 @@ final class ShardsCommand {
       @Mixin WaitOption waitOption)
       throws IOException, InterruptedException {
     try (var observer = new ClusterObserver(cluster.readClientConfig())) {
-      observer
-          .getClient()
-          .call(
-              ApiRequest.of("PUT", "/v1/admin/shards")
-                  .withBody(Json.toBytes(new ShardSplitter.Target(shardCount))));
+      startSplit(observer.getClient(), shardCount);
       List<String> steps =
           observer.waitUntilClear(
               waitOption.getTimeout(),
@@ -46,6 +44,22 @@ final class ShardsCommand {
               ? "The cluster has " + shardCount + " shards."
               : "Still splitting: " + String.join("; ", steps) + ". Repeat with --wait SECONDS.");
       return steps.isEmpty() ? ExitCode.OK : ExitCode.DEGRADED;
+    }
+  }
+
+  private static void startSplit(VaultClient client, int shardCount) {
+    try {
+      client.call(
+          ApiRequest.of("PUT", "/v1/admin/shards")
+              .withBody(Json.toBytes(new ShardSplitter.Target(shardCount))));
+    } catch (RefusedException e) {
+      // A gateway of an earlier release lacks the path.
+      if (e.getStatus() == 404) {
+        System.err.println(
+            "vadelma: a split needs every gateway to run release 0.3.0 or later; see 'vadelma"
+                + " status'");
+      }
+      throw e;
     }
   }
 }
