@@ -66,7 +66,13 @@ final class GroundTruth {
     /** Whether a get of one of its labels failed since its last read began. */
     boolean hasFailedGet;
 
-    /** Whether one leader read it twice with no such failure in between. */
+    /**
+     * One for each leader that read it, and one for each retry after such a failure. Any other
+     * retry may send only the gets that were omitted because their nodes were unreachable.
+     */
+    int allowedReadCount;
+
+    /** Whether one leader's rounds or sweep read it again with no such failure in between. */
     boolean wasRereadWithoutFault;
 
     private long lastReadingLeader = NONE;
@@ -179,10 +185,10 @@ final class GroundTruth {
     return pagesByLabel.containsKey(label);
   }
 
-  /** Returns the number of reads of the page with {@code label}; 0 for parity or an unused pad. */
-  int countReads(long label) {
+  /** Returns how often the page with {@code label} may be read; 0 for parity or an unused pad. */
+  int countAllowedReads(long label) {
     Page page = findPage(label);
-    return page != null ? page.readRequests.length : 0;
+    return page != null ? page.allowedReadCount : 0;
   }
 
   /** Returns null for parity or an unused pad. */
@@ -315,7 +321,11 @@ final class GroundTruth {
     page.readRequests = Arrays.copyOf(page.readRequests, page.readRequests.length + 1);
     page.readRequests[page.readRequests.length - 1] = readRequests.size() - 1;
     page.wasRequested |= values.length > 2;
-    page.wasRereadWithoutFault |= page.lastReadingLeader == leader && !page.hasFailedGet;
+    if (page.lastReadingLeader != leader || page.hasFailedGet) {
+      page.allowedReadCount++;
+    } else if (readRequests.getLast().kind() != ReadKind.REREAD) {
+      page.wasRereadWithoutFault = true;
+    }
     page.lastReadingLeader = leader;
     page.hasFailedGet = false;
     if (values[1] == 1) {

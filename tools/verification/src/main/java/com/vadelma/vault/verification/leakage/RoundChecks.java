@@ -83,14 +83,18 @@ final class RoundChecks {
     Reconstruction reconstruction = truth.sentRequests.findReconstruction(label);
     if (reconstruction != null) {
       int stripeReadCount =
-          Arrays.stream(reconstruction.labels()).mapToInt(truth::countReads).sum();
+          Arrays.stream(reconstruction.labels()).mapToInt(truth::countAllowedReads).sum();
       return findGetViolation(
-          gets, Math.min(stripeReadCount, truth.countReads(label) + reconstruction.count()), true);
+          gets,
+          Math.min(stripeReadCount, truth.countAllowedReads(label) + reconstruction.count()),
+          true);
     }
     return page == null
         ? findGetViolation(gets, 1, false)
         : findGetViolation(
-            gets, truth.countReads(label), truth.countReads(label) > 1 || page.hasFailedGet);
+            gets,
+            truth.countAllowedReads(label),
+            truth.countAllowedReads(label) > 1 || page.hasFailedGet);
   }
 
   /** One read, with its hedges, asks each node at most once. */
