@@ -233,11 +233,7 @@ final class FaultInjector {
     recorder.recordEvent(wipes ? "wipe a provider" : "roll back a provider");
     for (SimulatedStorageNode node : drawProviderNodes()) {
       node.crash();
-      if (wipes) {
-        node.wipeDisk();
-      } else {
-        node.restoreDiskImage();
-      }
+      node.damageDisk(wipes ? node::wipeDisk : node::restoreDiskImage);
     }
   }
 

@@ -114,7 +114,7 @@ final class PadChecker {
 
   /**
    * Also counts a piece that was repaired, or whose node crashed before it could acknowledge the
-   * put. A leader cannot know whether later bit flips on that node have hit it.
+   * put. A leader cannot know of later bit flips, or that a whole provider has just lost its data.
    */
   private int countStoredPieces(Label shareLabel, int[] nodeIds) {
     int count = 0;

@@ -139,6 +139,16 @@ final class SimulatedStorageNode implements SimulatedNode {
   }
 
   void corruptDisk() {
+    damageDisk(
+        () -> {
+          for (int count = 0; count < FLIPPED_BIT_COUNT; count++) {
+            disk.flipBit(cluster.random);
+          }
+        });
+  }
+
+  /** Records the pieces on the disk, and then runs {@code corruption}. */
+  void damageDisk(Runnable corruption) {
     // Scans the disk, since a get would make the node detect earlier corruption.
     var fingerprints = new LongOpenHashSet(fingerprintsBeforeCorruption);
     disk.findLong(
@@ -148,10 +158,8 @@ final class SimulatedStorageNode implements SimulatedNode {
           }
           return false;
         });
+    corruption.run();
     fingerprintsBeforeCorruption = fingerprints;
-    for (int count = 0; count < FLIPPED_BIT_COUNT; count++) {
-      disk.flipBit(cluster.random);
-    }
   }
 
   long getUsedBytes() {
