@@ -10,11 +10,11 @@
 | [The log against release 0.1.0](one-machine-runs.md#the-log-against-release-010) | one, 32 vCPUs | 38 |
 | [Tuning for one machine](one-machine-tuning.md) | one, 32 vCPUs | 34 |
 | [A full shard against release 0.2.0](one-machine-tuning.md#a-full-shard-against-release-020) | one, 32 vCPUs | 28 |
-| [The oblivious store](oblivious-store.md) | one, 32 vCPUs | 31 |
+| [The oblivious store](oblivious-store.md) | one, 32 vCPUs | 49 |
 | [Pipelined appends](append-pipelining.md), and traces of a transfer | one, 32 vCPUs | 13 |
 | [Nodes that share a disk](shared-disk.md), and three runs of 120 s | one, 32 vCPUs | 48 |
 
-Together these took about 308 of the 360 minutes allowed after release 0.1.0, builds included.
+Together these took about 326 of the 360 minutes allowed after release 0.1.0, builds included.
 
 ## Separate machines
 

@@ -127,7 +127,7 @@ thread, 6 to 24 at providers and 7 to 29 on its commit. The longest task of the 
 | Finding | Action |
 | --- | --- |
 | The gateway that was cut off from a provider handed its shard to another leader, although a standby followed it. That leader had been ready first at the start, and a successor was kept for as long as it followed. Its seconds then had a p99 of 130 to 470 ms for a minute. | A ready standby now replaces such a successor. The fault was not repeated with that change. |
-| In that handover, 17 requests took over 2.5 s at the new leader, and clients waited up to 7.8 s. The suspect is the refill of the pages whose reads the cut had interrupted. | Open |
+| In that handover, 17 requests took over 2.5 s at the new leader, and clients waited up to 7.8 s. The suspect is the refill of the pages whose reads the cut had interrupted: on a busy gateway it falls to 64 pages per 125 ms, and a chunk then takes 8 s. | Open |
 | The standby that replaced a destroyed gateway spent about 0.1 s in one task, and refused 1,418 requests as overloaded, which clients retried. | Open |
 | `vadelma_bad_shares_total` stayed 0 until everything was killed. One leader then counted 37 in its first 20 s. | Not traced; pieces of puts that the kill interrupted would explain them. |
 | The read-back ran at 73,000 records/s. It began during the refill, and each generator lowers its concurrency when the slowest shard refuses. | |
