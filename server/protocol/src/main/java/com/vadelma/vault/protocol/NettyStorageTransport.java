@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 public final class NettyStorageTransport implements StorageTransport, AutoCloseable {
   private final StorageEventLoops eventLoops;
   private final NodeTls tls;
+  private final BulkPacer pacer = new BulkPacer(System.nanoTime());
   private final Map<Endpoint, NodeClient> clients = new ConcurrentHashMap<>();
 
   private record Endpoint(
@@ -37,13 +38,22 @@ public final class NettyStorageTransport implements StorageTransport, AutoClosea
   @Override
   public void send(
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
-    getClient(node, TrafficClass.of(request)).send(request, timeoutNanos, callback);
+    getClient(node, TrafficClass.of(request))
+        .send(request, reserveDelayNanos(request), timeoutNanos, callback);
+  }
+
+  private long reserveDelayNanos(Request request) {
+    return request instanceof Request.Put put
+            && (put.stream() == Request.Put.Stream.DATA
+                || put.stream() == Request.Put.Stream.LOG_PADS)
+        ? pacer.reserveDelayNanos(RequestCodec.estimateFrameBytes(put), System.nanoTime())
+        : 0;
   }
 
   /** Probes {@code node} on both connections, so that later requests need no handshake. */
   public void openConnections(StorageMember node, long timeoutNanos) {
     for (TrafficClass trafficClass : TrafficClass.values()) {
-      getClient(node, trafficClass).send(new Request.Probe(), timeoutNanos, _ -> {});
+      getClient(node, trafficClass).send(new Request.Probe(), 0, timeoutNanos, _ -> {});
     }
   }
 

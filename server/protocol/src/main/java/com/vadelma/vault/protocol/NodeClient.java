@@ -4,6 +4,8 @@ import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.NodeTls;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -22,9 +24,13 @@ final class NodeClient {
   private final NodeIdentity identity;
   private final String host;
   private final int port;
+  private final Queue<QueuedRequest> queue = new ArrayDeque<>();
   private @Nullable SslContext context;
   private @Nullable NodeConnection connection;
   private boolean isClosed;
+
+  private record QueuedRequest(
+      Request request, long dueNanos, long timeoutNanos, Consumer<Response> callback) {}
 
   NodeClient(
       EventLoop eventLoop,
@@ -41,19 +47,35 @@ final class NodeClient {
     this.port = port;
   }
 
-  /** Thread-safe. */
-  void send(Request request, long timeoutNanos, Consumer<Response> callback) {
+  /** Sends {@code request} after {@code delayNanos} and after all earlier ones. Thread-safe. */
+  void send(Request request, long delayNanos, long timeoutNanos, Consumer<Response> callback) {
+    var queued = new QueuedRequest(request, System.nanoTime() + delayNanos, timeoutNanos, callback);
     try {
       eventLoop.execute(
           () -> {
-            if (isClosed) {
-              callback.accept(new Response.Unreachable(CLOSED_REASON));
-            } else {
-              getConnection().send(request, timeoutNanos, callback);
+            queue.add(queued);
+            if (queue.size() == 1) {
+              sendDueRequests();
             }
           });
     } catch (RejectedExecutionException e) {
       callback.accept(new Response.Unreachable(CLOSED_REASON));
+    }
+  }
+
+  private void sendDueRequests() {
+    while (!queue.isEmpty()) {
+      long remainingNanos = queue.element().dueNanos() - System.nanoTime();
+      if (remainingNanos > 0 && !isClosed) {
+        eventLoop.schedule(this::sendDueRequests, remainingNanos, TimeUnit.NANOSECONDS);
+        return;
+      }
+      QueuedRequest queued = queue.remove();
+      if (isClosed) {
+        queued.callback().accept(new Response.Unreachable(CLOSED_REASON));
+      } else {
+        getConnection().send(queued.request(), queued.timeoutNanos(), queued.callback());
+      }
     }
   }
 
@@ -65,6 +87,7 @@ final class NodeClient {
           if (connection != null) {
             connection.failConnection(CLOSED_REASON);
           }
+          sendDueRequests();
         });
   }
 
