@@ -25,7 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -86,8 +86,8 @@ public final class BackupRestorer {
   /** The other listed extents: invented ones, and those of one provider under an unknown key. */
   private final List<BackupName> unprovenExtents = new ArrayList<>();
 
-  /** The extents whose shares have labels of no generation in the keyring. */
-  private final Set<BackupName> unknownKeyExtents = new HashSet<>();
+  /** The extents in which no generation of the keyring finds a page. */
+  private final Set<BackupName> unknownKeyExtents = new LinkedHashSet<>();
 
   private Directory directory;
   private long fullBackupPosition;
@@ -241,19 +241,22 @@ public final class BackupRestorer {
    * Reports the extents under unknown keys, except garbage under a retired key. No later leader
    * starts an extent at or before a confirmed full backup, so those extents are garbage.
    */
-  private void reportUnknownKeys() {
+  private void reportUnknownKeys() throws IOException {
     long garbagePosition = Math.min(fullBackupPosition, confirmedPosition);
     // Includes the unproven extents within the replayed positions. An invented extent has a random
     // position, which is practically never that low.
     unprovenExtents.stream()
         .filter(name -> name.position() <= position + 1)
         .forEach(unknownKeyExtents::add);
-    if (unknownKeyExtents.stream()
-        .anyMatch(
-            name -> name.position() > garbagePosition && source.mayHoldAcknowledgedShares(name))) {
-      damage.add(
-          "a part of the backup is under a key that is not among the keyring's generations "
-              + keyring.getGenerations());
+    for (BackupName name : unknownKeyExtents) {
+      if (name.position() > garbagePosition
+          && source.mayHoldAcknowledgedShares(name)
+          && !source.hasTornCopy(name)) {
+        damage.add(
+            "a part of the backup is under a key that is not among the keyring's generations "
+                + keyring.getGenerations());
+        return;
+      }
     }
   }
 

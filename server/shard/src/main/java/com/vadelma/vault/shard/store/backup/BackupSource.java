@@ -4,6 +4,8 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.crypto.LabelCipher;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.StorageTransport;
@@ -124,6 +126,36 @@ final class BackupSource {
         ? holders.size() > 1 || !holders.stream().allMatch(this::isRedundant)
         : holders.stream().mapToInt(StorageMember::provider).distinct().count()
             >= Membership.PROVIDER_COUNT - 1;
+  }
+
+  /**
+   * Returns whether a node lists shares of {@code name} under a known key generation, but not the
+   * first page. A crash during a put leaves any subset of its shares.
+   */
+  boolean hasTornCopy(BackupName name) throws IOException {
+    ItemId extent = name.toItemId();
+    var firstPage =
+        new ItemId(ItemId.KIND_BACKUP, shard, name.epoch(), BackupFormat.toPageId(0, 0));
+    Map<StorageMember, Response.Labels> listings =
+        collectReplies(
+            getHolders(extent),
+            node -> new Request.ListLabels(keys.computeExtentLabel(node.provider(), extent)),
+            Response.Labels.class);
+    for (var listing : listings.entrySet()) {
+      int provider = listing.getKey().provider();
+      if (ExtentProofs.listsShareOf(extent, provider, listing.getValue(), keyring)
+          && !containsShare(listing.getValue(), provider, firstPage)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean containsShare(Response.Labels listing, int provider, ItemId share) {
+    return keyring.getGenerations().stream()
+        .map(generation -> LabelCipher.forShares(keyring, generation, provider).computeLabel(share))
+        .map(Label::fromBytes)
+        .anyMatch(listing.labels()::contains);
   }
 
   List<StorageMember> getHolders(ItemId extent) {

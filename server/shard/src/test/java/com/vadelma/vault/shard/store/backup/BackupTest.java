@@ -8,11 +8,13 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.ShardFixture;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.store.backup.BackupName.Kind;
 import com.vadelma.vault.shard.store.backup.BackupRestorer.RestoredShard;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -156,6 +158,44 @@ class BackupTest {
               (name, shares) -> shares.keySet().removeIf(_ -> name.kind() == Kind.FALLBACK_BATCH));
     }
     assertThat(shard.restoreShard().damage()).singleElement().asString().contains("unreadable");
+  }
+
+  @Test
+  void tornFallbackBatchIsNotDamageWhileAnotherNodeIsSilent() throws Exception {
+    ShardFixture shard = createLoadedShard();
+    addFallbackShare(shard, shard.keyring, 1);
+    shard.stoppedNodes.add(shard.members.get(1));
+
+    assertThat(shard.restoreShard().damage()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void fallbackBatchUnderAnUnknownKeyIsDamageWhileAnotherNodeIsSilent(int pageIndex)
+      throws Exception {
+    ShardFixture shard = createLoadedShard();
+    addFallbackShare(shard, shard.keyring.addGeneration(shard.random), pageIndex);
+    shard.stoppedNodes.add(shard.members.get(1));
+
+    assertThat(shard.restoreShard().damage()).singleElement().asString().contains("under a key");
+  }
+
+  /** Gives the first node a fallback batch that has only the share of {@code pageIndex}. */
+  private static void addFallbackShare(ShardFixture shard, Keyring keyring, int pageIndex) {
+    StorageMember node = shard.members.getFirst();
+    long position =
+        shard.listBackups(node).keySet().stream()
+            .mapToLong(BackupName::position)
+            .max()
+            .orElseThrow();
+    var name = new BackupName(0, 1, position, Kind.FALLBACK_BATCH);
+    int pageBytes = ShardFixture.SETTINGS.pageBytes();
+    Label shareLabel =
+        new BackupFormat(keyring, name, keyring.getNewestGeneration(), pageBytes)
+            .computeLabel(node.provider(), BackupFormat.toPageId(0, pageIndex));
+    Label extentLabel =
+        new ShardKeys(0, () -> keyring).computeExtentLabel(node.provider(), name.toItemId());
+    shard.disks.get(node).put(extentLabel, Map.of(shareLabel, new byte[pageBytes]));
   }
 
   @Test
