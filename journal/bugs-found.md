@@ -81,6 +81,16 @@ in a minute, and now cause at most the one that is due every 256 log entries.
 Deletions of orphans and of old backups still cause a batch, which only the idle budget limits. With a maintenance ticket for
 them too, the idle shard of `BackupTest` kept three extents of fallback pads where the test expects two, so that was dropped.
 
+## A torn fallback batch blocked a recovery
+
+`RECOVERY_KEEPS_DELETES` failed in 1 of 27,600 seeds (641214 on ab193ab6). After crashes during syncs, one node held the second page of a
+fallback batch, but not the first. The restorer requested only the first page, found none, and classified the extent as under
+an unknown key. It ignores such an extent on a single node, unless a peer does not answer. A lying peer rejected its gets, so the recovery
+reported damage although nothing was lost. A stopped peer had the same effect.
+
+The restorer now lists the labels of such an extent. A copy that has a label of a known generation, but no first page, is torn. A node cannot
+forge that label. `BackupTest` fails without the fix, and checks that the same share under an unknown key is still reported.
+
 ## In the tests
 
 | Bug | Effect | Fix |
@@ -94,6 +104,7 @@ them too, the idle shard of `BackupTest` kept three extents of fallback pads whe
 | `PADS_SURVIVE_A_LOSS` looked for a repaired piece on a disk that the scenario had wiped 18 ms earlier, with its whole provider. | A false alarm in seed 702135 on ab193ab6. | That fault records the pieces on each disk first, as bit flips do. |
 | "No label is read in two rounds" took every retry without a failed get for a second read. A share whose nodes are unreachable fails without any get. | Two real clusters on four cores failed with 20 and 52 labels. Pausing nodes reproduced it with 1,408, and all were retries. | Such a retry allows no label another get, so the providers' logs decide. The paused run passes, and a build that retries one finished read in 1,000 fails with 87 and 200 labels. |
 | `LOG_IS_BOUNDED` allowed for a lost get directly after the faults, but not for a lost put. | False alarms in seeds 214551, 220375 and 224834 on a3942a29, and in 226259, where the window had shrunk but its extents were not yet released. The check came 1.1 s after the faults, around the timeout of a lost flush, which is 1.2 s. Windows of 597 to 772 pages were 13 to 49 a tenth of a second later. The first guess, a spent budget for rewrites, was wrong. | Until 0.2 s after such a put's timeout, the first check also allows the pages retired since it was sent, if the current leader sent it and never proposed its flush. Consecutive lost flushes count from the first. A first version let any lost put excuse a window of any size. The same bound must hold 3 s after the faults. |
+| `LOG_IS_BOUNDED` was checked once the refill had requested its last log page, but releases wait for the refill's end. | False alarms in seeds 710165 and 725326 on ab193ab6. With the simulation's chunks of 4 pages and a wiped provider, the refills took over 10 s. In the first seed, 1,312 log slots were 256 a quarter of a second later. | While a refill starts a chunk every second, the bound excludes only the extents that await their release. The whole bound must hold 1 s after the last chunk starts, and after 20 s at the latest. |
 | `NO_PROVIDER_CLOSES_MOST_OF_THE_LOG` counted write probes, which use the stream of the rejected put, as log pages. | A false alarm in 1 of 7,000 seeds (204556 on a3942a29): of one provider's 971 pages, 811 were probes and 160 were shares. | The checker skips probes. Its limit is unchanged. |
 | The shard-split scenario started its split with the load's timeout of 4 s. | A timeout, although nothing promises that limit. Why the call took longer is unknown. | One attempt with the command line's timeout of 10 s. A first version also retried, which would have hidden a 503. |
 | `ClusterGrowthTest` allowed no repeated label, but gateways that back up one version of a document at the same time write the same labels. | A false alarm of the leakage checks | It drops only a node's repeated puts of such a label. The request logs hold no share bytes, so it does not compare those. Earlier versions also dropped first puts and other operations. |

@@ -31,7 +31,10 @@ final class SimulatedSuccessors {
 
   /** Call it before the gateways start. */
   static void enableSuccessors(SimulatedCluster cluster) {
-    cluster.mechanisms = new ScaledChunks(CHUNK_PAGES);
+    cluster.mechanisms =
+        new ScaledChunks(
+            CHUNK_PAGES,
+            () -> cluster.logChecker.onRefillChunkStarted(cluster.events.getNowNanos()));
     var successors = new SimulatedSuccessors(cluster);
     cluster.logChecker.setRefillLength(successors::countPagesToRefill);
     cluster.events.schedule(0, successors::runTick);

@@ -324,7 +324,32 @@ final class Simulation {
           excessPageCount <= cluster.traffic.countPagesBehindLostFlushes(epoch, checkNanos),
           () -> description);
     }
+    if (countExcessLogPages() > 0 && mayDeferReleases()) {
+      waitForDeferredReleases();
+    }
     Invariant.LOG_IS_BOUNDED.check(countExcessLogPages() <= 0, this::describeLog);
+  }
+
+  /**
+   * A leader releases no extent during its refill. Only the extents that await their release may
+   * exceed the bound, and only while the refill advances.
+   */
+  private void waitForDeferredReleases() {
+    int neededSlotCount =
+        cluster.getCommittedDirectory().getPages().getLogExtents().stream()
+            .filter(
+                extent ->
+                    extent.getState() == Extent.State.OPEN
+                        || extent.isReferenced()
+                        || extent.hasRecentlyRetiredPage())
+            .mapToInt(Extent::getWrittenSlotCount)
+            .sum();
+    Invariant.LOG_IS_BOUNDED.check(countExcessLogPages(neededSlotCount) <= 0, this::describeLog);
+    cluster.events.runUntil(SERVICE_TIMEOUT_NANOS, () -> !mayDeferReleases());
+  }
+
+  private boolean mayDeferReleases() {
+    return cluster.logChecker.mayDeferReleases(cluster.events.getNowNanos());
   }
 
   /**
@@ -350,8 +375,11 @@ final class Simulation {
    * Returns by how many pages the window or the log exceeds its bound; at most 0 if neither does.
    */
   private int countExcessLogPages() {
-    return Math.max(countWindowPages(), countLogSlots() - LOG_SLACK_SLOTS)
-        - computeMaxWindowPages();
+    return countExcessLogPages(countLogSlots());
+  }
+
+  private int countExcessLogPages(int logSlotCount) {
+    return Math.max(countWindowPages(), logSlotCount - LOG_SLACK_SLOTS) - computeMaxWindowPages();
   }
 
   private int countWindowPages() {

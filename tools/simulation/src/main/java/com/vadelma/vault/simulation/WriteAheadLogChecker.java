@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
@@ -31,6 +32,9 @@ final class WriteAheadLogChecker {
   /** The pages of the largest log extent and of one more batch. */
   private static final int MAX_EXCESS_PAGES =
       RequestSizes.MAX_FLUSH_SLOTS + RequestSizes.MAX_REQUEST_PAGES;
+
+  /** The time to read a refill's last chunk with hedges, and to commit the deferred releases. */
+  private static final long RELEASE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Supplier<Directory> committed;
   private final ItemNames names;
@@ -51,6 +55,7 @@ final class WriteAheadLogChecker {
   private final Set<Integer> silentNodeIds = new HashSet<>();
 
   private long refillEpoch;
+  private long releaseDeadlineNanos = Long.MIN_VALUE;
   private ToIntBiFunction<String, long[]> refillLength = (_, window) -> window.length;
 
   private record LogPage(long slot, long epoch) {}
@@ -184,6 +189,15 @@ final class WriteAheadLogChecker {
 
   boolean isLogOfCurrentLeader(Extent extent) {
     return extent.getFormat().isLog() && extent.getEpoch() == refillEpoch;
+  }
+
+  void onRefillChunkStarted(long nowNanos) {
+    releaseDeadlineNanos = nowNanos + RELEASE_TIMEOUT_NANOS;
+  }
+
+  /** Returns whether a refill has started a chunk within {@link #RELEASE_TIMEOUT_NANOS}. */
+  boolean mayDeferReleases(long nowNanos) {
+    return nowNanos < releaseDeadlineNanos;
   }
 
   boolean isRefillComplete() {
