@@ -27,6 +27,6 @@ Together these took about 326 of the 360 minutes allowed after release 0.1.0, bu
 | One shard with traces, and the leakage suite | up to 68, with 316 cores | 241 |
 | [One shard with network probes](full-size-runs.md#the-networks-tail), power loss, seeds and the leakage suite | up to 52, with 188 cores | 228 |
 | [Sixteen shards in steady state](full-size-runs.md#sixteen-shards-in-steady-state), and a rehearsal | 215, with 376 cores | 340 |
-| The leakage suite and seeds on ab193ab6 | 28, with 112 cores | 76 |
+| The leakage suite, and 71,600 seeds on ab193ab6, of which [8 failed](bugs-found.md) | 28, with 112 cores | 72 |
 
 Of the 2,000 core-hours allowed after release 0.1.0, about 1,890 are used.

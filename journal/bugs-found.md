@@ -70,6 +70,12 @@ Seeds 211445 and 224454 of that run were false alarms of `SHARES_DURABLE_BEFORE_
 replaced two nodes of the extent, and the checker counted the pieces on the new nodes. For a deposed leader it now counts those on the nodes with which
 the extent was opened. A first version did so for every leader, which a second reading found weaker than needed.
 
+## An erasure that stayed in the page cache
+
+`OLD_SHARES_ARE_ERASED` failed in seed 636724 on ab193ab6. A node's process crashed after it had zeroed deleted shares and before it synced them. The next
+start saw zeros, and synced only each stream's newest segment. Linux would write them within a minute, but not if the file were unlinked first.
+A start now syncs every segment.
+
 ## Backup batches of an idle shard
 
 `WRITES_STOP` failed in 1 of 7,000 seeds (204869 on a3942a29). Repairs to a lying node kept failing, and each

@@ -28,6 +28,8 @@ final class Recovery {
     var pendingScans = new ArrayList<CompletableFuture<Scan>>();
     for (long number : disk.listFiles()) {
       var segment = new Segment(number, disk.openFile(number));
+      // After a process crash, a commit or an erasure may be only in the page cache.
+      segment.file.sync();
       segment.sealedAtNanos = nowNanos;
       pendingScans.add(
           CompletableFuture.supplyAsync(
@@ -42,11 +44,6 @@ final class Recovery {
     scans.forEach(scan -> newestSequences.put(scan.segment().stream, scan.segment().sequence));
     for (Scan scan : scans) {
       boolean isNewest = newestSequences.containsValue(scan.segment().sequence);
-      if (isNewest) {
-        // Syncs the newest segment: after a process crash, its last commit may be only in the page
-        // cache.
-        scan.segment().file.sync();
-      }
       for (Chunk chunk : scan.chunks()) {
         catalog.addChunk(chunk, location -> isUsable(location, isNewest, catalog));
       }

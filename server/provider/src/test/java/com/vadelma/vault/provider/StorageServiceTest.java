@@ -112,6 +112,25 @@ class StorageServiceTest {
   }
 
   @Test
+  void erasureThatAProcessCrashLeftUnsyncedBecomesDurable() throws IOException {
+    Request.Put deleted = createPut(random, TestNode.createLabel(random), 20);
+    node.call(createPut(random, extent, 60));
+    node.call(deleted);
+    node.restart();
+    node.call(createPut(random, extent, 1));
+    node.deleteExtent(deleted.extent());
+    node.disk.setSyncFailure(true);
+    assertThatThrownBy(() -> node.advanceTime(Duration.ofHours(1)))
+        .isInstanceOf(UncheckedIOException.class);
+    node.disk.setSyncFailure(false);
+
+    node.restart();
+    node.disk.losePower(random);
+
+    assertThat(node.hasBytesOnDisk(deleted)).isFalse();
+  }
+
+  @Test
   void scrubDropsCorruptShareAndRestartDoesNotListItAgain() throws IOException {
     Request.Put put = createPut(random, extent, 300);
     node.call(put);
