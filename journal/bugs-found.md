@@ -97,6 +97,13 @@ reported damage although nothing was lost. A stopped peer had the same effect.
 The restorer now lists the labels of such an extent. A copy that has a label of a known generation, but no first page, is torn. A node cannot
 forge that label. `BackupTest` fails without the fix, and checks that the same share under an unknown key is still reported.
 
+## Failed full backups stayed on disk
+
+`DISK_USE_IS_BOUNDED` failed in seeds 702404 and 717723. Three lying nodes of one provider failed nearly every full backup, and each was retried
+after 0.5 s. Only a complete full backup made earlier ones garbage, so the failed ones took about 4,200 of a healthy node's 12,500 pages.
+A leader now deletes its own failed full backups at the next listing. `BackupTest` fails without that.
+Log segments, and the incomplete full backups of earlier leaders, still stay until a full backup completes.
+
 ## In the tests
 
 | Bug | Effect | Fix |

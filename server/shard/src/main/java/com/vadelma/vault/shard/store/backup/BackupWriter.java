@@ -21,7 +21,9 @@ import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,6 +78,9 @@ public final class BackupWriter implements DirectoryBackup {
 
   /** This leader's last complete full backup, and its log segments that are not garbage. */
   private final List<BackupExtent> liveExtents = new ArrayList<>();
+
+  /** This leader's full backups that failed since its last complete one. Nothing relies on them. */
+  private final Set<ItemId> failedFullBackups = new HashSet<>();
 
   private @Nullable BackupExtent segment;
   private @Nullable BackupExtent fullBackup;
@@ -392,10 +397,12 @@ public final class BackupWriter implements DirectoryBackup {
           long now = context.nanoTime();
           if (!isDurable) {
             pacer.onFullBackupFailed(now);
+            failedFullBackups.add(extent.name.toItemId());
             return;
           }
           pacer.onFullBackupCompleted(extent.name, now);
           fullBackup = extent;
+          failedFullBackups.clear();
 
           liveExtents.removeIf(live -> live.name.position() <= extent.name.position());
           liveExtents.add(extent);
@@ -413,15 +420,17 @@ public final class BackupWriter implements DirectoryBackup {
     inheritedBackup.onNodeListed(node, listing);
     streamNeededExtents().forEach(extent -> extent.checkListing(node, listing));
     BackupExtent current = fullBackup;
-    if (current == null
-        || liveExtents.stream()
-            .noneMatch(live -> !live.name.isFullBackup() && live.getDurablePageCount() > 0)) {
-      return;
-    }
+    boolean hasSegment =
+        liveExtents.stream()
+            .anyMatch(live -> !live.name.isFullBackup() && live.getDurablePageCount() > 0);
+    long garbagePosition = current != null && hasSegment ? current.name.position() : -1;
     List<Label> garbage =
         listing.shareCounts().keySet().stream()
             .filter(id -> id.kind() == ItemId.KIND_BACKUP)
-            .filter(id -> BackupName.fromItemId(id).position() <= current.name.position())
+            .filter(
+                id ->
+                    BackupName.fromItemId(id).position() <= garbagePosition
+                        || failedFullBackups.contains(id))
             .filter(id -> streamNeededExtents().noneMatch(live -> live.name.toItemId().equals(id)))
             .sorted(Comparator.comparingLong(ItemId::sequence))
             .map(id -> keys.computeExtentLabel(node.getProvider(), id))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
@@ -196,6 +197,35 @@ class BackupTest {
     Label extentLabel =
         new ShardKeys(0, () -> keyring).computeExtentLabel(node.provider(), name.toItemId());
     shard.disks.get(node).put(extentLabel, Map.of(shareLabel, new byte[pageBytes]));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedFullBackupsAreDeletedBeforeAnotherCompletes(boolean isNewLeader) throws Exception {
+    ShardFixture shard = createLoadedShard();
+    var keys = new ShardKeys(0, () -> shard.keyring);
+    var failedBackups = new ArrayList<ItemId>();
+    shard.isReplyDropped =
+        (node, put) -> {
+          ItemId id = keys.decodeExtentLabel(node.provider(), put.extent());
+          return node.provider() == 1
+              && id.kind() == ItemId.KIND_BACKUP
+              && BackupName.fromItemId(id).isFullBackup()
+              && failedBackups.add(id);
+        };
+    if (isNewLeader) {
+      shard.startReplica(shard.replica.captureCheckpoint());
+    }
+    for (int count = 0; count < 400; count++) {
+      shard.storeRecord(0, "body 0");
+      shard.runFor(Duration.ofMillis(100));
+    }
+    BackupName firstFailure = BackupName.fromItemId(failedBackups.getFirst());
+    shard.runFor(Duration.ofSeconds(60));
+
+    assertThat(shard.listBackups(shard.members.getFirst()).keySet()).doesNotContain(firstFailure);
+    shard.isReplyDropped = (_, _) -> false;
+    assertAllRecordsRecover(shard);
   }
 
   @Test
