@@ -350,3 +350,40 @@ after 20 s of warm-up, 120,000 records, `--cache-mib 3`.
 
 The first three runs are void for steal and had not reached steady state. The others show no difference beyond 2% in rate
 and 3% in bytes, and 2 to 8% more CPU time, against a single valid run of the release. No answer was wrong.
+
+## The independent check of release 0.3.0
+
+A model that wrote none of the code used a new client and checker. Each of three gateways and four providers had its own network
+namespace, and routing rules dropped packets between them. Settings were the defaults, with `cache_mib = 2`. Clients sent fetches, batch gets,
+stores and deletes, with conditions and repeated idempotency keys. The first run had 96 clients, and the others 36 to lower the machine's load.
+Each run ended with a read-back, the loss of all gateway disks under load, `recover` and another read-back.
+
+| Commit | Faults | Calls | Violations |
+| --- | --- | --- | --- |
+| 2b3621f6 | Kills, pauses, partial and one-way partitions, three provider outages, empty and old disks, a revoked token, a crash of all nodes | 755,443 | 0 |
+| 2b3621f6 | One node of each provider invents extents and forges shares; 80% of 60,000 records are deleted; a split, a key rotation, SIGTERM | 533,482 | 0 |
+| 2b3621f6 | A rolling upgrade from 0ff9ab8, with a pause and a kill among mixed releases; a split, empty disks | 184,849 | 0 |
+| 54e59d85 | An upgrade from 6c01109; kills, empty disks, a split | 183,604 | 0, after a correction of the checker |
+| 54e59d85 | Pauses and kills during two splits | 109,169 | 0 |
+
+In each run the checker rejected 20 of 20 doctored histories of each of 12 kinds. In the first, it also rejected four answers and two
+504s that were put into outages. No disk held an id or plaintext, all shares had one size, and no two providers had a label in common.
+
+- **A false alarm.** The fourth history first failed for 6,159 records. Release 0.1.0 has no batch path, and the client recorded that 404
+  as the absence of each id. The same history passes without those 14,866 results.
+- **A split that saw no fault.** That of the second run ended within 5 s, before its first kill. The fifth run was added for this reason.
+- **`check-upgrade roll` failed on 2b3621f6.** A gateway of 0.2.0 answers `shards split` with 404, so the refusal did not name its cause; 2e6d080d
+  fixes that. Two runs in which that step required only a refusal passed, and so did the unchanged script on 54e59d85. No request failed, at load
+  averages of up to 129 on 32 cores. The 503s of earlier runs thus did not recur, and their cause remains unknown.
+
+It did not cover statistical unlinkability, tail latency, erasure, PostgreSQL, full disks, revoked certificates, the audit log or power loss.
+
+### Second reading of changes to tests
+
+| Commit | Verdict |
+| --- | --- |
+| 96a2ea94, fcdc532a, fb7b30f2 | As strict |
+| 9212cd57 | As strict. That a WAL page header split the control marker is a guess. |
+| c2cd4cf7, 6022d9c8, a9ac7ebb, 6caf98e9, 9bccc550 | The old checks were wrong, but the exemptions were too wide. 00096769, 714270c7 and fd79002d narrow them. |
+| 90883785, mutation 4 | Acceptable. 19 of 20 seeds fail by the added rule. Without it 4 fail, one of them as `MAKES_PROGRESS`. |
+| 985c6cd8, 54e59d85 | The exemptions are justified, and the limits are unchanged. |
