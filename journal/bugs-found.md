@@ -114,8 +114,8 @@ Log segments, and the incomplete full backups of earlier leaders, still stay unt
 | The checks of the refill window allowed for no lost get. | False alarms in 2 of 1,000 seeds: a window of 994 pages that was 28 a tenth of a second later, and a page that was read three times without any get. | The bound is checked 2 s later. A page is excused only if three of its holders were silent at each provider. |
 | An entry's delay began when its page arrived, so the pages retired during a late read did not count. | Seed 4712 on 0905b8a, the one failure in 10,000: an idle shard kept a window of 616 pages. | Entries that keep the window above twice the longest delay are flushed at once. |
 | `PADS_SURVIVE_A_LOSS` excused undetected corruption of an acknowledged piece, but not of a repaired one. | A false alarm in 1 of 400 seeds. A trace showed the piece intact until the injected bit flips. | A piece counts if a scan of the disk found it directly before the bit flips, and no wipe or rollback has removed it. A first version counted every piece on a disk that was corrupted after the put, even one that the node never held. Asking the node for its labels failed, since that reply is asynchronous, and so did recording the listings that leaders received. |
-| `PADS_SURVIVE_A_LOSS` looked for a repaired piece on a disk that the scenario had wiped 18 ms earlier, with its whole provider. | A false alarm in seed 702135 on ab193ab6. | That fault records the pieces on each disk first, as bit flips do. |
-| "No label is read in two rounds" took every retry without a failed get for a second read. A share whose nodes are unreachable fails without any get. | Two real clusters on four cores failed with 20 and 52 labels. Pausing nodes reproduced it with 1,408, and all were retries. | Such a retry allows no label another get, so the providers' logs decide. The paused run passes, and a build that retries one finished read in 1,000 fails with 87 and 200 labels. |
+| `PADS_SURVIVE_A_LOSS` looked for a repaired piece on a disk that the scenario had wiped 18 ms earlier, with its whole provider. | A false alarm in seed 702135 on ab193ab6. | A piece counts if that fault removed it after the page was sent. |
+| "No label is read in two rounds" took every retry without a failed get for a second read. A share whose nodes are unreachable fails without any get. | Two real clusters on four cores failed with 20 and 52 labels. Pausing nodes reproduced it with 1,408, and all were retries. | A retry after such a failure allows no label another get, so the providers' logs decide. The paused run passes, and a build that retries one finished read in 1,000 fails with 87 and 200 labels. |
 | `LOG_IS_BOUNDED` allowed for a lost get directly after the faults, but not for a lost put. | False alarms in seeds 214551, 220375 and 224834 on a3942a29, and in 226259, where the window had shrunk but its extents were not yet released. The check came 1.1 s after the faults, around the timeout of a lost flush, which is 1.2 s. Windows of 597 to 772 pages were 13 to 49 a tenth of a second later. The first guess, a spent budget for rewrites, was wrong. | Until 0.2 s after such a put's timeout, the first check also allows the pages retired since it was sent, if the current leader sent it and never proposed its flush. Consecutive lost flushes count from the first. A first version let any lost put excuse a window of any size. The same bound must hold 3 s after the faults. |
 | `LOG_IS_BOUNDED` was checked once the refill had requested its last log page, but releases wait for the refill's end. | False alarms in seeds 710165 and 725326 on ab193ab6. With the simulation's chunks of 4 pages and a wiped provider, the refills took over 10 s. In the first seed, 1,312 log slots were 256 a quarter of a second later. | While a refill starts a chunk every second, the bound excludes only the extents that await their release. The whole bound must hold 1 s after the last chunk starts, and after 20 s at the latest. |
 | `NO_PROVIDER_CLOSES_MOST_OF_THE_LOG` counted write probes, which use the stream of the rejected put, as log pages. | A false alarm in 1 of 7,000 seeds (204556 on a3942a29): of one provider's 971 pages, 811 were probes and 160 were shares. | The checker skips probes. Its limit is unchanged. |

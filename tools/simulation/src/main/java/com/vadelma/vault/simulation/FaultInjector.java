@@ -233,7 +233,7 @@ final class FaultInjector {
     recorder.recordEvent(wipes ? "wipe a provider" : "roll back a provider");
     for (SimulatedStorageNode node : drawProviderNodes()) {
       node.crash();
-      node.damageDisk(wipes ? node::wipeDisk : node::restoreDiskImage);
+      node.loseData(wipes ? node::wipeDisk : node::restoreDiskImage);
     }
   }
 

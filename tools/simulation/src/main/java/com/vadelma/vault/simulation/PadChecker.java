@@ -106,7 +106,7 @@ final class PadChecker {
     int pieceCount = cluster.traffic.countPieces(label, nodeIds);
     int quorum = TrafficChecker.getQuorum(extent, provider);
     Invariant.PADS_SURVIVE_A_LOSS.check(
-        pieceCount >= quorum || countStoredPieces(label, nodeIds) >= quorum,
+        pieceCount >= quorum || countStoredPieces(label, nodeIds, pageSentNanos) >= quorum,
         () ->
             "a page uses the pad of slot %d, which has %d pieces on the reachable nodes %s"
                 .formatted(slot, pieceCount, Arrays.toString(nodeIds)));
@@ -116,7 +116,7 @@ final class PadChecker {
    * Also counts a piece that was repaired, or whose node crashed before it could acknowledge the
    * put. A leader cannot know of later bit flips, or that a whole provider has just lost its data.
    */
-  private int countStoredPieces(Label shareLabel, int[] nodeIds) {
+  private int countStoredPieces(Label shareLabel, int[] nodeIds, long pageSentNanos) {
     int count = 0;
     for (int column = 0; column < nodeIds.length; column++) {
       Label pieceLabel = cluster.traffic.findPieceLabel(shareLabel, column);
@@ -124,8 +124,10 @@ final class PadChecker {
         count++;
       } else if (nodeIds[column] != ABSENT_NODE_ID) {
         SimulatedStorageNode node = cluster.storageNodes.get(nodeIds[column] - 1);
+        long fingerprint = cluster.traffic.getFingerprint(pieceLabel);
         boolean isCounted =
-            node.heldBeforeCorruption(cluster.traffic.getFingerprint(pieceLabel))
+            node.heldBeforeCorruption(fingerprint)
+                || node.lostPieceSince(fingerprint, pageSentNanos)
                 || node.holdsShare(pieceLabel);
         count += isCounted ? 1 : 0;
       }

@@ -56,6 +56,8 @@ final class SimulatedStorageNode implements SimulatedNode {
   private LongSet fingerprintsBeforeCorruption = LongSet.of();
 
   private LongSet imageFingerprintsBeforeCorruption = LongSet.of();
+  private LongSet lostFingerprints = LongSet.of();
+  private long dataLossNanos;
 
   SimulatedStorageNode(StorageMember member, SimulatedCluster cluster) {
     this.member = member;
@@ -138,19 +140,30 @@ final class SimulatedStorageNode implements SimulatedNode {
     return fingerprintsBeforeCorruption.contains(fingerprint);
   }
 
-  void corruptDisk() {
-    damageDisk(
-        () -> {
-          for (int count = 0; count < FLIPPED_BIT_COUNT; count++) {
-            disk.flipBit(cluster.random);
-          }
-        });
+  /** Returns whether {@link #loseData} removed the piece at or after {@code timeNanos}. */
+  boolean lostPieceSince(long fingerprint, long timeNanos) {
+    return dataLossNanos >= timeNanos && lostFingerprints.contains(fingerprint);
   }
 
-  /** Records the pieces on the disk, and then runs {@code corruption}. */
-  void damageDisk(Runnable corruption) {
-    // Scans the disk, since a get would make the node detect earlier corruption.
-    var fingerprints = new LongOpenHashSet(fingerprintsBeforeCorruption);
+  void corruptDisk() {
+    LongSet fingerprints = scanFingerprints();
+    fingerprints.addAll(fingerprintsBeforeCorruption);
+    fingerprintsBeforeCorruption = fingerprints;
+    for (int count = 0; count < FLIPPED_BIT_COUNT; count++) {
+      disk.flipBit(cluster.random);
+    }
+  }
+
+  /** Records the pieces on the disk, and then runs {@code diskReplacement}. */
+  void loseData(Runnable diskReplacement) {
+    lostFingerprints = scanFingerprints();
+    dataLossNanos = cluster.events.getNowNanos();
+    diskReplacement.run();
+  }
+
+  /** Scans the disk, since a get would make the node detect earlier corruption. */
+  private LongSet scanFingerprints() {
+    var fingerprints = new LongOpenHashSet();
     disk.findLong(
         value -> {
           if (cluster.traffic.isFingerprint(value)) {
@@ -158,8 +171,7 @@ final class SimulatedStorageNode implements SimulatedNode {
           }
           return false;
         });
-    corruption.run();
-    fingerprintsBeforeCorruption = fingerprints;
+    return fingerprints;
   }
 
   long getUsedBytes() {

@@ -46,4 +46,7 @@ public interface ShardObserver {
 
   /** A page is read; {@code requestedTags} names the records that clients wait for, if any. */
   default void onPageRead(int shard, long slot, List<RecordTag> requestedTags, boolean swept) {}
+
+  /** Called for each share of the page that fails, even if no get was sent for it. */
+  default void onPageReadFailed(int shard, long slot) {}
 }

@@ -207,6 +207,7 @@ public final class RetiredPages implements PageReader.Listener {
 
   @Override
   public void onPageFailed(long slot, boolean damaged) {
+    context.observer.onPageReadFailed(context.shard, slot);
     endRead(slot);
     if (damaged) {
       unansweredReadCounts.remove(slot);

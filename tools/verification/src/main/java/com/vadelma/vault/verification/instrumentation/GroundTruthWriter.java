@@ -107,6 +107,11 @@ public final class GroundTruthWriter implements ShardObserver, Closeable {
   }
 
   @Override
+  public void onPageReadFailed(int shard, long slot) {
+    writeEvent(EventType.PAGE_READ_FAILED, slot);
+  }
+
+  @Override
   public synchronized void close() throws IOException {
     output.close();
   }

@@ -44,7 +44,9 @@ public record TruthEvent(EventType type, long... values) {
     /** The labels of a get that had no reply in time, whose pages may be read again. */
     GET_FAILED,
     /** The 4 labels of a page of the directory backup. */
-    BACKUP_PAGE_WRITTEN
+    BACKUP_PAGE_WRITTEN,
+    /** The slot of a page of which a share failed. */
+    PAGE_READ_FAILED
   }
 
   /** Identifies a request by its operation and its set of labels. */

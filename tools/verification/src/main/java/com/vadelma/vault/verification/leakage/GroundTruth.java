@@ -66,13 +66,16 @@ final class GroundTruth {
     /** Whether a get of one of its labels failed since its last read began. */
     boolean hasFailedGet;
 
+    /** The same for a share, which also fails without a get if its nodes are unreachable. */
+    boolean hasFailedShare;
+
     /**
      * One for each leader that read it, and one for each retry after such a failure. Any other
      * retry may send only the gets that were omitted because their nodes were unreachable.
      */
     int allowedReadCount;
 
-    /** Whether one leader's rounds or sweep read it again with no such failure in between. */
+    /** Whether one leader read it twice with no failure in between. */
     boolean wasRereadWithoutFault;
 
     private long lastReadingLeader = NONE;
@@ -276,6 +279,9 @@ final class GroundTruth {
       case REREAD_STARTED -> readRequests.add(new ReadRequest(ReadKind.REREAD, round));
       case PAGE_WRITTEN -> addWrite(round, values);
       case PAGE_READ -> addRead(round, leader, values);
+      case PAGE_READ_FAILED ->
+          Objects.requireNonNull(pagesBySlot.get(values[0]), "page of a read").hasFailedShare =
+              true;
       case BACKUP_PAGE_WRITTEN -> backupLabelPairs.put(values[0], values[1]);
       case PUT_SENT -> sentRequests.addPut(values, round);
       case GET_SENT ->
@@ -323,11 +329,12 @@ final class GroundTruth {
     page.wasRequested |= values.length > 2;
     if (page.lastReadingLeader != leader || page.hasFailedGet) {
       page.allowedReadCount++;
-    } else if (readRequests.getLast().kind() != ReadKind.REREAD) {
+    } else if (!page.hasFailedShare || readRequests.getLast().kind() != ReadKind.REREAD) {
       page.wasRereadWithoutFault = true;
     }
     page.lastReadingLeader = leader;
     page.hasFailedGet = false;
+    page.hasFailedShare = false;
     if (values[1] == 1) {
       sweepCounts.set(round, sweepCounts.getInt(round) + 1);
       cursorRound = Math.max(cursorRound, page.round);
