@@ -368,3 +368,8 @@ Three alternating runs each, with 1,024 clients for 40 s on 120,000 records and 
 | Build C | 62,143, 66,809, 69,300 | 191, 166, 167 | 13.6, 13.5, 13.5 |
 
 The ratio of the median rates is 1.59.
+
+## Three void runs at 15,000/s
+
+One cluster of 0e44de19 ran three times for 120 s in steady state, by the method of performance.md. The fetch / store p99 was 26 / 37, 15 / 18 and 62 / 81 ms,
+without errors. The hypervisor withheld 5.3, 1.1 and 3.2 cores, so all three are void.
