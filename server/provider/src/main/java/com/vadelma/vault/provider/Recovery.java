@@ -28,12 +28,9 @@ final class Recovery {
     var pendingScans = new ArrayList<CompletableFuture<Scan>>();
     for (long number : disk.listFiles()) {
       var segment = new Segment(number, disk.openFile(number));
-      // After a process crash, a commit or an erasure may be only in the page cache.
-      segment.file.sync();
       segment.sealedAtNanos = nowNanos;
       pendingScans.add(
-          CompletableFuture.supplyAsync(
-              () -> new Scan(segment, SegmentScanner.scanSegment(segment, nowNanos)), readers));
+          CompletableFuture.supplyAsync(() -> syncAndScan(segment, nowNanos), readers));
     }
     List<Scan> scans =
         pendingScans.stream()
@@ -49,6 +46,12 @@ final class Recovery {
       }
     }
     return scans.stream().map(Scan::segment).toList();
+  }
+
+  /** After a process crash, a commit or an erasure may be only in the page cache. */
+  private static Scan syncAndScan(Segment segment, long nowNanos) {
+    segment.file.sync();
+    return new Scan(segment, SegmentScanner.scanSegment(segment, nowNanos));
   }
 
   /** A copy that compaction or repair wrote replaces an older one only if it is intact. */
