@@ -8,6 +8,7 @@
   <name>Vadelma Vault</name>
 
   <modules>
+    <module>base/testing</module>
     <module>base/network</module>
     <module>base/common</module>
     <module>server/crypto</module>
@@ -58,6 +59,12 @@
         <version>6.1.1</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.vadelma.vault</groupId>
+        <artifactId>vadelma-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>com.vadelma.vault</groupId>

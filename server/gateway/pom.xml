@@ -58,6 +58,10 @@
       <artifactId>vadelma-deployment</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

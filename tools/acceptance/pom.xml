@@ -61,6 +61,10 @@
       <version>${hapi.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

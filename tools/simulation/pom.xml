@@ -31,6 +31,10 @@
       <groupId>com.vadelma.vault</groupId>
       <artifactId>vadelma-deployment</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

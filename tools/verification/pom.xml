@@ -48,6 +48,10 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>
