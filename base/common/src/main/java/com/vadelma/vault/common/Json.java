@@ -1,5 +1,6 @@
 package com.vadelma.vault.common;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -42,8 +43,14 @@ public final class Json {
 
   /** Parses a message; throws IllegalArgumentException if it is malformed or lacks a key. */
   public static <T> T fromBytes(byte[] bytes, Class<T> type) {
-    try {
-      T value = MAPPER.readValue(bytes, type);
+    return fromBytes(MAPPER, MAPPER.getFactory(), bytes, type);
+  }
+
+  /** Parses a message with {@code syntax}, and binds it with {@code mapper}. */
+  public static <T> T fromBytes(
+      ObjectMapper mapper, JsonFactory syntax, byte[] bytes, Class<T> type) {
+    try (JsonParser parser = syntax.createParser(bytes)) {
+      T value = mapper.readValue(parser, type);
       if (value == null) {
         throw new IllegalArgumentException("expected a JSON object, found null");
       }

@@ -28,6 +28,7 @@ public final class GatewayNode implements AutoCloseable {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DISCONNECT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LAST_REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   private final Resources resources;
   private final FrontEnd frontEnd;
@@ -103,6 +104,8 @@ public final class GatewayNode implements AutoCloseable {
     HttpServer server = frontEnd.getHttpServer();
     waitUntil(() -> server.getConnectionCount() == 0, DISCONNECT_TIMEOUT);
     waitUntil(() -> server.getActiveRequestCount() == 0, REQUEST_TIMEOUT);
+    server.stopAdmitting();
+    waitUntil(() -> server.getActiveRequestCount() == 0, LAST_REQUEST_TIMEOUT);
   }
 
   private static void waitUntil(BooleanSupplier condition, Duration timeout)

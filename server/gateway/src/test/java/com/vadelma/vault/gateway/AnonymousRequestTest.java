@@ -4,16 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.vadelma.vault.common.GatewayConfig;
-import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditEvent;
-import com.vadelma.vault.gateway.audit.AuditReader;
 import com.vadelma.vault.shard.api.Operation;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
@@ -143,13 +139,5 @@ class AnonymousRequestTest extends FakeClusterTestBase {
       return event.version();
     }
     return event.status() == 401 ? 1 : 0;
-  }
-
-  private List<AuditEvent> readAuditLog(int gateway) throws IOException {
-    GatewayConfig config = cluster.getConfig(gateway);
-    Keyring keyring = cluster.readKeyring(gateway);
-    var events = new ArrayList<AuditEvent>();
-    AuditReader.readLog(config.auditDirectory(), keyring, config.name(), null, events::add);
-    return events;
   }
 }

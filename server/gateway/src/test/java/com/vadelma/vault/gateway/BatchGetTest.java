@@ -11,7 +11,6 @@ import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.audit.AuditEvent;
-import com.vadelma.vault.gateway.audit.AuditReader;
 import com.vadelma.vault.shard.api.Outcome;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -132,18 +131,30 @@ class BatchGetTest extends FakeClusterTestBase {
   }
 
   @Test
-  void fullReplyOmitsRecordsAndStopsFetching() throws IOException {
+  void fullReplyOmitsRecordsWithoutReadingThem() throws IOException {
     cluster.send(cluster.createPut(0, "large", createBody(1 << 20)));
     var fetchCount = new AtomicInteger();
     cluster.store.outcomeEditor =
         outcome -> {
-          fetchCount.incrementAndGet();
+          if (outcome instanceof Outcome.Found) {
+            fetchCount.incrementAndGet();
+          }
           return outcome;
         };
+
     JsonNode records = fetchResults(createBatch(0, Collections.nCopies(1024, "large")));
     assertThat(records.findValues("body_base64")).hasSize(8);
     assertThat(records.findValuesAsText("code")).hasSize(1016).containsOnly("reply_too_large");
     assertThat(fetchCount).hasValueLessThanOrEqualTo(8 + 64);
+  }
+
+  @Test
+  void fullReplyStillReportsAbsentAndEmptyRecords() throws IOException {
+    cluster.send(cluster.createPut(0, "medium", createBody(100_000)));
+    cluster.send(cluster.createPut(0, "empty", new byte[0]));
+    var ids = new ArrayList<>(Collections.nCopies(300, "medium"));
+    ids.addAll(List.of("never-stored", "empty"));
+    assertThat(listStatuses(fetchResults(createBatch(0, ids)))).endsWith(413, 404, 200);
   }
 
   @Test
@@ -233,9 +244,6 @@ class BatchGetTest extends FakeClusterTestBase {
   }
 
   private List<AuditEvent> readAuditEvents(String caller) throws IOException {
-    var events = new ArrayList<AuditEvent>();
-    AuditReader.readLog(
-        cluster.getConfig(1).auditDirectory(), cluster.readKeyring(1), "g1", null, events::add);
-    return events.stream().filter(event -> event.actor().caller().equals(caller)).toList();
+    return readAuditLog(1).stream().filter(event -> event.actor().caller().equals(caller)).toList();
   }
 }

@@ -4,12 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.audit.AuditEvent;
+import com.vadelma.vault.gateway.audit.AuditReader;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
@@ -76,5 +84,34 @@ abstract class FakeClusterTestBase {
     assertThat(parseJson(response).path("code").asText()).isEqualTo(code);
     assertThat(response.headers().firstValue("retry-after").isPresent())
         .isEqualTo(status == 429 || status == 503);
+  }
+
+  List<AuditEvent> readAuditLog(int gateway) throws IOException {
+    GatewayConfig config = cluster.getConfig(gateway);
+    Keyring keyring = cluster.readKeyring(gateway);
+    var events = new ArrayList<AuditEvent>();
+    AuditReader.readLog(config.auditDirectory(), keyring, config.name(), null, events::add);
+    return events;
+  }
+
+  /** Returns once the gateway has admitted the request, whose body the caller then sends. */
+  Socket startUpload(int gateway, String requestLine, String token, int bodyBytes)
+      throws IOException {
+    Socket socket = cluster.openSocket(gateway);
+    String head =
+        "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n"
+            .formatted(requestLine, token, bodyBytes);
+    socket.getOutputStream().write((head + "Expect: 100-continue\r\n\r\n").getBytes(UTF_8));
+    assertThat(readHead(socket)).startsWith("HTTP/1.1 100");
+    return socket;
+  }
+
+  static String readHead(Socket socket) throws IOException {
+    var input = new DataInputStream(socket.getInputStream());
+    var head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      head.append((char) input.readUnsignedByte());
+    }
+    return head.toString();
   }
 }

@@ -66,7 +66,7 @@ final class FakeShard implements Shard {
         case Operation.Fetch _ when !unmatched -> new Outcome.NotModified(version);
         case Operation _ when !passes -> new Outcome.PreconditionFailed();
         case Operation.Fetch fetch ->
-            fetch.metadataOnly()
+            fetch.metadataOnly() || record.body().length > fetch.maxBodyBytes()
                 ? new Outcome.Metadata(version, record.body().length, record.mediaType())
                 : record;
         case Operation.Store store -> storeRecord(store, record == null);

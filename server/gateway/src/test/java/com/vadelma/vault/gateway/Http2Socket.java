@@ -66,6 +66,11 @@ final class Http2Socket implements AutoCloseable {
     writeFrame(Http2FrameTypes.DATA, last ? Http2Flags.END_STREAM : 0, streamId, data);
   }
 
+  void enlargeConnectionWindow(int byteCount) throws IOException {
+    writeFrame(
+        Http2FrameTypes.WINDOW_UPDATE, 0, 0, ByteBuffer.allocate(4).putInt(byteCount).array());
+  }
+
   private void writeFrame(byte type, int flags, int streamId, byte[] payload) throws IOException {
     output.writeInt(payload.length << Byte.SIZE | type);
     output.writeByte(flags);

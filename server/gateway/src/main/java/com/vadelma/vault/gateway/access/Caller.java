@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.access;
 
+import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Credentials.Credential;
 import com.vadelma.vault.common.Credentials.Right;
 import io.github.bucket4j.Bucket;
@@ -45,6 +46,10 @@ public final class Caller {
 
   Credential getCredential() {
     return credential;
+  }
+
+  public boolean isListedIn(Credentials credentials) {
+    return credentials.credentials().contains(credential);
   }
 
   public String getName() {

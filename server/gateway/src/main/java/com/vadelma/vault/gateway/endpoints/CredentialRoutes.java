@@ -100,6 +100,7 @@ public final class CredentialRoutes {
     }
     document.updateValue(
         current -> {
+          checkCallerExists(current, request);
           if (current.credentials().stream()
               .anyMatch(each -> each.name().equals(credential.name()))) {
             throw new ProblemException(
@@ -119,6 +120,13 @@ public final class CredentialRoutes {
         credential.name(),
         Caller.computeCredentialId(credential));
     return Reply.ofJson(201, new IssuedToken(credential.name(), token));
+  }
+
+  /** Refuses a change that is ordered after the revocation of its own caller. */
+  private static void checkCallerExists(Credentials credentials, Route.Request request) {
+    if (!request.requireCaller().isListedIn(credentials)) {
+      throw new ProblemException(Problem.UNAUTHENTICATED);
+    }
   }
 
   private static Credential createCredential(Grant grant, String token) {
@@ -183,6 +191,7 @@ public final class CredentialRoutes {
   private Reply revokeCredential(Route.Request request) throws InterruptedException {
     document.updateValue(
         current -> {
+          checkCallerExists(current, request);
           List<Credential> remaining =
               current.credentials().stream()
                   .filter(each -> !each.name().equals(request.argument()))

@@ -10,6 +10,8 @@ import com.vadelma.vault.shard.api.Operation;
 import io.netty.util.AsciiString;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one request means. Its {@link Exchange} calls these methods in order, on the event loop. */
@@ -21,6 +23,7 @@ abstract class ApiCall {
   private final boolean credentialsCurrent;
   private final @Nullable Caller caller;
   private final Actor actor;
+  private boolean needsAvailability;
 
   ApiCall(LoopContext context, RequestHead head) {
     this.context = context;
@@ -63,6 +66,11 @@ abstract class ApiCall {
     return true;
   }
 
+  /** Returns whether the request changes nothing. */
+  boolean isReadOnly() {
+    return head.isRead();
+  }
+
   /** Checks everything that the head decides; throws {@link ProblemException} to refuse. */
   abstract void admitRequest();
 
@@ -71,6 +79,14 @@ abstract class ApiCall {
 
   /** Audits and counts the answer, before it is sent. */
   abstract void recordReply(Reply reply);
+
+  /** The client disconnected after the request had started to run. */
+  void handleDisconnect() {}
+
+  /** Returns whether {@link #convertReply} parses the body, for which it may run on any thread. */
+  boolean parsesReplyBody() {
+    return false;
+  }
 
   /** Returns {@code reply} in the representation of this call's API. */
   Reply convertReply(Reply reply) {
@@ -129,12 +145,46 @@ abstract class ApiCall {
 
   /** Refuses while a revocation could be unknown here, or the access could go unrecorded. */
   final void checkAvailability() {
+    needsAvailability = true;
     if (!context.getEnvironment().auditLog().isAvailable()) {
       throw new ProblemException(Problem.AUDIT_UNAVAILABLE);
     }
     if (!credentialsCurrent) {
       throw new ProblemException(Problem.NO_QUORUM);
     }
+  }
+
+  /**
+   * Returns why an admitted request may not go on, or null. A body or a streamed response can take
+   * minutes, during which its token may be revoked. Any thread may call this after the admission.
+   */
+  final @Nullable Problem findAccessProblem() {
+    if (caller == null || isPublic()) {
+      return null;
+    }
+    ApiEnvironment environment = context.getEnvironment();
+    if (needsAvailability && !environment.auditLog().isAvailable()) {
+      return Problem.AUDIT_UNAVAILABLE;
+    }
+    if (needsAvailability && !environment.credentialsCurrent().getAsBoolean()) {
+      return Problem.NO_QUORUM;
+    }
+    return environment.authenticator().isValid(caller) ? null : Problem.UNAUTHENTICATED;
+  }
+
+  /**
+   * Passes the result of {@code parser} to {@code action}, unless the parser throws {@link
+   * ProblemException} or the caller has lost its access meanwhile.
+   */
+  final <T> void parseRequest(
+      byte[] body, Exchange exchange, Function<byte[], T> parser, Consumer<T> action) {
+    context
+        .getBodyParser()
+        .parseBody(
+            body.length,
+            () -> parser.apply(body),
+            result -> exchange.runIfPermitted(() -> action.accept(result)),
+            exchange::sendReply);
   }
 
   static void checkRight(Caller caller, Right right) {

@@ -46,6 +46,7 @@ class BatchCall extends ApiCall {
 
   /** Encodes the results of a batch, which arrive in any order. */
   interface ReplyEncoder {
+    /** May run on any thread, beside calls for other indexes. */
     void setRecord(int index, Outcome.Found record);
 
     void setProblem(int index, Problem problem);
@@ -73,6 +74,11 @@ class BatchCall extends ApiCall {
   }
 
   @Override
+  boolean isReadOnly() {
+    return true;
+  }
+
+  @Override
   void admitRequest() {
     checkAvailability();
     admittedCaller = authenticateCaller();
@@ -92,14 +98,11 @@ class BatchCall extends ApiCall {
 
   @Override
   void executeRequest(byte[] body, Exchange exchange) {
-    List<byte[]> ids;
-    try {
-      ids = parseIds(body);
-    } catch (ProblemException e) {
-      exchange.sendReply(e.getReply());
-      return;
-    }
-    if (exchange.tryReserveMore(body.length + ids.size() * RESULT_OVERHEAD_BYTES)) {
+    parseRequest(body, exchange, this::parseIds, ids -> fetchRecords(ids, body.length, exchange));
+  }
+
+  private void fetchRecords(List<byte[]> ids, int requestBytes, Exchange exchange) {
+    if (exchange.tryReserveMore(requestBytes + ids.size() * RESULT_OVERHEAD_BYTES)) {
       new Fetches(ids, Objects.requireNonNull(admittedCaller), exchange).startFetchesOrReply();
     } else {
       exchange.sendReply(Reply.ofProblem(Problem.OVERLOADED));
@@ -124,9 +127,7 @@ class BatchCall extends ApiCall {
     private int finishedCount;
     private int recordBytes;
 
-    /**
-     * Set once a record has been read and omitted. It answers the fetches that have not started.
-     */
+    /** Set once a record has found no memory. It answers the fetches that have not started. */
     private @Nullable Problem omissionCause;
 
     /** Guards {@link #startFetchesOrReply} against a fetch that finishes while it is started. */
@@ -159,7 +160,8 @@ class BatchCall extends ApiCall {
       if (refusal != null) {
         failFetch(index, refusal);
       } else {
-        routeFetch(index, FIRST_FETCH_MAX_BYTES, outcome -> handleOutcome(index, outcome));
+        int maxBodyBytes = Math.min(FIRST_FETCH_MAX_BYTES, MAX_RECORD_BYTES - recordBytes);
+        routeFetch(index, maxBodyBytes, outcome -> handleOutcome(index, outcome));
       }
     }
 
@@ -188,8 +190,9 @@ class BatchCall extends ApiCall {
     }
 
     private @Nullable Problem findRefusal(int index) {
-      if (!context.getEnvironment().auditLog().isAvailable()) {
-        return Problem.AUDIT_UNAVAILABLE;
+      Problem accessProblem = findAccessProblem();
+      if (accessProblem != null) {
+        return accessProblem;
       }
       // The admission of the request has counted its first id.
       if (index > 0 && !caller.tryCountRequest()) {
@@ -215,15 +218,22 @@ class BatchCall extends ApiCall {
 
     private void addRecord(int index, Outcome.Found record) {
       if (recordBytes + record.body().length > MAX_RECORD_BYTES) {
-        omissionCause = Problem.REPLY_TOO_LARGE;
-        failFetch(index, omissionCause);
+        failFetch(index, Problem.REPLY_TOO_LARGE);
       } else if (!exchange.tryReserveMore(BatchReply.computeEncodedBytes(record))) {
         omissionCause = Problem.OVERLOADED;
         failFetch(index, omissionCause);
       } else {
         recordBytes += record.body().length;
-        reply.setRecord(index, record);
-        finishFetch(index, Reply.ofVersion(200, record.version()));
+        context
+            .getBodyParser()
+            .parseBody(
+                record.body().length,
+                () -> {
+                  reply.setRecord(index, record);
+                  return Reply.ofVersion(200, record.version());
+                },
+                result -> finishFetch(index, result),
+                _ -> failFetch(index, Problem.INTERNAL_ERROR));
       }
     }
 

@@ -15,8 +15,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The handler of a listening socket that bounds its connections. At a limit, a new connection
- * displaces an {@linkplain AcceptedConnection anonymous} one, never an authenticated one.
- * Thread-safe.
+ * displaces an {@linkplain AcceptedConnection anonymous} one. Connections beyond the limit of
+ * authenticated ones count as anonymous, so no client can lock out an administrator. Thread-safe.
  */
 public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   /** Four times what a connection holds while its largest possible request head is incomplete. */
@@ -27,24 +27,32 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private final LongSupplier maxConnections;
   private final LongSupplier maxAnonymousConnections;
+  private final LongSupplier maxAuthenticatedConnections;
   private final Map<Channel, InetAddress> connections = new HashMap<>();
   private final EvictionQueue<Channel> anonymousConnections = new EvictionQueue<>();
   private final Set<Channel> closingConnections = new HashSet<>();
 
-  private ConnectionLimiter(LongSupplier maxConnections, LongSupplier maxAnonymousConnections) {
+  ConnectionLimiter(
+      LongSupplier maxConnections,
+      LongSupplier maxAnonymousConnections,
+      LongSupplier maxAuthenticatedConnections) {
     this.maxConnections = maxConnections;
     this.maxAnonymousConnections = maxAnonymousConnections;
+    this.maxAuthenticatedConnections = maxAuthenticatedConnections;
   }
 
   public static ConnectionLimiter forClients() {
     long maxAnonymousCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ANONYMOUS_CLIENT;
     return new ConnectionLimiter(
-        DescriptorBudget::getMaxClientConnections, () -> maxAnonymousCount);
+        DescriptorBudget::getMaxClientConnections,
+        () -> maxAnonymousCount,
+        () -> maxAnonymousCount);
   }
 
   /** Limits only handshakes, since the membership bounds the connections of other gateways. */
   public static ConnectionLimiter forPeers() {
-    return new ConnectionLimiter(() -> Long.MAX_VALUE, DescriptorBudget::getMaxPeerHandshakes);
+    return new ConnectionLimiter(
+        () -> Long.MAX_VALUE, DescriptorBudget::getMaxPeerHandshakes, () -> Long.MAX_VALUE);
   }
 
   @Override
@@ -87,9 +95,15 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   synchronized void setEvictable(Channel channel, boolean evictable) {
     InetAddress address = connections.get(channel);
     anonymousConnections.remove(channel);
-    if (evictable && address != null) {
+    if (address != null && (evictable || exceedsAuthenticatedLimit())) {
       anonymousConnections.add(channel, address);
     }
+  }
+
+  private boolean exceedsAuthenticatedLimit() {
+    long maxCount = maxConnections.getAsLong();
+    return connections.size() - anonymousConnections.size()
+        > Math.min(maxAuthenticatedConnections.getAsLong(), maxCount - maxCount / 16);
   }
 
   public synchronized int getConnectionCount() {

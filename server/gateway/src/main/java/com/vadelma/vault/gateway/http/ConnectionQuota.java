@@ -5,7 +5,7 @@ import com.vadelma.vault.gateway.routing.MemoryBudget;
 /**
  * One connection's use of the memory budget. Past a quarter of the small pool, its bodies are
  * charged as large ones, so a stalled HTTP/2 client cannot starve other clients' small requests.
- * Confined to the connection's event loop.
+ * All exports share one quota. Thread-safe.
  */
 final class ConnectionQuota {
   static final int REFUSED = -1;
@@ -18,7 +18,7 @@ final class ConnectionQuota {
   }
 
   /** Returns the size to pass to {@link #releaseBytes}, or {@link #REFUSED}. */
-  int tryReserve(int bodyBytes) {
+  synchronized int tryReserve(int bodyBytes) {
     boolean withinQuota = smallBytes < budget.getSmallPoolBytes() / 4;
     int chargedBytes =
         withinQuota ? bodyBytes : Math.max(bodyBytes, MemoryBudget.MAX_SMALL_BYTES + 1);
@@ -29,7 +29,7 @@ final class ConnectionQuota {
     return chargedBytes;
   }
 
-  void releaseBytes(int chargedBytes) {
+  synchronized void releaseBytes(int chargedBytes) {
     smallBytes -= computeSmallBytes(chargedBytes);
     budget.releaseBytes(chargedBytes);
   }

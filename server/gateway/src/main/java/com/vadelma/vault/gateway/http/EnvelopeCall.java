@@ -1,15 +1,11 @@
 package com.vadelma.vault.gateway.http;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.shard.api.Operation;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * A store whose bytes and media type arrive as JSON. Generated clients send that correctly, whereas
@@ -19,21 +15,7 @@ final class EnvelopeCall extends RecordCall {
   static final String ENVELOPE_PATH_PREFIX = "/v1/envelopes/";
 
   /** Holds the largest record in Base64, even if the encoder escapes each slash of random data. */
-  private static final int MAX_ENVELOPE_BYTES = 23 << 20;
-
-  /** The shared mapper limits a string to less than the largest record. */
-  private static final ObjectReader READER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxStringLength(MAX_ENVELOPE_BYTES).build())
-                  .build())
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .build()
-          .readerFor(Envelope.class)
-          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  static final int MAX_ENVELOPE_BYTES = 23 << 20;
 
   private static final Reply INVALID_ENVELOPE =
       Reply.ofProblem(
@@ -41,7 +23,7 @@ final class EnvelopeCall extends RecordCall {
           "The body must be one JSON object with \"body_base64\", in Base64 with padding, and"
               + " optionally \"media_type\". Correct it.");
 
-  private record Envelope(byte[] bodyBase64, @Nullable String mediaType) {}
+  private record Envelope(byte[] body, MediaType mediaType) {}
 
   EnvelopeCall(LoopContext context, RequestHead head) {
     super(context, head, head.method.equals("PUT") ? "PUT" : "");
@@ -64,28 +46,44 @@ final class EnvelopeCall extends RecordCall {
 
   @Override
   void executeRequest(byte[] body, Exchange exchange) {
-    Envelope envelope;
-    try {
-      envelope = parseEnvelope(body);
-      if (envelope.bodyBase64().length > Operation.MAX_BODY_BYTES) {
-        throw new ProblemException(Problem.BODY_TOO_LARGE);
-      }
-      setMediaType(ContentTypes.parseHeader(envelope.mediaType()));
-    } catch (ProblemException e) {
-      exchange.sendReply(e.getReply());
-      return;
-    }
-    super.executeRequest(envelope.bodyBase64(), exchange);
+    parseRequest(
+        body,
+        exchange,
+        EnvelopeCall::parseEnvelope,
+        envelope -> {
+          setMediaType(envelope.mediaType());
+          super.executeRequest(envelope.body(), exchange);
+        });
   }
 
-  private static Envelope parseEnvelope(byte[] body) {
-    try {
-      Envelope envelope = READER.readValue(body);
-      if (envelope == null || envelope.bodyBase64() == null) {
-        throw new ProblemException(INVALID_ENVELOPE);
+  /** Stops at the first unexpected token; data binding would buffer the values of unknown keys. */
+  private static Envelope parseEnvelope(byte[] json) {
+    byte[] body = null;
+    String mediaType = null;
+    try (JsonParser parser = ClientJson.createFactoryBuilder().build().createParser(json)) {
+      checkStructure(parser.nextToken() == JsonToken.START_OBJECT);
+      for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+        JsonToken value = parser.nextToken();
+        if (key.equals("body_base64") && value == JsonToken.VALUE_STRING) {
+          body = parser.getBinaryValue();
+        } else if (key.equals("media_type") && value == JsonToken.VALUE_STRING) {
+          mediaType = parser.getText();
+        } else {
+          checkStructure(key.equals("media_type") && value == JsonToken.VALUE_NULL);
+        }
       }
-      return envelope;
+      checkStructure(parser.nextToken() == null && body != null);
     } catch (IOException _) {
+      throw new ProblemException(INVALID_ENVELOPE);
+    }
+    if (Objects.requireNonNull(body).length > Operation.MAX_BODY_BYTES) {
+      throw new ProblemException(Problem.BODY_TOO_LARGE);
+    }
+    return new Envelope(body, ContentTypes.parseHeader(mediaType));
+  }
+
+  private static void checkStructure(boolean isExpected) {
+    if (!isExpected) {
       throw new ProblemException(INVALID_ENVELOPE);
     }
   }

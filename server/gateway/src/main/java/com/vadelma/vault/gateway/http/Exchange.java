@@ -26,8 +26,11 @@ final class Exchange {
   private static final int NOT_RESERVED = -1;
   private static final int UPLOAD_IDLE_SECONDS = 5;
   private static final int UPLOAD_GRACE_SECONDS = 10;
-  private static final int MIN_BYTES_PER_SECOND = 16 << 10;
+  static final int MIN_BYTES_PER_SECOND = 16 << 10;
   private static final int DOWNLOAD_IDLE_SECONDS = 30;
+
+  /** The part of a head that the memory budget's charge for each request covers. */
+  private static final int INCLUDED_HEAD_BYTES = 1 << 10;
 
   /** Linux reports a socket as writable once a third of its buffer, of up to 4 MiB, is free. */
   private static final int MAX_UNREAD_BYTES = 2 << 20;
@@ -41,6 +44,9 @@ final class Exchange {
       Reply.ofProblem(
           Problem.INVALID_HEADER, "Trailer fields are not supported. Send them as headers.");
 
+  private static final Reply STOPPING =
+      Reply.ofProblem(Problem.NOT_READY, "This gateway is stopping. Use another one.");
+
   private enum State {
     RECEIVING,
     EXECUTING,
@@ -50,12 +56,14 @@ final class Exchange {
 
   private final LoopContext context;
   private final AcceptedConnection connection;
-  private final ConnectionQuota quota;
+
   private final Responder responder;
   private final RequestHead head;
   private final ApiCall call;
   private State state = State.RECEIVING;
+  private ConnectionQuota quota;
   private boolean requestComplete;
+  private boolean isAborted;
   private byte[] body = Reply.NO_BODY;
   private int bodyLength;
   private @Nullable BodyDigests digests;
@@ -92,19 +100,32 @@ final class Exchange {
   }
 
   void startRequest() {
-    context.getActiveCount().increment();
+    context.addExchange(this);
     connection.startRequest(isAnonymous());
     try {
       call.admitRequest();
+      if (call instanceof RouteCall route && route.isAdministrative()) {
+        quota = context.getAdminQuota();
+      }
       head.checkedHeaders.forEach((header, value) -> header.checkValue(value, head));
       digests = BodyDigests.parseHeaders(head.checkedHeaders);
       reserveBody(Math.max(head.contentLength, 0));
+      reserveHead();
     } catch (ProblemException e) {
+      responder.markUnreserved(head.byteCount);
       sendReply(e.getReply());
       return;
     }
     if (head.expectsContinue && head.contentLength != 0) {
       responder.sendContinue();
+    }
+  }
+
+  private void reserveHead() {
+    if (call.isPublic()) {
+      responder.markUnreserved(head.byteCount);
+    } else if (head.byteCount > INCLUDED_HEAD_BYTES && !tryReserveMore(head.byteCount)) {
+      throw new ProblemException(Problem.OVERLOADED);
     }
   }
 
@@ -187,31 +208,59 @@ final class Exchange {
         return;
       }
       state = State.EXECUTING;
-      call.executeRequest(bodyLength == body.length ? body : Arrays.copyOf(body, bodyLength), this);
+      byte[] content = bodyLength == body.length ? body : Arrays.copyOf(body, bodyLength);
+      runIfPermitted(() -> call.executeRequest(content, this));
       body = Reply.NO_BODY;
     } else if (state == State.SENT) {
       responder.finishExchange();
     }
   }
 
+  /** Runs {@code action}, or refuses the request if it may not take effect at this time. */
+  void runIfPermitted(Runnable action) {
+    Problem problem = call.findAccessProblem();
+    if (problem != null) {
+      sendReply(Reply.ofProblem(problem));
+    } else if (context.isStopping() && !call.isPublic()) {
+      sendReply(STOPPING);
+    } else {
+      action.run();
+    }
+  }
+
+  /** Answers and audits the request before the audit log closes, and ignores its result. */
+  void abortRequest() {
+    if (state == State.EXECUTING && !call.isReadOnly()) {
+      sendReply(Reply.ofProblem(Problem.OUTCOME_UNKNOWN));
+    } else if (state == State.EXECUTING || state == State.RECEIVING) {
+      sendReply(STOPPING);
+    }
+    isAborted = true;
+  }
+
   /** Refuses a request whose body is still arriving. Otherwise does nothing. */
   void refuseRequest(Problem problem) {
+    refuseRequest(Reply.ofProblem(problem));
+  }
+
+  void refuseRequest(Reply refusal) {
     if (state == State.RECEIVING) {
-      sendReply(Reply.ofProblem(problem));
+      sendReply(refusal);
     }
   }
 
   /** Refuses a request that has trailer fields, which come too late to be honoured. */
   void refuseTrailers() {
-    if (state == State.RECEIVING) {
-      sendReply(UNEXPECTED_TRAILERS);
-    }
+    refuseRequest(UNEXPECTED_TRAILERS);
   }
 
   /** The stream or connection closed. An operation that has started runs to its end. */
   void handleClose() {
     if (state == State.RECEIVING) {
+      call.recordReply(Reply.ofProblem(Problem.UPLOAD_STALLED));
       releaseResources();
+    } else if (state != State.SENT) {
+      call.handleDisconnect();
     }
   }
 
@@ -233,18 +282,30 @@ final class Exchange {
   }
 
   private void writeReply(Reply plainReply) {
-    Reply reply = call.convertReply(plainReply);
-    byte[] content = head.method.equals("HEAD") ? Reply.NO_BODY : reply.body();
-    writeReply(reply, Unpooled.wrappedBuffer(content));
+    context
+        .getBodyParser()
+        .parseBody(
+            call.parsesReplyBody() ? plainReply.body().length : 0,
+            () -> call.convertReply(plainReply),
+            this::writeConvertedReply,
+            this::writeConvertedReply);
   }
 
   private void writeReply(Reply reply, ByteBuf content) {
+    if (isAborted) {
+      return;
+    }
     if (content.readableBytes() <= CHUNK_BYTES) {
       sendHead(reply, content, true).addListener(this::finishResponse);
     } else {
       sendHead(reply, Unpooled.EMPTY_BUFFER, false);
       sendChunks(content);
     }
+  }
+
+  private void writeConvertedReply(Reply reply) {
+    byte[] content = head.method.equals("HEAD") ? Reply.NO_BODY : reply.body();
+    writeReply(reply, Unpooled.wrappedBuffer(content));
   }
 
   /** Answers 200 with {@code content}, which wraps arrays and so needs no release. */
@@ -254,12 +315,19 @@ final class Exchange {
 
   /** Sends the head of a response whose body follows through {@link #sendStreamed}. */
   void startStream(Reply reply) {
+    if (isAborted) {
+      return;
+    }
     sendHead(reply, Unpooled.EMPTY_BUFFER, false);
     writePending = false;
   }
 
   /** Completes {@code written} with whether the client took {@code chunk}. */
   void sendStreamed(byte[] chunk, CompletableFuture<Boolean> written) {
+    if (isAborted || call.findAccessProblem() != null) {
+      written.complete(false);
+      return;
+    }
     sendContent(Unpooled.wrappedBuffer(chunk), false)
         .addListener(
             result -> {
@@ -269,6 +337,9 @@ final class Exchange {
   }
 
   void finishStream(boolean complete) {
+    if (isAborted) {
+      return;
+    }
     if (complete) {
       sendContent(Unpooled.EMPTY_BUFFER, true).addListener(this::finishResponse);
     } else {
@@ -283,6 +354,9 @@ final class Exchange {
     idleSeconds = 0;
     writePending = true;
     call.recordReply(reply);
+    if (!requestComplete) {
+      responder.markUnreserved(head.byteCount);
+    }
     return responder.sendHead(reply, headers -> call.addHeaders(reply, headers), content, last);
   }
 
@@ -325,7 +399,7 @@ final class Exchange {
     additionalReservations.forEach(quota::releaseBytes);
     additionalReservations = List.of();
     connection.finishRequest(isAnonymous());
-    context.getActiveCount().decrement();
+    context.removeExchange(this);
   }
 
   /** Called once a second, which replaces a timer per request. */

@@ -43,6 +43,7 @@ public final class ExportRoutes {
   private final ShardTable shards;
   private final List<Router> routers;
   private final ApiEnvironment environment;
+  private final ConnectionQuota quota;
   private final Semaphore permits = new Semaphore(MAX_RUNNING_EXPORTS);
 
   public ExportRoutes(
@@ -50,6 +51,7 @@ public final class ExportRoutes {
     this.shards = shards;
     this.routers = routers;
     this.environment = environment;
+    quota = new ConnectionQuota(environment.budget());
     initialShardCount = shards.getShardMap().initialShardCount();
     handlers.addHandler(LIST_TAGS, this::listUnsplitTags);
     handlers.addHandler(LIST_SHARD_TAGS, this::listLocalTags);
@@ -111,7 +113,7 @@ public final class ExportRoutes {
         "application/x-ndjson",
         output -> {
           try {
-            new ExportWriter(router, environment, request, output).writeRecords(tags);
+            new ExportWriter(router, environment, quota, request, output).writeRecords(tags);
           } finally {
             permits.release();
           }

@@ -32,10 +32,13 @@ final class ExportWriter {
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
 
   /** A {@link Outcome.Found} outcome holds a memory reservation until it is released. */
-  private record Prefetch(RecordTag tag, CompletableFuture<Outcome> outcome) {}
+  private record ReservedOutcome(Outcome value, int chargedBytes) {}
+
+  private record Prefetch(RecordTag tag, CompletableFuture<ReservedOutcome> outcome) {}
 
   private final Router router;
   private final ApiEnvironment environment;
+  private final ConnectionQuota quota;
   private final Caller caller;
   private final Actor actor;
   private final JsonGenerator json;
@@ -46,10 +49,15 @@ final class ExportWriter {
   private long flushNanos = System.nanoTime();
 
   ExportWriter(
-      Router router, ApiEnvironment environment, Route.Request request, OutputStream output)
+      Router router,
+      ApiEnvironment environment,
+      ConnectionQuota quota,
+      Route.Request request,
+      OutputStream output)
       throws IOException {
     this.router = router;
     this.environment = environment;
+    this.quota = quota;
     caller = request.requireCaller();
     actor = request.actor();
     json = Json.MAPPER.createGenerator(output).setRootValueSeparator(null);
@@ -123,7 +131,7 @@ final class ExportWriter {
   }
 
   private Prefetch startFetch(RecordTag tag) {
-    var result = new CompletableFuture<Outcome>();
+    var result = new CompletableFuture<ReservedOutcome>();
     var fetch = new Operation.Fetch(tag, Precondition.NONE, false);
     router
         .getLoop()
@@ -133,27 +141,28 @@ final class ExportWriter {
     return new Prefetch(tag, result);
   }
 
-  private Outcome reserveOutcome(Outcome outcome) {
-    return outcome instanceof Outcome.Found found
-            && !environment.budget().tryReserve(found.body().length)
-        ? new Outcome.Refused(Outcome.RefusalCause.OVERLOADED)
-        : outcome;
+  private ReservedOutcome reserveOutcome(Outcome outcome) {
+    int chargedBytes =
+        outcome instanceof Outcome.Found found ? quota.tryReserve(found.body().length) : 0;
+    return chargedBytes == ConnectionQuota.REFUSED
+        ? new ReservedOutcome(new Outcome.Refused(Outcome.RefusalCause.OVERLOADED), 0)
+        : new ReservedOutcome(outcome, chargedBytes);
   }
 
-  private void releaseOutcome(Outcome outcome) {
-    if (outcome instanceof Outcome.Found found) {
-      environment.budget().releaseBytes(found.body().length);
+  private void releaseOutcome(ReservedOutcome outcome) {
+    if (outcome.value() instanceof Outcome.Found) {
+      quota.releaseBytes(outcome.chargedBytes());
     }
   }
 
   /** Writes the record, if the caller may read it, and returns the outcome of its fetch. */
   private Outcome finishFetch(Prefetch prefetch) throws IOException {
-    Outcome outcome = prefetch.outcome().join();
+    ReservedOutcome outcome = prefetch.outcome().join();
     try {
-      if (outcome instanceof Outcome.Found found && caller.mayUseId(found.id())) {
+      if (outcome.value() instanceof Outcome.Found found && caller.mayUseId(found.id())) {
         writeRecord(found);
       }
-      return outcome;
+      return outcome.value();
     } finally {
       releaseOutcome(outcome);
     }

@@ -22,7 +22,8 @@ final class FhirBatchCall extends BatchCall {
 
   private record BundleEntry(EntryRequest request) {}
 
-  private record EntryRequest(String method, String url) {}
+  private record EntryRequest(
+      String method, String url, @JsonProperty("ifMatch") @Nullable String ifMatch) {}
 
   private final String idPrefix;
 
@@ -50,6 +51,12 @@ final class FhirBatchCall extends BatchCall {
             "entry[%d] is not GET Type/id. A batch takes only reads; send each write by itself."
                 .formatted(ids.size()));
       }
+      if (entry.request().ifMatch() != null) {
+        throw new ProblemException(
+            Problem.UNSUPPORTED_INTERACTION,
+            "entry[%d] has ifMatch, which a batch does not support. Send that read by itself."
+                .formatted(ids.size()));
+      }
       ids.add((idPrefix + reference).getBytes(UTF_8));
     }
     return ids;
@@ -58,7 +65,9 @@ final class FhirBatchCall extends BatchCall {
   private static List<BundleEntry> parseEntries(byte[] body) {
     Bundle bundle;
     try {
-      bundle = Json.fromBytes(body, Bundle.class);
+      bundle =
+          Json.fromBytes(
+              Json.MAPPER, ClientJson.createFactoryBuilder().build(), body, Bundle.class);
     } catch (IllegalArgumentException e) {
       throw new ProblemException(
           Problem.INVALID_ARGUMENT,
@@ -103,7 +112,7 @@ final class FhirBatchCall extends BatchCall {
 
     @Override
     public void setRecord(int index, Outcome.Found record) {
-      FhirResource resource = FhirResource.parseBody(record.body());
+      FhirResource resource = FhirResource.parseRecord(record.body());
       if (resource == null) {
         setFailure(
             index,

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,18 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class FhirResource {
   static final String MEDIA_TYPE = "application/fhir+json";
 
-  /** Canonicalizes field names, because Jackson otherwise reports no byte offsets. */
-  private static final JsonFactory JSON =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .build();
+  /** Bounds Jackson's table of keys, without which it reports no byte offsets. */
+  static final int MAX_DISTINCT_KEYS = 8192;
+
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   /** A range of the body, with its decoded value or its replacement. */
   private record Span(int start, int end, String text) {}
 
   private final byte[] body;
+  private final Set<String> distinctKeys = new HashSet<>();
   private @Nullable Span type;
   private @Nullable Span id;
   private @Nullable Span versionId;
@@ -48,7 +48,9 @@ final class FhirResource {
   /** Returns null unless {@code body} is one JSON object in UTF-8 with a {@code resourceType}. */
   static @Nullable FhirResource parseBody(byte[] body) {
     var resource = new FhirResource(body);
-    try (JsonParser parser = JSON.createParser(body)) {
+    JsonFactory factory =
+        ClientJson.createFactoryBuilder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+    try (JsonParser parser = factory.createParser(body)) {
       expectToken(parser, JsonToken.START_OBJECT);
       resource.readFields(parser);
       return parser.nextToken() == null && resource.type != null ? resource : null;
@@ -57,8 +59,15 @@ final class FhirResource {
     }
   }
 
+  /** Parses a stored record, which may start with a byte order mark, and omits that mark. */
+  static @Nullable FhirResource parseRecord(byte[] body) {
+    boolean hasMark = Arrays.mismatch(body, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length;
+    return parseBody(
+        hasMark ? Arrays.copyOfRange(body, BYTE_ORDER_MARK.length, body.length) : body);
+  }
+
   private void readFields(JsonParser parser) throws IOException {
-    for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+    for (String key = readKey(parser); key != null; key = readKey(parser)) {
       switch (key) {
         case "resourceType" -> type = readString(parser);
         case "id" -> id = readString(parser);
@@ -70,7 +79,7 @@ final class FhirResource {
 
   private void readMeta(JsonParser parser) throws IOException {
     metaOffset = expectToken(parser, JsonToken.START_OBJECT) + 1;
-    for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+    for (String key = readKey(parser); key != null; key = readKey(parser)) {
       hasMetaFields = true;
       if (key.equals("versionId")) {
         versionId = readString(parser);
@@ -94,9 +103,26 @@ final class FhirResource {
     return new Span(start, (int) parser.currentLocation().getByteOffset(), text);
   }
 
-  private static void skipValue(JsonParser parser) throws IOException {
-    parser.nextToken();
-    parser.skipChildren();
+  private @Nullable String readKey(JsonParser parser) throws IOException {
+    return readToken(parser) == JsonToken.FIELD_NAME ? parser.currentName() : null;
+  }
+
+  private void skipValue(JsonParser parser) throws IOException {
+    int depth = parser.getParsingContext().getNestingDepth();
+    do {
+      readToken(parser);
+    } while (parser.getParsingContext().getNestingDepth() > depth);
+  }
+
+  /** Reads a token inside an object, where the end of the input is an error. */
+  private JsonToken readToken(JsonParser parser) throws IOException {
+    JsonToken token = parser.nextToken();
+    if (token == JsonToken.FIELD_NAME
+        && distinctKeys.add(parser.currentName())
+        && distinctKeys.size() > MAX_DISTINCT_KEYS) {
+      throw new IOException("more than " + MAX_DISTINCT_KEYS + " distinct keys");
+    }
+    return token;
   }
 
   String getType() {

@@ -83,24 +83,26 @@ final class FhirResourceCall extends RecordCall {
       super.executeRequest(body, exchange);
       return;
     }
+    setMediaType(STORED_TYPE);
+    parseRequest(
+        body, exchange, this::encodeRecord, record -> super.executeRequest(record, exchange));
+  }
+
+  private byte[] encodeRecord(byte[] body) {
     FhirResource resource = FhirResource.parseBody(body);
     if (resource == null) {
-      exchange.sendReply(
-          Reply.ofProblem(
-              Problem.INVALID_ARGUMENT,
-              "The body is not a FHIR resource in JSON and UTF-8, without a byte order mark or"
-                  + " repeated keys. XML is not supported. Send application/fhir+json."));
-    } else if (!resource.getType().equals(target.type())
-        || (target.id() != null && !resourceId.equals(resource.getId()))) {
-      exchange.sendReply(
-          Reply.ofProblem(
-              Problem.INVALID_ARGUMENT,
-              "The resourceType or id of the body differs from the URL's. Make them equal."));
-    } else {
-      setMediaType(STORED_TYPE);
-      super.executeRequest(
-          target.id() == null ? resource.encodeWith(resourceId, 0) : body, exchange);
+      throw new ProblemException(
+          Problem.INVALID_ARGUMENT,
+          "The body is not a FHIR resource in JSON and UTF-8, without a byte order mark or repeated keys, and with at most %d distinct keys of %d bytes. XML is not supported. Send application/fhir+json."
+              .formatted(FhirResource.MAX_DISTINCT_KEYS, ClientJson.MAX_KEY_BYTES));
     }
+    if (!resource.getType().equals(target.type())
+        || (target.id() != null && !resourceId.equals(resource.getId()))) {
+      throw new ProblemException(
+          Problem.INVALID_ARGUMENT,
+          "The resourceType or id of the body differs from the URL's. Make them equal.");
+    }
+    return target.id() == null ? resource.encodeWith(resourceId, 0) : body;
   }
 
   /** Leaves room for the id that a create adds. */
@@ -110,14 +112,21 @@ final class FhirResourceCall extends RecordCall {
   }
 
   @Override
+  boolean parsesReplyBody() {
+    return true;
+  }
+
+  @Override
   Reply convertReply(Reply reply) {
+    if (reply.version() != 0
+        && target.version() != null
+        && !target.version().equals(formatVersion(reply))) {
+      return FhirOutcomes.convertProblem(OLD_VERSION);
+    }
     if (reply.status() != 200 || !head.isRead()) {
       return FhirOutcomes.convertProblem(reply);
     }
-    if (target.version() != null && !target.version().equals(formatVersion(reply))) {
-      return FhirOutcomes.convertProblem(OLD_VERSION);
-    }
-    FhirResource resource = FhirResource.parseBody(reply.body());
+    FhirResource resource = FhirResource.parseRecord(reply.body());
     if (resource == null) {
       return reply;
     }

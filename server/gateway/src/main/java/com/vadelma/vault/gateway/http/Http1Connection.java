@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
@@ -46,6 +47,13 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
 
   private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^(?i)https?://[^/?#]*");
 
+  /** HTTP gives such a request an empty body, which would replace the record. */
+  private static final Reply MISSING_LENGTH =
+      Reply.ofProblem(
+          Problem.MALFORMED_REQUEST,
+          "A PUT needs Content-Length or a chunked body. Send 'Content-Length: 0' for an empty"
+              + " record.");
+
   private final LoopContext context;
   private final ConnectionQuota quota;
   private final Channel channel;
@@ -58,6 +66,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
   private boolean keepAlive = true;
   private boolean draining;
   private boolean dispatching;
+  private boolean hasUndecodedInput;
   private int idleSeconds;
 
   private Http1Connection(LoopContext context, Channel channel) {
@@ -69,7 +78,12 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
 
   static LoopContext.Connection installOn(Channel channel, LoopContext context) {
     var connection = new Http1Connection(context, channel);
-    channel.pipeline().addLast(new Http1RequestDecoder(), new HttpResponseEncoder(), connection);
+    channel
+        .pipeline()
+        .addLast(
+            new Http1RequestDecoder(() -> !connection.waitingMessages.isEmpty()),
+            new HttpResponseEncoder(),
+            connection);
     return connection;
   }
 
@@ -101,7 +115,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
     } finally {
       dispatching = false;
     }
-    channel.config().setAutoRead(waitingMessages.isEmpty());
+    channel.config().setAutoRead(waitingMessages.isEmpty() && !hasUndecodedInput);
   }
 
   private void dispatchMessage(HttpObject message) {
@@ -166,8 +180,20 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
     receivingBody = true;
     idleSeconds = 0;
     exchange = new Exchange(context, accepted, quota, this, head);
+    boolean lacksLength =
+        head.method.equals("PUT")
+            && head.contentLength == 0
+            && !HttpUtil.isContentLengthSet(request);
+    keepAlive &= !lacksLength;
     exchange.startRequest();
+    if (lacksLength) {
+      exchange.refuseRequest(MISSING_LENGTH);
+    }
   }
+
+  /** A connection has one exchange, so the limit of connections bounds these heads. */
+  @Override
+  public void markUnreserved(int headBytes) {}
 
   @Override
   public void sendContinue() {
@@ -218,9 +244,22 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
   public void finishExchange() {
     exchange = null;
     if (keepAlive) {
+      if (!waitingMessages.isEmpty()) {
+        hasUndecodedInput = true;
+        context.getLoop().execute(this::resumeDecoding);
+      }
       dispatchMessages();
     } else {
       channel.close();
+    }
+  }
+
+  /** Decodes the input that arrived while requests waited. */
+  private void resumeDecoding() {
+    if (channel.isActive()) {
+      channel.pipeline().context(SslHandler.class).fireChannelRead(Unpooled.EMPTY_BUFFER);
+      hasUndecodedInput = false;
+      dispatchMessages();
     }
   }
 

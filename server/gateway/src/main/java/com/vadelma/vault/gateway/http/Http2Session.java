@@ -35,6 +35,9 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
   /** For all connections of one event loop. Each stream holds a head of up to 16 KiB. */
   private static final int MAX_ANONYMOUS_STREAMS = 512;
 
+  /** Linux's largest default buffers for sending and receiving, together. */
+  private static final int MAX_SOCKET_BUFFER_BYTES = 10 << 20;
+
   private final LoopContext context;
   private final AcceptedConnection accepted;
   private final ConnectionQuota quota;
@@ -43,6 +46,12 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
   private final Map<Integer, StreamResponder> streams = new HashMap<>();
   private final CoalescedTask flushTask;
   private int idleSeconds;
+
+  /**
+   * The bytes that the slowest permitted client has yet to read. A stream closes once they are in
+   * the socket buffers, but closing the connection would discard them.
+   */
+  private int unreadBytes;
 
   @SuppressWarnings("this-escape") // Frames arrive only after the constructor has returned.
   Http2Session(Channel channel, LoopContext context) throws Http2Exception {
@@ -114,6 +123,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
       stream.exchange.finishRequest();
     }
     limitAnonymousStreams();
+    context.getUnreservedStreams().cancelExcessStreams();
   }
 
   private void limitAnonymousStreams() {
@@ -144,15 +154,17 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
       if (stream.exchange.isAnonymous()) {
         context.getAnonymousStreams().remove(stream);
       }
+      context.getUnreservedStreams().removeStream(stream);
       stream.exchange.handleClose();
     }
   }
 
   @Override
   public void checkTimeouts() {
+    unreadBytes = Math.max(0, unreadBytes - Exchange.MIN_BYTES_PER_SECOND);
     if (!streams.isEmpty()) {
       List.copyOf(streams.values()).forEach(stream -> stream.exchange.checkTimeouts());
-    } else if (++idleSeconds > LoopContext.IDLE_CONNECTION_SECONDS) {
+    } else if (unreadBytes == 0 && ++idleSeconds > LoopContext.IDLE_CONNECTION_SECONDS) {
       handlerContext.channel().close();
     }
   }
@@ -195,6 +207,13 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
     }
 
     @Override
+    public void markUnreserved(int headBytes) {
+      if (!exchange.isAnonymous() && !isClosed()) {
+        context.getUnreservedStreams().addStream(this, headBytes);
+      }
+    }
+
+    @Override
     public void sendContinue() {
       writeHeaders(createHeaders(HttpResponseStatus.CONTINUE.code()), false);
     }
@@ -232,6 +251,7 @@ final class Http2Session extends Http2EventAdapter implements LoopContext.Connec
         content.release();
         return handlerContext.newFailedFuture(new ClosedChannelException());
       }
+      unreadBytes = Math.min(unreadBytes + content.readableBytes(), MAX_SOCKET_BUFFER_BYTES);
       flushTask.requestRun();
       return handler
           .encoder()

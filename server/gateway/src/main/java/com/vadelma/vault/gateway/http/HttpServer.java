@@ -23,9 +23,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 30;
 
   private static final int HANDSHAKE_THREAD_COUNT = 2;
+  private static final int PARSER_THREAD_COUNT = 2;
 
   /** Small, because a connection buffers its input while its handshake waits for a thread. */
   private static final int MAX_QUEUED_HANDSHAKES = 32;
@@ -53,6 +56,17 @@ public final class HttpServer implements AutoCloseable {
           new ArrayBlockingQueue<>(MAX_QUEUED_HANDSHAKES),
           Thread.ofPlatform().name("handshake-", 0).daemon().factory(),
           (task, _) -> task.run());
+
+  /** Discards tasks only after {@link #close}, which has answered their requests. */
+  private final ExecutorService parserExecutor =
+      new ThreadPoolExecutor(
+          PARSER_THREAD_COUNT,
+          PARSER_THREAD_COUNT,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("parser-", 0).daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   private final SslContext sslContext;
   private final Map<EventLoop, LoopContext> contexts = new HashMap<>();
@@ -85,7 +99,9 @@ public final class HttpServer implements AutoCloseable {
     routers.forEach(
         (loop, router) ->
             contexts.put(
-                loop, new LoopContext(environment, routes, router, activeCount, anonymousAudit)));
+                loop,
+                new LoopContext(
+                    environment, routes, router, activeCount, anonymousAudit, parserExecutor)));
   }
 
   /** Returns the handler that the listening socket must have. */
@@ -106,6 +122,17 @@ public final class HttpServer implements AutoCloseable {
     contexts.values().forEach(LoopContext::startDraining);
   }
 
+  /** Refuses every request that has not started to run. */
+  public void stopAdmitting() {
+    contexts.values().forEach(LoopContext::stopAdmitting);
+  }
+
+  /** Runs {@code task} on each event loop in turn, and waits for it. */
+  void runOnEachLoop(Consumer<LoopContext> task) {
+    contexts.forEach(
+        (loop, context) -> loop.submit(() -> task.accept(context)).syncUninterruptibly());
+  }
+
   public int getConnectionCount() {
     return limiter.getConnectionCount();
   }
@@ -114,9 +141,12 @@ public final class HttpServer implements AutoCloseable {
     return activeCount.sum();
   }
 
-  /** Audits the requests that were only counted so far. */
+  /** Audits the requests that are unanswered, or were only counted so far. */
   @Override
   public void close() {
+    stopAdmitting();
+    runOnEachLoop(LoopContext::abortRequests);
+    parserExecutor.shutdownNow();
     handshakeExecutor.shutdown();
     anonymousAudit.finishInterval();
   }

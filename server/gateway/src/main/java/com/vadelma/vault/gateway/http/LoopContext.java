@@ -9,11 +9,14 @@ import io.netty.handler.codec.DateFormatter;
 import io.netty.util.AsciiString;
 import java.time.Instant;
 import java.util.Date;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -23,6 +26,8 @@ final class LoopContext {
   static final int IDLE_CONNECTION_SECONDS = 120;
 
   private static final int MAX_RUNNING_HANDLERS = 128;
+  private static final int ADMIN_SMALL_POOL_BYTES = 4 << 20;
+  private static final int ADMIN_LARGE_POOL_BYTES = 32 << 20;
 
   /** A client connection. */
   interface Connection {
@@ -39,24 +44,32 @@ final class LoopContext {
   private final RecordLocator locator;
   private final KeyedHash idempotencyHash;
   private final Set<Connection> connections = new HashSet<>();
-  private final Semaphore handlerPermits = new Semaphore(MAX_RUNNING_HANDLERS);
+  private final Map<Route, Semaphore> handlerPermits = new HashMap<>();
+  private final Set<Exchange> activeExchanges = new HashSet<>();
+  private final UnreservedStreams unreservedStreams = new UnreservedStreams();
+  private final ConnectionQuota adminQuota =
+      new ConnectionQuota(new MemoryBudget(ADMIN_SMALL_POOL_BYTES, ADMIN_LARGE_POOL_BYTES));
+  private final BodyParser bodyParser;
   private final LongAdder activeCount;
   private final OverloadControl overloadControl;
   private final AnonymousAudit anonymousAudit;
   private final SequencedSet<Http2Session.StreamResponder> anonymousStreams = new LinkedHashSet<>();
   private AsciiString date = formatDate();
+  private volatile boolean isStopping;
 
   LoopContext(
       ApiEnvironment environment,
       List<Route> routes,
       Router router,
       LongAdder activeCount,
-      AnonymousAudit anonymousAudit) {
+      AnonymousAudit anonymousAudit,
+      Executor parserExecutor) {
     this.environment = environment;
     this.routes = routes;
     this.router = router;
     this.activeCount = activeCount;
     this.anonymousAudit = anonymousAudit;
+    bodyParser = new BodyParser(router.getLoop(), parserExecutor);
     overloadControl = new OverloadControl(router.getLoop()::nanoTime);
     locator = new RecordLocator(environment.keyring());
     idempotencyHash = new KeyedHash(environment.keyring(), "idempotency");
@@ -91,6 +104,19 @@ final class LoopContext {
   /** Thread-safe. */
   void startDraining() {
     getLoop().execute(() -> List.copyOf(connections).forEach(Connection::startDraining));
+  }
+
+  /** Refuses every request that has not started to run. Thread-safe. */
+  void stopAdmitting() {
+    isStopping = true;
+  }
+
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  void abortRequests() {
+    List.copyOf(activeExchanges).forEach(Exchange::abortRequest);
   }
 
   Set<Connection> getConnections() {
@@ -143,12 +169,31 @@ final class LoopContext {
     return anonymousStreams;
   }
 
-  Semaphore getHandlerPermits() {
-    return handlerPermits;
+  UnreservedStreams getUnreservedStreams() {
+    return unreservedStreams;
   }
 
-  /** Returns the number of unanswered requests in the whole gateway. */
-  LongAdder getActiveCount() {
-    return activeCount;
+  /** Each route has its own permits, so that no load on another one prevents a revocation. */
+  Semaphore getHandlerPermits(Route route) {
+    return handlerPermits.computeIfAbsent(route, _ -> new Semaphore(MAX_RUNNING_HANDLERS));
+  }
+
+  /** Returns the memory for admin requests, which other clients cannot exhaust. */
+  ConnectionQuota getAdminQuota() {
+    return adminQuota;
+  }
+
+  BodyParser getBodyParser() {
+    return bodyParser;
+  }
+
+  void addExchange(Exchange exchange) {
+    activeExchanges.add(exchange);
+    activeCount.increment();
+  }
+
+  void removeExchange(Exchange exchange) {
+    activeExchanges.remove(exchange);
+    activeCount.decrement();
   }
 }

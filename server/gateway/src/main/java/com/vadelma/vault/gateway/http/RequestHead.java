@@ -30,6 +30,10 @@ final class RequestHead {
   @Nullable String endUser;
   String peerAddress = "";
   boolean expectsContinue;
+
+  /** The length of the target and of all header values. */
+  int byteCount;
+
   Map<CheckedHeader, String> checkedHeaders = Map.of();
 
   RequestHead(
@@ -40,8 +44,10 @@ final class RequestHead {
     this.method = method;
     this.target = target;
     this.contentLength = contentLength;
+    byteCount = target.length();
     while (headers.hasNext()) {
       Map.Entry<CharSequence, CharSequence> header = headers.next();
+      byteCount += header.getValue().length();
       readHeader(header.getKey(), header.getValue());
     }
   }

@@ -10,6 +10,9 @@ import java.util.function.Consumer;
 interface Responder {
   void sendContinue();
 
+  /** The exchange may stay open without a reservation for its head of {@code headBytes}. */
+  void markUnreserved(int headBytes);
+
   /** Sends the head, and {@code content} behind it. */
   ChannelFuture sendHead(
       Reply reply,

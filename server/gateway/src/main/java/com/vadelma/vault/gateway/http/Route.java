@@ -1,8 +1,14 @@
 package com.vadelma.vault.gateway.http;
 
-import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES;
-
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.type.LogicalType;
 import com.vadelma.vault.common.ControlCharacters;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.Json;
@@ -29,6 +35,22 @@ public record Route(
     @Nullable Right right,
     @Nullable Action action,
     Handler handler) {
+  private static final ObjectMapper STRICT_MAPPER =
+      ((JsonMapper) Json.MAPPER)
+          .rebuild()
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .withCoercionConfig(
+              LogicalType.Textual,
+              coercions ->
+                  coercions
+                      .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+          .build();
+
   /** Runs on a virtual thread and may block. Throws {@link ProblemException} to refuse. */
   @FunctionalInterface
   public interface Handler {
@@ -46,23 +68,27 @@ public record Route(
       return Objects.requireNonNull(caller);
     }
 
-    /** Unknown keys are refused, since a misspelt restriction must not be ignored. */
+    /** Refuses unknown keys and values of another type, so that no restriction is ignored. */
     public <T> T parseBody(Class<T> type) {
       try {
-        T value = Json.fromBytes(body, type);
-        Json.MAPPER.readerFor(type).with(FAIL_ON_UNKNOWN_PROPERTIES).readValue(body);
-        return value;
-      } catch (IOException e) {
-        String key =
-            e instanceof UnrecognizedPropertyException unknown ? unknown.getPropertyName() : "";
-        throw new ProblemException(
-            Problem.INVALID_ARGUMENT,
-            "The body has the unknown key '%.100s'. Check its spelling."
-                .formatted(ControlCharacters.escapeText(key)));
+        return Json.fromBytes(STRICT_MAPPER, ClientJson.createFactoryBuilder().build(), body, type);
       } catch (IllegalArgumentException e) {
-        throw new ProblemException(
-            Problem.INVALID_ARGUMENT, "The body is invalid: " + e.getMessage() + ". Correct it.");
+        throw new ProblemException(Problem.INVALID_ARGUMENT, describeInvalidBody(e));
       }
+    }
+
+    private static String describeInvalidBody(IllegalArgumentException failure) {
+      return switch (failure.getCause()) {
+        case UnrecognizedPropertyException unknown ->
+            "The body has the unknown key '%.100s'. Check its spelling."
+                .formatted(ControlCharacters.escapeText(unknown.getPropertyName()));
+        case MismatchedInputException mismatch when !mismatch.getPath().isEmpty() ->
+            "The value of '%.100s' is invalid, or has another type than openapi.yaml gives. Correct it."
+                .formatted(
+                    ControlCharacters.escapeText(
+                        String.valueOf(mismatch.getPath().getFirst().getFieldName())));
+        case null, default -> "The body is invalid: " + failure.getMessage() + ". Correct it.";
+      };
     }
   }
 

@@ -25,6 +25,7 @@ final class RouteCall extends ApiCall {
   private final String path;
   private @Nullable Route route;
   private @Nullable Caller admittedCaller;
+  private @Nullable Thread handlerThread;
 
   RouteCall(LoopContext context, RequestHead head) {
     super(context, head);
@@ -52,6 +53,18 @@ final class RouteCall extends ApiCall {
   @Override
   boolean isPublic() {
     return route != null && !route.needsToken();
+  }
+
+  boolean isAdministrative() {
+    return route != null && route.right() == Right.ADMIN;
+  }
+
+  /** Ends an export, which can wait for minutes for its rate limit. */
+  @Override
+  void handleDisconnect() {
+    if (handlerThread != null && !isRateLimited()) {
+      handlerThread.interrupt();
+    }
   }
 
   /** An export waits for the rate limit instead, so that its streams do not lock each other out. */
@@ -88,26 +101,27 @@ final class RouteCall extends ApiCall {
       exchange.sendReply(runHandler(admitted, request));
       return;
     }
-    Semaphore permits = context.getHandlerPermits();
+    Semaphore permits = context.getHandlerPermits(admitted);
     if (!permits.tryAcquire()) {
       exchange.sendReply(Reply.ofProblem(Problem.OVERLOADED));
       return;
     }
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            Reply reply = runHandler(admitted, request);
-            if (reply.bodyWriter() == null) {
-              context.getLoop().execute(() -> exchange.sendReply(reply));
-            } else {
-              context.getLoop().execute(() -> exchange.startStream(reply));
-              boolean complete = streamBody(reply.bodyWriter(), exchange);
-              context.getLoop().execute(() -> exchange.finishStream(complete));
-            }
-          } finally {
-            permits.release();
-          }
-        });
+    handlerThread =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                Reply reply = runHandler(admitted, request);
+                if (reply.bodyWriter() == null) {
+                  context.getLoop().execute(() -> exchange.sendReply(reply));
+                } else {
+                  context.getLoop().execute(() -> exchange.startStream(reply));
+                  boolean complete = streamBody(reply.bodyWriter(), exchange);
+                  context.getLoop().execute(() -> exchange.finishStream(complete));
+                }
+              } finally {
+                permits.release();
+              }
+            });
   }
 
   private static Reply runHandler(Route route, Route.Request request) {
@@ -115,7 +129,9 @@ final class RouteCall extends ApiCall {
       return route.handler().handleRequest(request);
     } catch (ProblemException e) {
       return e.getReply();
-    } catch (IOException | InterruptedException | ExecutionException | RuntimeException e) {
+    } catch (InterruptedException _) {
+      return Reply.ofProblem(Problem.NOT_READY, "The client disconnected.");
+    } catch (IOException | ExecutionException | RuntimeException e) {
       LOG.error("{} {} failed", route.method(), route.path(), e);
       return Reply.ofProblem(Problem.INTERNAL_ERROR);
     }
@@ -161,7 +177,7 @@ final class RouteCall extends ApiCall {
       var written = new CompletableFuture<Boolean>();
       context.getLoop().execute(() -> exchange.sendStreamed(chunk, written));
       if (!written.join()) {
-        throw new IOException("the client stopped reading");
+        throw new IOException("the client stopped reading, or lost its access");
       }
     }
   }

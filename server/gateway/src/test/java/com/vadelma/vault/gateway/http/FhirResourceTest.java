@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,5 +61,20 @@ class FhirResourceTest {
       })
   void otherBodiesAreNotResources(String body) {
     assertThat(FhirResource.parseBody(body.replace('\'', '"').getBytes(UTF_8))).isNull();
+  }
+
+  @Test
+  void keysAreLimitedInLengthAndNumber() {
+    assertThat(parseWithKeys(FhirResource.MAX_DISTINCT_KEYS - 2, 256)).isNotNull();
+    assertThat(parseWithKeys(FhirResource.MAX_DISTINCT_KEYS - 1, 8)).isNull();
+    assertThat(parseWithKeys(1, 49_000)).isNull();
+  }
+
+  private static FhirResource parseWithKeys(int keyCount, int keyBytes) {
+    var members = new StringJoiner(",", "{\"resourceType\":\"Basic\",\"nested\":[{", "}]}");
+    for (int index = 0; index < keyCount; index++) {
+      members.add(("\"%0" + keyBytes + "d\":0").formatted(index));
+    }
+    return FhirResource.parseBody(members.toString().getBytes(UTF_8));
   }
 }

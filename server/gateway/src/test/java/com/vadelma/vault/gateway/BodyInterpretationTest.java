@@ -1,0 +1,79 @@
+package com.vadelma.vault.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpRequest.BodyPublishers;
+import org.junit.jupiter.api.Test;
+
+/** A request is refused if its body could be misread, and FHIR reads report the true version. */
+class BodyInterpretationTest extends FakeClusterTestBase {
+  @Test
+  void putWithoutALengthKeepsTheRecord() throws IOException {
+    cluster.send(cluster.createPut(0, "kept", BODY));
+    try (Socket socket = cluster.openSocket(0)) {
+      String request =
+          "PUT /v1/records/kept HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\nnew body"
+              .formatted(cluster.clientConfig.getToken());
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      assertThat(readHead(socket)).startsWith("HTTP/1.1 400");
+    }
+    assertThat(cluster.send(cluster.createRequest(0, "/v1/records/kept")).body()).isEqualTo(BODY);
+  }
+
+  @Test
+  void envelopeWithAnArrayOfNumbersIsRefused() throws IOException {
+    var request =
+        cluster
+            .createRequest(0, "/v1/envelopes/a")
+            .PUT(BodyPublishers.ofString("{\"body_base64\":[1.7]}"));
+    assertProblem(cluster.send(request), 400, "invalid_argument");
+  }
+
+  @Test
+  void oldFhirVersionIsAbsentWhateverTheCondition() throws IOException {
+    String oldEtag =
+        cluster
+            .send(cluster.createPut(0, "Basic/1", BODY))
+            .headers()
+            .firstValue("etag")
+            .orElseThrow();
+    String etag =
+        cluster
+            .send(cluster.createPut(0, "Basic/1", BODY))
+            .headers()
+            .firstValue("etag")
+            .orElseThrow();
+    var request =
+        cluster
+            .createRequest(0, "/fhir/Basic/1/_history/" + oldEtag.replace("\"", ""))
+            .header("If-None-Match", etag);
+    assertThat(cluster.send(request).statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void resourceWithAByteOrderMarkGetsItsVersion() throws IOException {
+    String resource = "{\"resourceType\":\"Basic\",\"id\":\"2\",\"meta\":{\"versionId\":%s}}";
+    byte[] body = ("\uFEFF" + resource.formatted("\"old\"")).getBytes(UTF_8);
+    String etag =
+        cluster
+            .send(cluster.createPut(0, "Basic/2", body))
+            .headers()
+            .firstValue("etag")
+            .orElseThrow();
+    assertThat(cluster.send(cluster.createRequest(0, "/fhir/Basic/2")).body())
+        .asString(UTF_8)
+        .isEqualTo(resource.formatted(etag));
+  }
+
+  @Test
+  void fhirBatchWithIfMatchIsRefused() throws IOException {
+    String bundle =
+        "{'resourceType':'Bundle','type':'batch','entry':[{'request':{'method':'GET','url':'Basic/1','ifMatch':'1'}}]}";
+    var request =
+        cluster.createRequest(0, "/fhir").POST(BodyPublishers.ofString(bundle.replace('\'', '"')));
+    assertThat(cluster.send(request).statusCode()).isEqualTo(400);
+  }
+}
