@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * How many nodes of one provider hold an extent, and how many of them suffice to read it.
@@ -30,30 +29,23 @@ public record Redundancy(int width, int nodeCount) {
 
   /**
    * Returns the redundancy of a new striped extent at a provider with the {@code activeNodes}. An
-   * extent stays with one operator, so the one with the fewest machines decides.
+   * extent stays within one {@link PeerGroup}, so the eligible one with the fewest machines
+   * decides.
    */
   public static Redundancy forStripes(List<StorageMember> activeNodes) {
-    StorageKind kind = activeNodes.isEmpty() ? StorageKind.NATIVE : activeNodes.getFirst().kind();
+    List<PeerGroup> groups = PeerGroup.listEligibleGroups(activeNodes);
+    StorageKind kind = groups.isEmpty() ? StorageKind.NATIVE : groups.getFirst().getKind();
     long machineCount =
-        activeNodes.stream()
-            .collect(Collectors.groupingBy(StorageMember::operator))
-            .values()
-            .stream()
-            .mapToLong(Redundancy::countMachines)
-            .min()
-            .orElse(0);
-    boolean isNative = activeNodes.stream().allMatch(node -> node.kind() == StorageKind.NATIVE);
+        groups.stream().mapToInt(group -> PeerGroup.countMachines(group.nodes())).min().orElse(0);
+    boolean isNative = groups.stream().allMatch(group -> group.getKind() == StorageKind.NATIVE);
     int width = isNative ? WIDTHS.floorEntry(machineCount).getValue() : 1;
     return new Redundancy(width, kind.getReplicaCount(width));
   }
 
   /** Returns whether an extent on {@code activeNodes} has several copies on one machine. */
   public static boolean sharesMachines(List<StorageMember> activeNodes) {
-    return countMachines(activeNodes) < forStripes(activeNodes).nodeCount();
-  }
-
-  private static long countMachines(List<StorageMember> nodes) {
-    return nodes.stream().map(StorageMember::machine).distinct().count();
+    return PeerGroup.listEligibleGroups(activeNodes).stream()
+        .anyMatch(group -> group.countMissingMachines(1) > 0);
   }
 
   /** Returns how many nodes must sync a write, so that it survives the loss of any one. */

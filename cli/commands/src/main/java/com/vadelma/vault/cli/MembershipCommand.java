@@ -55,12 +55,17 @@ final class MembershipCommand {
         new ClusterObserver(ClientConfig.readClusterFile(deployment.getClusterFile()))) {
       Membership current = observer.fetchReport().membership();
       deployment.recordMembership(current);
+      List<String> obstacles =
+          MembershipChange.listPlanObstacles(current, target, config.replicaCount());
+      if (!obstacles.isEmpty()) {
+        System.err.println("vadelma: " + MembershipChange.describeRefusal(obstacles));
+        return ExitCode.REFUSED;
+      }
       for (Optional<MembershipChange> step = MembershipChange.planStep(current, target);
           step.isPresent();
           step = MembershipChange.planStep(current, target)) {
         current = step.get().next();
-        boolean isRetryable = step.get().canSucceedLater(config.replicaCount());
-        putMembership(observer, current, isRetryable ? waitOption.getTimeout() : Duration.ZERO);
+        putMembership(observer, current, waitOption.getTimeout());
         waitForAddedNodes(observer, step.get());
         deployment.recordMembership(current);
       }

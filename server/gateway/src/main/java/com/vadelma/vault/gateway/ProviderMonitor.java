@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ProviderAccess;
@@ -138,7 +139,7 @@ final class ProviderMonitor implements AutoCloseable {
    */
   private long probeProvider(int provider) {
     List<StorageMember> nodes =
-        membership.get().listActiveNodes(provider).stream()
+        PeerGroup.listEligibleNodes(membership.get().listActiveNodes(provider)).stream()
             .sorted(Comparator.comparingLong(node -> -getState(node).lastReplyTick))
             .toList();
     if (nodes.isEmpty()) {

@@ -48,6 +48,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** One shard leader in virtual time, with an instant log and twelve storage nodes in memory. */
@@ -74,7 +75,7 @@ public final class ShardFixture implements Scheduler {
                       "",
                       0,
                       false))
-          .toList();
+          .collect(Collectors.toCollection(ArrayList::new));
   public final Map<StorageMember, Map<Label, Map<Label, byte[]>>> disks = new HashMap<>();
   public final Set<StorageMember> stoppedNodes = new HashSet<>();
 

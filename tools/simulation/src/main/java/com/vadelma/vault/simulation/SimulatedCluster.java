@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
@@ -108,15 +109,16 @@ final class SimulatedCluster {
     List<StorageMember> members = new ArrayList<>();
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       for (int index = 0; index < nodesPerProvider; index++) {
-        members.add(createMember(members.size() + 1, provider, "p" + provider + "-n" + index));
+        members.add(createMember(members.size() + 1, provider, index, "operator" + provider));
       }
     }
     return new Membership(1, List.of(), members);
   }
 
-  private static StorageMember createMember(int id, int provider, String name) {
+  private static StorageMember createMember(int id, int provider, int index, String operator) {
+    String name = "p" + provider + "-n" + index;
     return new StorageMember(
-        id, name, provider, "operator" + provider, StorageKind.NATIVE, name, name, id, false);
+        id, name, provider, operator, StorageKind.NATIVE, name, name, id, false);
   }
 
   private static StorageMember copyMember(StorageMember node, String machine, boolean draining) {
@@ -157,11 +159,14 @@ final class SimulatedCluster {
 
   /** Adds an empty node on a new machine, unless the checkers' bit masks of node ids are full. */
   void addStorageNode(int provider) {
+    addStorageNode(provider, "operator" + provider);
+  }
+
+  void addStorageNode(int provider, String operator) {
     int id = storageNodes.size() + 1;
     if (id < Long.SIZE) {
       var members = new ArrayList<>(membership.nodes());
-      members.add(
-          createMember(id, provider, "p" + provider + "-n" + getProviderNodes(provider).size()));
+      members.add(createMember(id, provider, getProviderNodes(provider).size(), operator));
       startStorageNode(members.getLast());
       membership = new Membership(membership.version() + 1, List.of(), members);
     }
@@ -215,10 +220,16 @@ final class SimulatedCluster {
 
   /** Makes {@code drained} the one draining node. */
   void drainNode(SimulatedStorageNode drained) {
-    List<StorageMember> members =
-        membership.nodes().stream()
-            .map(node -> copyMember(node, node.machine(), node.name().equals(drained.getName())))
-            .toList();
+    drainNodes(node -> node.name().equals(drained.getName()));
+  }
+
+  /** Makes exactly the nodes that meet {@code isDraining} drain. */
+  void drainNodes(Predicate<StorageMember> isDraining) {
+    updateMembers(node -> copyMember(node, node.machine(), isDraining.test(node)));
+  }
+
+  void updateMembers(UnaryOperator<StorageMember> update) {
+    List<StorageMember> members = membership.nodes().stream().map(update).toList();
     membership = new Membership(membership.version() + 1, List.of(), members);
   }
 

@@ -1,6 +1,8 @@
 package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.GroupStatus;
@@ -68,7 +70,21 @@ final class Diagnosis {
 
   void checkMachines(Membership membership) {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      if (Redundancy.sharesMachines(membership.listActiveNodes(provider))) {
+      List<StorageMember> activeNodes = membership.listActiveNodes(provider);
+      List<StorageMember> eligibleNodes = PeerGroup.listEligibleNodes(activeNodes);
+      for (StorageMember node : activeNodes) {
+        if (!eligibleNodes.contains(node)) {
+          warnings.add(
+              "node %s takes no extents, because its operator has too few nodes or machines; add some or drain it"
+                  .formatted(node.name()));
+        }
+      }
+      if (eligibleNodes.isEmpty()) {
+        addRedundancyProblem(
+            "provider %d takes no writes, because none of its operators has three active nodes"
+                .formatted(provider));
+      }
+      if (Redundancy.sharesMachines(activeNodes)) {
         warnings.add(
             "provider %d has fewer than three machines, so one holds several copies; add machines"
                 .formatted(provider));

@@ -4,7 +4,7 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.NodeIdentity;
-import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import java.util.ArrayList;
@@ -74,13 +74,34 @@ public record MembershipChange(Membership current, Membership next) {
             subtractByName(currentNames, nextNames, name -> name));
   }
 
-  /** Returns whether this step is accepted once all members are in service or drained. */
-  public boolean canSucceedLater(int replicaCount) {
+  /**
+   * Returns why some step from {@code current} to {@code target} would be refused even with all
+   * members in service or drained.
+   */
+  public static List<String> listPlanObstacles(
+      Membership current, Membership target, int replicaCount) {
+    for (Optional<MembershipChange> step = planStep(current, target);
+        step.isPresent();
+        step = planStep(step.get().next(), target)) {
+      List<String> obstacles = step.get().listPermanentObstacles(replicaCount);
+      if (!obstacles.isEmpty()) {
+        return obstacles;
+      }
+    }
+    return List.of();
+  }
+
+  private List<String> listPermanentObstacles(int replicaCount) {
     Predicate<String> isDraining =
         name ->
             current.findGateway(name).filter(GatewayMember::draining).isPresent()
                 || current.findNode(name).filter(StorageMember::draining).isPresent();
-    return listObstacles(isDraining, _ -> true, replicaCount).isEmpty();
+    return listObstacles(isDraining, _ -> true, replicaCount);
+  }
+
+  /** Returns the message for a change that is refused because of {@code obstacles}. */
+  public static String describeRefusal(List<String> obstacles) {
+    return "The change is refused: " + String.join("; ", obstacles) + ".";
   }
 
   /** Returns why this step is malformed or unsafe in the state {@code report}. */
@@ -182,19 +203,23 @@ public record MembershipChange(Membership current, Membership next) {
   }
 
   /**
-   * Refuses a drain that leaves less than a replica set in service. Draining nodes take no writes
-   * from the start of the drain.
+   * Refuses a drain that leaves no operator with a replica set in service. Draining nodes take no
+   * writes from the start of the drain.
    */
   private void checkProvider(Predicate<String> isInService, int provider, List<String> obstacles) {
     List<StorageMember> active = next.listActiveNodes(provider);
     boolean startsDrain =
         !subtractByName(current.listActiveNodes(provider), active, StorageMember::name).isEmpty();
-    long servingCount = active.stream().map(StorageMember::name).filter(isInService).count();
-    if (startsDrain
-        && (active.isEmpty()
-            || servingCount < Redundancy.forCopies(active.getLast().kind()).nodeCount())) {
+    List<StorageMember> serving =
+        active.stream().filter(node -> isInService.test(node.name())).toList();
+    if (startsDrain && PeerGroup.listEligibleGroups(serving).isEmpty()) {
+      long servingCount =
+          serving.stream()
+              .mapToLong(node -> serving.stream().filter(node::isPeerOf).count())
+              .max()
+              .orElse(0);
       obstacles.add(
-          "provider %d would keep only %d nodes in service; add or start nodes first"
+          "provider %d would keep only %d nodes in service with one operator; add or start nodes first"
               .formatted(provider, servingCount));
     }
   }

@@ -70,7 +70,7 @@ public final class MembershipRoutes {
           }
           if (!obstacles.isEmpty()) {
             throw new ProblemException(
-                Problem.CONFLICT, "The change is refused: " + String.join("; ", obstacles) + ".");
+                Problem.CONFLICT, MembershipChange.describeRefusal(obstacles));
           }
           return next;
         });

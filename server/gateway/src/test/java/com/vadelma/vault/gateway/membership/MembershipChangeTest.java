@@ -76,6 +76,26 @@ class MembershipChangeTest {
   }
 
   @Test
+  void planIsRefusedIfAStepAfterTheFirstIsInvalid() {
+    Consumer<Membership> addition = next -> next.nodes().add(createNode(0, 3, "other", false));
+    assertThat(canSucceedLater(addition)).isTrue();
+    assertThat(
+            canSucceedLater(
+                addition.andThen(next -> next.nodes().set(0, createNode(0, 0, "other", false)))))
+        .isFalse();
+  }
+
+  @Test
+  void drainDoesNotCountTheNodesOfAnotherOperator() {
+    cluster.nodes.add(createNode(0, 3, "other", false));
+    assertThat(cluster.createReport().warnings())
+        .singleElement()
+        .asString()
+        .startsWith("node p0-n3 takes no extents");
+    assertRefused(next -> next.nodes().set(0, createNode(0, 0, true)), "only 2 nodes in service");
+  }
+
+  @Test
   void malformedChangeIsRefused() {
     assertRefused(next -> next.gateways().add(createGateway(0, false)), "names must be unique");
     assertRefused(next -> next.nodes().add(createNode(4, 9, false)), "from 0 to 3");
@@ -129,7 +149,8 @@ class MembershipChangeTest {
   }
 
   private boolean canSucceedLater(Consumer<Membership> edit) {
-    return createChange(edit).canSucceedLater(3);
+    return MembershipChange.listPlanObstacles(cluster.getMembership(), createChange(edit).next(), 3)
+        .isEmpty();
   }
 
   private MembershipChange createChange(Consumer<Membership> edit) {

@@ -51,10 +51,14 @@ final class TestCluster {
   }
 
   static StorageMember createNode(int provider, int index, boolean draining) {
+    return createNode(provider, index, "operator" + provider, draining);
+  }
+
+  static StorageMember createNode(int provider, int index, String operator, boolean draining) {
     String name = "p" + provider + "-n" + index;
     int id = 1 + provider + Membership.PROVIDER_COUNT * index;
     return new StorageMember(
-        id, name, provider, "operator" + provider, StorageKind.NATIVE, name, name, 1, draining);
+        id, name, provider, operator, StorageKind.NATIVE, name, name, 1, draining);
   }
 
   /** Moves the node {@code name} to {@code machine}. */

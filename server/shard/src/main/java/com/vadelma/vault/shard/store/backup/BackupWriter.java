@@ -279,6 +279,7 @@ public final class BackupWriter implements DirectoryBackup {
 
   private boolean hasRepliedRecently(int provider) {
     return nodes.getNodes(provider).stream()
+        .filter(StorageNode::isInUse)
         .anyMatch(node -> context.nanoTime() - node.getLastReplyNanos() < COMMIT_MARGIN_NANOS);
   }
 

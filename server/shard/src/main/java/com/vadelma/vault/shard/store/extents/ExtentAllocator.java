@@ -210,7 +210,7 @@ public final class ExtentAllocator {
                               && repairCloseLimit.tryCountEvent(node)));
       if (needsMoveOrRepair
           || current.size() < extent.getReplicas(provider).length
-          || new ReplicaSet(nodes, Layout.of(extent, provider)).lacksMachine()
+          || new ReplicaSet(nodes, Layout.of(extent, provider)).lacksRedundancy()
           || nodes.hasHealthierLayout(provider, Layout.of(extent, provider))) {
         return true;
       }

@@ -166,7 +166,7 @@ final class RedundancyTracker {
         return true;
       }
     }
-    return new ReplicaSet(nodes, part.getLayout()).lacksMachine();
+    return new ReplicaSet(nodes, part.getLayout()).lacksRedundancy();
   }
 
   /** Returns whether every copy has been listed with all shares, on a node that is in service. */

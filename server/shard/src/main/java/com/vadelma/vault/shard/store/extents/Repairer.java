@@ -41,8 +41,8 @@ import java.util.stream.Stream;
  * <p>A copy with a gap is recopied. A node that drains, has left, stays away or shares its machine
  * with another of the extent is replaced by a spare from {@link ReplicaSet}, which receives its
  * copy before the directory names it. The sweep rewrites what no node can repair: an extent that
- * lacks a spare to drain or spread to, one that has lost shares, and one whose sources disagree,
- * since only a gateway can tell which is authentic.
+ * lacks a spare to drain or spread to, one with too few nodes, one that has lost shares, and one
+ * whose sources disagree, since only a gateway can tell which is authentic.
  */
 public final class Repairer {
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -173,6 +173,9 @@ public final class Repairer {
   /** Starts a task for the first column that has a free target, or tells the queue why not. */
   private boolean tryStartRepair(ExtentPart part) {
     var replicas = new ReplicaSet(nodes, part.getLayout());
+    if (replicas.lacksNode()) {
+      onRewriteNeeded.accept(part.extent);
+    }
     StorageNode busyTarget = null;
     for (int column = 0; column < part.copies.size(); column++) {
       List<StorageNode> targets = listTargets(part, replicas, column);

@@ -16,15 +16,29 @@ public final class ReplicaSet {
   private final Layout layout;
   private final ShareCode code;
   private final List<StorageNode> members;
+  private final int requiredNodeCount;
 
   public ReplicaSet(StorageNodes nodes, Layout layout) {
     this.layout = layout;
     code = nodes.getCode(layout);
     members = nodes.findNodes(layout.nodeIds());
+    requiredNodeCount = nodes.getRedundancy(layout).nodeCount();
+  }
+
+  /** Returns whether the layout names fewer nodes than their kind requires. */
+  public boolean lacksNode() {
+    return layout.nodeIds().length < requiredNodeCount;
+  }
+
+  /**
+   * Returns whether the layout has too few nodes or machines, even if all its copies are intact.
+   */
+  public boolean lacksRedundancy() {
+    return lacksNode() || lacksMachine();
   }
 
   /** Returns whether the members are on fewer machines than the layout needs. */
-  public boolean lacksMachine() {
+  private boolean lacksMachine() {
     return lacksMachine(collectMachines(members));
   }
 

@@ -20,6 +20,10 @@ public final class StorageNode {
   /** All nodes of the provider, this one included. */
   List<StorageNode> providerNodes = List.of();
 
+  /** Whether the node's {@link com.vadelma.vault.common.PeerGroup} may take new extents. */
+  boolean isEligible = true;
+
+  boolean isInUse = true;
   boolean reachable = true;
 
   /**
@@ -77,6 +81,14 @@ public final class StorageNode {
 
   public boolean isReachable() {
     return reachable;
+  }
+
+  /**
+   * Returns whether the node may take new extents or holds one of the shard. Only then does its
+   * reply count as contact with its provider.
+   */
+  public boolean isInUse() {
+    return isInUse;
   }
 
   public long getLastReplyNanos() {

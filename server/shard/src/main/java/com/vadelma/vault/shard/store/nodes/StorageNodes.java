@@ -3,7 +3,9 @@ package com.vadelma.vault.shard.store.nodes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.directory.ExtentFormat;
 import com.vadelma.vault.protocol.Request;
@@ -19,6 +21,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -60,6 +64,7 @@ public final class StorageNodes implements ProviderHealth {
 
   private @Nullable Membership membership;
   private Consumer<StorageNode> restartListener = _ -> {};
+  private Predicate<StorageNode> holdsExtents = _ -> true;
   private long overdueTicket;
 
   /** When the latest of the requests that have a reply was sent. */
@@ -74,6 +79,9 @@ public final class StorageNodes implements ProviderHealth {
   private List<Integer> unreachableProviders = List.of();
   private List<Integer> unwritableProviders = List.of();
   private boolean spaceLow;
+
+  /** For each provider, the nodes from which placement chooses. */
+  private List<List<StorageNode>> placementCandidates = List.of();
 
   public StorageNodes(
       LeaderContext context,
@@ -105,10 +113,21 @@ public final class StorageNodes implements ProviderHealth {
     return redundancies.get(provider);
   }
 
+  /**
+   * Returns the redundancy that {@code layout} requires. A layout of an earlier release can name
+   * fewer nodes, which does not lower its write quorum.
+   */
   public Redundancy getRedundancy(Layout layout) {
-    return new Redundancy(
-        layout.isStriped() ? layout.stripeWidth() : getCode(layout).getDataPieceCount(),
-        layout.nodeIds().length);
+    int width = layout.isStriped() ? layout.stripeWidth() : getCode(layout).getDataPieceCount();
+    int[] nodeIds = layout.nodeIds();
+    StorageNode first = nodeIds.length == 0 ? null : findNode(nodeIds[0]);
+    StorageKind kind = first == null ? StorageKind.NATIVE : first.member.kind();
+    return new Redundancy(width, Math.max(nodeIds.length, kind.getReplicaCount(width)));
+  }
+
+  /** Sets the test for whether the directory places an extent on a node. */
+  public void setExtentLookup(Predicate<StorageNode> lookup) {
+    holdsExtents = lookup;
   }
 
   /** Sets who is told when a node replies with an incarnation that is new to this leader. */
@@ -143,21 +162,27 @@ public final class StorageNodes implements ProviderHealth {
 
   /**
    * Returns where {@code provider} stores a new extent: in whole copies unless {@code isStriped}.
+   * The layout has all required nodes and machines, or else no node and so no write quorum.
    */
   public Layout chooseLayout(int provider, boolean isStriped) {
     int width = isStriped ? redundancies.get(provider).width() : 1;
+    List<StorageNode> candidates = placementCandidates.get(provider);
     List<StorageNode> chosen =
         width > 1
             ? ReplicaPlacement.chooseStripeNodes(
-                getNodes(provider), context.shard, shardCount.getAsInt(), width, context.random)
+                candidates, context.shard, shardCount.getAsInt(), width, context.random)
             : ReplicaPlacement.chooseReplicas(
-                getNodes(provider),
+                candidates,
                 (context.shard + context.random.nextDouble()) / shardCount.getAsInt(),
                 context.random);
-    return new Layout(
-        width,
-        chosen.stream().mapToInt(StorageNode::getId).toArray(),
-        ExtentFormat.CURRENT_VERSION);
+    var layout =
+        new Layout(
+            width,
+            chosen.stream().mapToInt(StorageNode::getId).toArray(),
+            ExtentFormat.CURRENT_VERSION);
+    return new ReplicaSet(this, layout).lacksRedundancy()
+        ? new Layout(width, new int[0], ExtentFormat.CURRENT_VERSION)
+        : layout;
   }
 
   /** Returns whether enough nodes of {@code layout} accept writes to make a batch durable. */
@@ -271,7 +296,9 @@ public final class StorageNodes implements ProviderHealth {
         response -> {
           node.outstandingRequests--;
           if (response instanceof Response.Reply reply) {
-            context.barrier.onProviderReplied(node.getProvider(), ticket);
+            if (node.isInUse) {
+              context.barrier.onProviderReplied(node.getProvider(), ticket);
+            }
             lastRepliedSentNanos += Math.max(0, sentNanos - lastRepliedSentNanos);
             recordReply(node, reply);
           } else if (node.lastReplyNanos - sentNanos <= 0) {
@@ -344,6 +371,7 @@ public final class StorageNodes implements ProviderHealth {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       if (needsProbe.test(provider)) {
         getNodes(provider).stream()
+            .filter(StorageNode::isInUse)
             .sorted(Comparator.comparingInt(StorageNode::getReadPenalty))
             .limit(nodeCount)
             .forEach(node -> sendRequest(node, new Request.Probe(), _ -> {}));
@@ -380,9 +408,21 @@ public final class StorageNodes implements ProviderHealth {
 
   public void refreshMembership() {
     Membership current = membershipSource.get();
-    if (current.equals(membership)) {
-      return;
+    boolean hasChanged = !current.equals(membership);
+    if (hasChanged) {
+      applyMembership(current);
     }
+    for (StorageNode node : nodes.values()) {
+      boolean isInUse = node.isEligible || holdsExtents.test(node);
+      hasChanged |= isInUse != node.isInUse;
+      node.isInUse = isInUse;
+    }
+    if (hasChanged) {
+      summarizeHealth();
+    }
+  }
+
+  private void applyMembership(Membership current) {
     membership = current;
     idleBudget.onTrustedEvent();
     for (StorageMember member : current.nodes()) {
@@ -400,13 +440,20 @@ public final class StorageNodes implements ProviderHealth {
         IntStream.range(0, Membership.PROVIDER_COUNT)
             .mapToObj(provider -> Redundancy.forStripes(current.listActiveNodes(provider)))
             .toList();
-    nodes.values().forEach(node -> node.providerNodes = getNodes(node.getProvider()));
-    summarizeHealth();
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      var eligibleNodes = Set.copyOf(PeerGroup.listEligibleNodes(listActiveNodes(provider)));
+      for (StorageNode node : getNodes(provider)) {
+        node.providerNodes = getNodes(provider);
+        node.isEligible = eligibleNodes.contains(node.member);
+      }
+    }
   }
 
   void summarizeHealth() {
     unreachableProviders =
-        listProviders(provider -> getNodes(provider).stream().noneMatch(node -> node.reachable));
+        listProviders(
+            provider ->
+                getNodes(provider).stream().noneMatch(node -> node.isInUse && node.reachable));
     unwritableProviders =
         listProviders(
             provider ->
@@ -414,7 +461,25 @@ public final class StorageNodes implements ProviderHealth {
                     || failureBudgets.get(provider).isSuspended());
     Predicate<StorageNode> hasSpace =
         node -> !node.isLowOnSpace() && (node.reachable || !unwritableProviders.isEmpty());
-    spaceLow = !listProviders(provider -> !hasQuorumOf(provider, hasSpace)).isEmpty();
+    spaceLow =
+        !listProviders(
+                provider -> !hasQuorumOf(provider, hasSpace) && hasQuorumOf(provider, _ -> true))
+            .isEmpty();
+    placementCandidates =
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .mapToObj(this::listPlacementCandidates)
+            .toList();
+  }
+
+  /** Returns the eligible nodes, without the groups that lack a write quorum if another has one. */
+  private List<StorageNode> listPlacementCandidates(int provider) {
+    List<PeerGroup> groups = listGroupsWithQuorum(provider, StorageNode::acceptsWrites);
+    return groups.isEmpty()
+        ? getNodes(provider).stream().filter(node -> node.isEligible).toList()
+        : groups.stream()
+            .flatMap(group -> group.nodes().stream())
+            .map(member -> nodes.get(member.id()))
+            .toList();
   }
 
   private static List<Integer> listProviders(IntPredicate condition) {
@@ -422,10 +487,15 @@ public final class StorageNodes implements ProviderHealth {
   }
 
   private boolean hasQuorumOf(int provider, Predicate<StorageNode> condition) {
-    return getNodes(provider).stream()
-            .filter(node -> !node.member.draining())
-            .filter(condition)
-            .count()
-        >= redundancies.get(provider).getWriteQuorum();
+    return !listGroupsWithQuorum(provider, condition).isEmpty();
+  }
+
+  private List<PeerGroup> listGroupsWithQuorum(int provider, Predicate<StorageNode> condition) {
+    return PeerGroup.listGroupsWithQuorum(
+        listActiveNodes(provider), member -> condition.test(nodes.get(member.id())));
+  }
+
+  private List<StorageMember> listActiveNodes(int provider) {
+    return Objects.requireNonNull(membership).listActiveNodes(provider);
   }
 }

@@ -132,6 +132,7 @@ public final class PageStore {
         new Repairer(context, nodes, keys, inventory, proposer, worker, sweeper::markForRewrite);
     inventory.addListener(
         new OrphanCollector(context, nodes, keys, inventory, repairer, backup)::deleteOrphans);
+    nodes.setExtentLookup(node -> inventory.countExtentsOn(node) > 0);
     nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));
   }
 

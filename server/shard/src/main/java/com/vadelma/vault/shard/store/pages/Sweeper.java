@@ -14,6 +14,8 @@ import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.store.extents.ExtentScanner;
 import com.vadelma.vault.shard.store.extents.PadPool;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
+import com.vadelma.vault.shard.store.nodes.Layout;
+import com.vadelma.vault.shard.store.nodes.ReplicaSet;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -429,16 +431,21 @@ public final class Sweeper {
         .anyMatch(node -> node.getMember().draining());
   }
 
+  private boolean hasTooFewNodes(Extent extent) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .anyMatch(provider -> new ReplicaSet(nodes, Layout.of(extent, provider)).lacksNode());
+  }
+
   /**
-   * Returns whether {@code extent} is too old, has an old key or format, or is with a leaving
-   * operator. No provider can cause that.
+   * Returns whether {@code extent} is too old, has an old key or format or too few nodes, or is
+   * with a leaving operator. No provider can cause that.
    */
   boolean isOutdated(Extent extent) {
     long ageMillis = context.getClockMillis() - extent.getOpenedAtMillis();
     return ageMillis > TimeUnit.SECONDS.toMillis(context.settings.erasureDeadlineSeconds()) / 2
         || extent.getKeyGeneration() < keys.getKeyring().getCurrentGeneration()
         || extent.getFormat().version() < ExtentFormat.CURRENT_VERSION
-        || (isBeyondRepair(extent) && hasDrainingNode(extent));
+        || (isBeyondRepair(extent) && (hasDrainingNode(extent) || hasTooFewNodes(extent)));
   }
 
   /** Finds how far the cursor must go before every urgent extent can be released. */

@@ -58,7 +58,7 @@ class InventoryTest {
             1, keys.computeExtentLabel(0, extent), List.of(new Label(1, 1)), new byte[1]);
     QuorumWrite.sendPut(
         nodes,
-        new Layout(1, new int[] {node.getId()}, ExtentFormat.CURRENT_VERSION),
+        new Layout(1, extent.getReplicas(0), ExtentFormat.CURRENT_VERSION),
         _ -> unansweredPut,
         _ -> {},
         _ -> {});
