@@ -44,7 +44,7 @@ public record Membership(long version, List<GatewayMember> gateways, List<Storag
     return nodes.stream().filter(node -> node.provider() == provider && !node.draining()).toList();
   }
 
-  /** Returns each member's host and ports as text, by name. They never change. */
+  /** Returns each member's host and ports as text, by name. */
   public Map<String, String> listAddresses() {
     var addresses = new LinkedHashMap<String, String>();
     for (GatewayMember gateway : gateways) {
@@ -55,6 +55,15 @@ public record Membership(long version, List<GatewayMember> gateways, List<Storag
                   gateway.host(), gateway.httpPort(), gateway.forwardPort(), gateway.raftPort()));
     }
     nodes.forEach(node -> addresses.put(node.name(), node.host() + ":" + node.port()));
+    return addresses;
+  }
+
+  /** Returns the addresses that cannot change. Gateways reach a PostgreSQL member by its URL. */
+  public Map<String, String> listFixedAddresses() {
+    Map<String, String> addresses = listAddresses();
+    nodes.stream()
+        .filter(node -> node.kind() == StorageKind.POSTGRESQL)
+        .forEach(node -> addresses.remove(node.name()));
     return addresses;
   }
 

@@ -8,7 +8,6 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.Deployment;
@@ -20,7 +19,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.NodeProbe;
-import com.vadelma.vault.postgresql.StandbyVisibility;
+import com.vadelma.vault.postgresql.ServerCheck;
 import com.vadelma.vault.protocol.Response.NodeState;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,11 @@ final class UpgradeCheck {
     GatewayConfig config =
         GatewayConfig.load(deployment.getBundleDirectory(report.gateways().getFirst().name()));
     Map<String, NodeProbe.Result> probes =
-        StorageSurvey.probeNodes(config, report.membership().nodes());
+        StorageSurvey.probeNodes(
+            config,
+            report.membership().nodes().stream()
+                .filter(node -> node.kind() == StorageKind.NATIVE)
+                .toList());
     checkStorageNodes(config, probes);
     checkGateways();
     checkSecrets();
@@ -94,11 +98,11 @@ final class UpgradeCheck {
     var statesByProvider = new TreeMap<Integer, List<NodeState>>();
     var silentNames = new ArrayList<String>();
     for (StorageMember node : report.membership().nodes()) {
-      NodeProbe.Result probe = Objects.requireNonNull(probes.get(node.name()));
       if (node.kind() == StorageKind.POSTGRESQL) {
-        checkPostgresql(node.name(), config.readPostgresqlConnection(node.name()), probe);
+        checkPostgresql(node.name(), config);
         continue;
       }
+      NodeProbe.Result probe = Objects.requireNonNull(probes.get(node.name()));
       NodeReport reported = report.findNode(node.name()).orElseThrow();
       checkCertificate(node.name(), reported.certificateExpiry());
       NodeState state = probe.state();
@@ -153,24 +157,17 @@ final class UpgradeCheck {
     }
   }
 
-  private void checkPostgresql(
-      String name, PostgresqlConnection connection, NodeProbe.Result probe) {
-    if (!probe.reachable()) {
+  private void checkPostgresql(String name, GatewayConfig config) {
+    Optional<String> problem = ServerCheck.findProblem(config, name);
+    if (problem.isPresent()) {
       addFinding(
           Kind.BEFORE,
-          "this release cannot use the PostgreSQL server %s%s"
-              .formatted(name, probe.formatFailure()));
-    } else if (connection.requiresStandby()) {
+          "this release cannot use the PostgreSQL server %s (%s)".formatted(name, problem.get()));
+    } else if (config.readPostgresqlConnection(name).requiresStandby()) {
       addFinding(
           Kind.NOTE,
           "%s serves only while every standby in its synchronous_standby_names is connected; give its operator docs/provider.md"
               .formatted(name));
-      if (StandbyVisibility.lacksPrivilege(connection)) {
-        addFinding(
-            Kind.BEFORE,
-            "have the operator of %s grant pg_read_all_stats to the role %s, so that gateways notice a lagging standby"
-                .formatted(name, connection.user()));
-      }
     }
   }
 

@@ -322,7 +322,7 @@ public final class Deployment {
   }
 
   private void checkAddresses(Topology topology, Membership committed) {
-    Map<String, String> expectedAddresses = committed.listAddresses();
+    Map<String, String> expectedAddresses = committed.listFixedAddresses();
     topology
         .toMembership(List.of())
         .listAddresses()

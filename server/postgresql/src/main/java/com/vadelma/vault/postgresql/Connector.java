@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
@@ -48,7 +49,19 @@ final class Connector {
   private static final String URL_PREFIX = "jdbc:postgresql://";
   private static final Pattern HOSTS_AND_SUFFIX = Pattern.compile(URL_PREFIX + "([^/?]+)(.*)");
 
-  private volatile int lastHostIndex;
+  /**
+   * For each member's URL, the single-host URL that last accepted a connection. All transports of a
+   * gateway share it, so that an idle one does not wait for a host that a busy one has found dead.
+   */
+  private static final Map<String, String> LAST_HOST_URLS = new ConcurrentHashMap<>();
+
+  /**
+   * Returns whether {@code connection} has another host than the latest one for {@code settings}.
+   */
+  static boolean hasHostChanged(PostgresqlConnection settings, Connection connection)
+      throws SQLException {
+    return !connection.getMetaData().getURL().equals(LAST_HOST_URLS.get(settings.url()));
+  }
 
   Connection openConnection(PostgresqlConnection settings) throws SQLException {
     var properties = new Properties();
@@ -59,12 +72,12 @@ final class Connector {
     properties.setProperty("password", settings.password());
     List<String> urls = splitUrl(settings.url());
     var failures = new ArrayList<String>();
-    int firstHostIndex = lastHostIndex;
+    int firstHostIndex = Math.max(0, urls.indexOf(LAST_HOST_URLS.getOrDefault(settings.url(), "")));
     for (int offset = 0; offset < urls.size(); offset++) {
       int hostIndex = (firstHostIndex + offset) % urls.size();
       try {
         Connection connection = DriverManager.getConnection(urls.get(hostIndex), properties);
-        lastHostIndex = hostIndex;
+        LAST_HOST_URLS.put(settings.url(), urls.get(hostIndex));
         return connection;
       } catch (SQLException e) {
         String cause = e.getCause() == null ? "" : " (" + e.getCause().getMessage() + ")";

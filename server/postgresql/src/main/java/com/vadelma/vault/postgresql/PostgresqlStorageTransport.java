@@ -41,7 +41,7 @@ public final class PostgresqlStorageTransport implements StorageTransport, AutoC
   public void send(
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
     clients
-        .computeIfAbsent(node.name(), name -> new ServerClient(name, config, maxSessions))
+        .computeIfAbsent(node.name(), _ -> new ServerClient(node, config, maxSessions))
         .send(request, timeoutNanos, callback);
   }
 

@@ -1,9 +1,13 @@
 package com.vadelma.vault.postgresql;
 
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.protocol.WireFormat;
+import java.io.EOFException;
+import java.net.SocketException;
 import java.sql.SQLException;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +15,10 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +56,7 @@ final class ServerClient {
   private static final long MIN_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final String name;
+  private final Label writeProbeExtent;
   private final GatewayConfig config;
   private final Connector connector = new Connector();
   private final AtomicLong nextMaintenanceNanos = new AtomicLong(System.nanoTime());
@@ -61,9 +69,10 @@ final class ServerClient {
   private volatile long fullUntilNanos = System.nanoTime();
   private volatile boolean isClosed;
 
-  ServerClient(String name, GatewayConfig config, int maxSessions) {
+  ServerClient(StorageMember member, GatewayConfig config, int maxSessions) {
     sessionPermits = new Semaphore(maxSessions, true);
-    this.name = name;
+    name = member.name();
+    writeProbeExtent = Label.getWriteProbeExtent(member.id());
     this.config = config;
   }
 
@@ -81,7 +90,8 @@ final class ServerClient {
             if (!response.isDone()) {
               response.complete(
                   BoundedSocketFactory.callWithLimit(
-                      computeMaxReplyBytes(request), () -> executeRequest(request)));
+                      computeMaxReplyBytes(request),
+                      () -> executeRequest(request, response::isDone)));
             }
           } finally {
             sessionPermits.release();
@@ -95,16 +105,24 @@ final class ServerClient {
     closeIdleSessions();
   }
 
-  private Response executeRequest(Request request) {
-    Session session = idleSessions.pollFirst();
+  /**
+   * Repeats {@code request} once on a new session if an idle one turns out to be disconnected, as
+   * after a restart of the server. Every request is idempotent.
+   */
+  private Response executeRequest(Request request, BooleanSupplier hasTimedOut) {
+    return executeAttempt(request, idleSessions.pollFirst(), hasTimedOut);
+  }
+
+  private Response executeAttempt(
+      Request request, @Nullable Session idleSession, BooleanSupplier hasTimedOut) {
+    Session session = idleSession;
     try {
+      if (session != null && session.hasHostChanged()) {
+        session.close();
+        session = null;
+      }
       if (session == null) {
-        session =
-            Session.open(
-                connector,
-                config.readPostgresqlConnection(name),
-                config.shardSettings().erasureDeadlineSeconds(),
-                this::isLowOnSpace);
+        session = Session.open(connector, config, name, this::isLowOnSpace);
       }
       if (request instanceof Request.ListExtents
           && claimPeriod(nextMaintenanceNanos, MAINTENANCE_PERIOD_NANOS)) {
@@ -127,11 +145,27 @@ final class ServerClient {
         session.close();
       }
       closeIdleSessions();
-      String cause = e.getCause() == null ? "" : " (" + e.getCause().getMessage() + ")";
-      String reason = WireFormat.sanitizeText(e.getMessage() + cause, MAX_REASON_CHARS);
+      if (idleSession != null && isDisconnection(e) && !hasTimedOut.getAsBoolean()) {
+        return executeAttempt(request, null, hasTimedOut);
+      }
+      String reason = describeFailure(e);
       logChangeOfState(reason);
       return new Response.Unreachable(reason);
     }
+  }
+
+  /** SQLSTATE 57P01 to 57P05 mean that the server ended the session. */
+  private static boolean isDisconnection(Exception failure) {
+    return failure.getCause() instanceof EOFException
+        || failure.getCause() instanceof SocketException
+        || failure.getCause() instanceof SSLException
+        || (failure instanceof SQLException sqlFailure
+            && String.valueOf(sqlFailure.getSQLState()).startsWith("57P"));
+  }
+
+  static String describeFailure(Exception failure) {
+    String cause = failure.getCause() == null ? "" : " (" + failure.getCause().getMessage() + ")";
+    return WireFormat.sanitizeText(failure.getMessage() + cause, MAX_REASON_CHARS);
   }
 
   /**
@@ -181,6 +215,8 @@ final class ServerClient {
    * send periodically and no client waits for.
    */
   private void maintainTables(Session session) throws SQLException {
+    // No listing covers a write probe, and one that its leader left would pin its partition.
+    session.deleteUnlockedExtent(writeProbeExtent);
     session.truncateEmptyPartition();
     Long capacityMib = config.readPostgresqlConnection(name).capacityMib();
     isNearCapacity =

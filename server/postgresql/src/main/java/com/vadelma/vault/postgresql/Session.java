@@ -1,5 +1,6 @@
 package com.vadelma.vault.postgresql;
 
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One database connection. Each request is one transaction and one round trip, which also checks
- * the server's durability settings and reads its incarnation. Not thread-safe.
+ * the server's durability settings and identity, and reads its incarnation. Not thread-safe.
  */
 final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
@@ -39,7 +40,7 @@ final class Session {
   private static final int ABANDONED_TIMEOUT_PERCENT = 90;
 
   private final Connection connection;
-  private final String durabilityCheck;
+  private final PostgresqlConnection settings;
   private final String prelude;
   private final String putAndCheck;
   private final double partitionSeconds;
@@ -52,45 +53,59 @@ final class Session {
 
   private Session(
       Connection connection,
-      boolean requiresStandby,
+      PostgresqlConnection settings,
+      UUID databaseId,
       long erasureDeadlineSeconds,
       BooleanSupplier isLowOnSpace) {
     this.isLowOnSpace = isLowOnSpace;
     partitionSeconds = (double) erasureDeadlineSeconds / Statements.PARTITION_COUNT;
     this.connection = connection;
-    durabilityCheck = Statements.formatDurabilityCheck(requiresStandby);
-    prelude = "SELECT (%s), (%s);".formatted(durabilityCheck, Statements.GET_INCARNATION);
+    this.settings = settings;
+    boolean requiresStandby = settings.requiresStandby();
+    String durabilityCheck = Statements.formatDurabilityCheck(requiresStandby);
+    prelude =
+        "SELECT (%s), (%s), (%s);"
+            .formatted(
+                durabilityCheck,
+                Statements.GET_INCARNATION,
+                Statements.COUNT_IDENTITIES.formatted(databaseId));
     String standbyWait = requiresStandby ? Statements.WAIT_FOR_STANDBYS : "SELECT 0::bigint";
     putAndCheck =
         prelude + String.join(";", "BEGIN", Statements.PUT, "COMMIT", standbyWait, durabilityCheck);
   }
 
-  /** Connects, refuses a server whose commits are not durable, and creates missing tables. */
+  /** Connects, refuses a server whose commits are not durable, and binds the member's schema. */
   static Session open(
-      Connector connector,
-      PostgresqlConnection settings,
-      long erasureDeadlineSeconds,
-      BooleanSupplier isLowOnSpace)
+      Connector connector, GatewayConfig config, String memberName, BooleanSupplier isLowOnSpace)
       throws SQLException {
-    var session =
-        new Session(
-            connector.openConnection(settings),
-            settings.requiresStandby(),
-            erasureDeadlineSeconds,
-            isLowOnSpace);
-    try (Statement statement = session.connection.createStatement()) {
-      int abandonedAfterMillis =
-          session.connection.getNetworkTimeout() / 100 * ABANDONED_TIMEOUT_PERCENT;
+    PostgresqlConnection settings = config.readPostgresqlConnection(memberName);
+    boolean requiresStandby = settings.requiresStandby();
+    Connection connection = connector.openConnection(settings);
+    try (Statement statement = connection.createStatement()) {
+      int abandonedAfterMillis = connection.getNetworkTimeout() / 100 * ABANDONED_TIMEOUT_PERCENT;
       statement.execute(Statements.TERMINATE_ABANDONED_BACKENDS.formatted(abandonedAfterMillis));
-      checkDurability(statement.executeQuery(session.durabilityCheck));
+      checkDurability(statement.executeQuery(Statements.formatDurabilityCheck(requiresStandby)));
       statement.execute(Statements.CONFIGURE_SESSION);
-      statement.execute(Statements.CREATE_SCHEMA);
+      UUID databaseId =
+          new SchemaResolver(connection, config, memberName).bindSchema(requiresStandby);
+      var session =
+          new Session(
+              connection,
+              settings,
+              databaseId,
+              config.shardSettings().erasureDeadlineSeconds(),
+              isLowOnSpace);
       session.executeUpdate("");
       return session;
     } catch (SQLException | RuntimeException e) {
-      session.close();
+      closeConnection(connection);
       throw e;
     }
+  }
+
+  /** Returns whether a later connection of this process went to another host of the URL. */
+  boolean hasHostChanged() throws SQLException {
+    return Connector.hasHostChanged(settings, connection);
   }
 
   Reply executeRequest(Request request) throws SQLException {
@@ -130,6 +145,12 @@ final class Session {
     }
   }
 
+  void deleteUnlockedExtent(Label extent) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(Statements.DELETE_UNLOCKED_EXTENT.formatted(toUuid(extent)));
+    }
+  }
+
   void truncateEmptyPartition() throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(Statements.TRUNCATE_EMPTY_PARTITION);
@@ -141,6 +162,10 @@ final class Session {
   }
 
   void close() {
+    closeConnection(connection);
+  }
+
+  private static void closeConnection(Connection connection) {
     try {
       connection.close();
     } catch (SQLException e) {
@@ -215,16 +240,23 @@ final class Session {
   /** Returns once the transaction has committed, having consumed the result of the prelude. */
   private void executeStatement(PreparedStatement statement, Object... parameters)
       throws SQLException {
-    for (int index = 0; index < parameters.length; index++) {
-      statement.setObject(index + 1, parameters[index]);
-    }
+    setParameters(statement, parameters);
     statement.execute();
     ResultSet result = statement.getResultSet();
     checkDurability(result);
+    if (result.getLong(3) == 0) {
+      throw new SQLException("refused, because the database_id changed during the session");
+    }
     state = new NodeState(result.getLong(2), isLowOnSpace.getAsBoolean());
   }
 
-  private static void checkDurability(ResultSet result) throws SQLException {
+  static void setParameters(PreparedStatement statement, Object... parameters) throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+  }
+
+  static void checkDurability(ResultSet result) throws SQLException {
     result.next();
     String problem = result.getString(1);
     if (problem != null) {

@@ -22,17 +22,56 @@ final class Statements {
       """;
 
   /**
-   * Creates the tables. An extent has one count row for each server process, so concurrent puts
-   * never wait for one row's lock and a listing does not scan the shares. Shares are stored
+   * Selects each schema with a table of shares that is in the search_path or writable by the role:
+   * its quoted name, whether it is in the search_path, and whether it has an identity table.
+   */
+  static final String LIST_SCHEMAS =
+      """
+      SELECT quote_ident(nspname), (nspname = ANY (current_schemas(false)))::text,
+        EXISTS (SELECT FROM pg_class
+          WHERE relname = 'vadelma_v1_identity' AND relnamespace = shares.relnamespace)::text
+      FROM pg_class AS shares JOIN pg_namespace ON pg_namespace.oid = relnamespace
+      WHERE relname = 'vadelma_v1_shares' AND relpersistence <> 't'
+        AND (nspname = ANY (current_schemas(false)) OR has_table_privilege(shares.oid, 'INSERT'))
+      ORDER BY nspname
+      """;
+
+  static final String LIST_IDENTITIES =
+      "SELECT cluster_id, member_name, database_id FROM %s.vadelma_v1_identity";
+
+  static final String INSERT_IDENTITY = "INSERT INTO vadelma_v1_identity VALUES (?, ?, ?)";
+
+  static final String FIND_ANY_SHARE = "SELECT label FROM %s.vadelma_v1_shares LIMIT 1";
+
+  static final String CHECK_CREATE_PRIVILEGE =
+      "SELECT 0::bigint WHERE has_schema_privilege(to_regnamespace(?)::oid, 'CREATE')";
+
+  static final String SET_SEARCH_PATH =
+      "SELECT set_config('search_path', coalesce(?, quote_ident(current_schema())), false)";
+
+  static final String COUNT_IDENTITIES =
+      "SELECT count(*) FROM vadelma_v1_identity WHERE database_id = '%s'";
+
+  static final String LOCK_SCHEMA =
+      "DO $$ BEGIN PERFORM pg_advisory_xact_lock(hashtext('vadelma_v1_shares')); END $$";
+
+  /**
+   * Creates the missing tables. An extent has one count row for each server process, so concurrent
+   * puts never wait for one row's lock and a listing does not scan the shares. Shares are stored
    * EXTERNAL, because they are incompressible.
    */
   static final String CREATE_SCHEMA =
       """
-      DO $$ BEGIN
-        PERFORM pg_advisory_xact_lock(hashtext('vadelma_v1_shares'));
-        IF NOT EXISTS (SELECT FROM pg_class
-            WHERE relname = 'vadelma_v1_shares'
-              AND relnamespace = to_regnamespace(quote_ident(current_schema()))) THEN
+      DO $$ DECLARE table_names name[] := ARRAY(SELECT relname FROM pg_class
+          WHERE relname ^@ 'vadelma_v1_'
+            AND relnamespace = to_regnamespace(quote_ident(current_schema())));
+      BEGIN
+        IF 'vadelma_v1_identity' <> ALL (table_names) THEN
+          CREATE TABLE vadelma_v1_identity (
+              cluster_id text, member_name text, database_id uuid NOT NULL UNIQUE,
+              PRIMARY KEY (cluster_id, member_name));
+        END IF;
+        IF 'vadelma_v1_shares' <> ALL (table_names) THEN
           CREATE TABLE vadelma_v1_shares (
               label uuid, extent uuid NOT NULL, partition_index smallint, share bytea NOT NULL,
               PRIMARY KEY (label, partition_index))
@@ -45,7 +84,8 @@ final class Statements {
                 WITH (autovacuum_vacuum_scale_factor = 0.05, autovacuum_vacuum_cost_delay = 0,
                       vacuum_truncate = false)';
           END LOOP;
-          DROP TABLE IF EXISTS vadelma_v1_extents;
+        END IF;
+        IF 'vadelma_v1_extents' <> ALL (table_names) THEN
           CREATE TABLE vadelma_v1_extents (
               extent uuid, backend_pid integer, partition_index smallint, owner bigint NOT NULL,
               share_count integer NOT NULL, share_bytes bigint NOT NULL,
@@ -111,20 +151,36 @@ final class Statements {
   static final String SUM_SHARE_BYTES =
       "SELECT coalesce(sum(share_bytes), 0) FROM vadelma_v1_extents";
 
+  /** Deletes the given extent like {@link #DELETE}, unless a put holds one of its rows. */
+  static final String DELETE_UNLOCKED_EXTENT =
+      """
+      DO $$ BEGIN
+        SET LOCAL lock_timeout = '50ms';
+        %s;
+      EXCEPTION WHEN lock_not_available OR disk_full THEN NULL;
+      END $$
+      """
+          .formatted(DELETE.replace("?", "'{%1$s}'"));
+
   /**
-   * Truncates one partition without extents. It checks again under the partition's lock, which a
-   * put holds until its count commits. Requests queue behind the lock, so the attempt times out and
-   * is repeated later.
+   * Truncates one partition without extents and without shares; missing counts alone do not prove
+   * it empty. It checks again under the partition's lock, which a put holds until it commits.
+   * Requests queue behind the lock, so the attempt times out and is repeated later.
    */
   static final String TRUNCATE_EMPTY_PARTITION =
       """
-      DO $$ BEGIN
+      DO $$ DECLARE share_query text; live_extent uuid; BEGIN
         SET LOCAL lock_timeout = '50ms';
         FOR i IN 0 .. %d - 1 LOOP
           IF NOT EXISTS (SELECT FROM vadelma_v1_extents WHERE partition_index = i)
               AND pg_relation_size('vadelma_v1_shares_' || i) > 0 THEN
+            share_query :=
+              'SELECT extent FROM vadelma_v1_shares_' || i || ' ORDER BY extent LIMIT 1';
+            EXECUTE share_query INTO live_extent;
+            CONTINUE WHEN live_extent IS NOT NULL;
             EXECUTE 'LOCK TABLE vadelma_v1_shares_' || i;
-            IF NOT EXISTS (SELECT FROM vadelma_v1_extents WHERE partition_index = i) THEN
+            EXECUTE share_query INTO live_extent;
+            IF live_extent IS NULL THEN
               EXECUTE 'TRUNCATE vadelma_v1_shares_' || i;
             END IF;
             RETURN;
@@ -148,21 +204,52 @@ final class Statements {
         AND query_start < now() - nullif(%d, 0) * interval '1 ms'
       """;
 
-  /**
-   * Selects the names in synchronous_standby_names whose standby is not connected, or has not
-   * flushed the given WAL position; null if there is none. A role without pg_read_all_stats sees no
-   * state and no position, only the connection.
-   */
-  private static final String LIST_LAGGING_STANDBYS =
+  /** A FROM list whose column {@code name} has the entries of synchronous_standby_names. */
+  private static final String STANDBY_NAMES =
       """
-      SELECT string_agg(name, ', ')
-      FROM regexp_matches(
+      regexp_matches(
           regexp_replace(current_setting('synchronous_standby_names'), '^[^"(]*[(]', ''),
           '"((?:[^"]|"")*)"|([^[:space:],)"]+)', 'g') AS groups,
         lower(coalesce(replace(groups[1], '""', '"'), groups[2])) AS name
-      WHERE NOT EXISTS (SELECT FROM pg_stat_replication
-        WHERE name IN ('*', lower(application_name)) AND (state IS NULL OR flush_lsn >= %s))
       """;
+
+  /**
+   * Selects the names in synchronous_standby_names that do not have exactly one connection, which
+   * has flushed the given WAL position; null if there is none. A standby on a diverged timeline
+   * reports a flush_lsn of that timeline, so sent_lsn must cover the position too.
+   */
+  private static final String LIST_LAGGING_STANDBYS =
+      """
+      SELECT string_agg(name, ', ') FROM %s
+      WHERE (SELECT count(*) = 1
+            AND bool_and(state = 'streaming' AND sent_lsn >= %%1$s AND flush_lsn >= %%1$s)
+          FROM pg_stat_replication WHERE lower(application_name) = name) IS NOT TRUE
+      """
+          .formatted(STANDBY_NAMES);
+
+  /**
+   * Selects why the names in synchronous_standby_names do not each identify one streaming standby,
+   * or null. A wildcard or a default name also matches standbys that are disconnected, and thus
+   * invisible. A standby's default name is its cluster_name, which it copies from the primary.
+   */
+  private static final String DESCRIBE_STANDBY_PROBLEMS =
+      """
+      SELECT string_agg('standby ' || name || (
+        SELECT CASE
+          WHEN name IN ('*', 'walreceiver', lower(current_setting('cluster_name')))
+            THEN ' is a wildcard or a default name; give each standby its own application_name,'
+              || ' and list those in synchronous_standby_names'
+          WHEN count(*) = 0
+            THEN ' is not connected; start it, or replace it in synchronous_standby_names'
+          WHEN count(*) > 1
+            THEN ' has ' || count(*) || ' connections; give each standby its own application_name'
+          WHEN bool_and(state = 'streaming' AND flush_lsn IS NOT NULL) IS NOT TRUE
+            THEN ' is not streaming; if it is not catching up, rewind it or copy it again'
+        END
+        FROM pg_stat_replication WHERE lower(application_name) = name), '; ')
+      FROM %s
+      """
+          .formatted(STANDBY_NAMES);
 
   /**
    * Waits until every named standby has flushed all commits so far. The server itself may wait for
@@ -175,14 +262,14 @@ final class Statements {
           lagging := (%s);
           EXIT WHEN lagging IS NULL;
           IF clock_timestamp() > statement_timestamp() + interval '2 s' THEN
-            RAISE 'the commit is not durable, because standby %% lags by over 2 s; %%',
-              lagging, 'repair it, or remove it from synchronous_standby_names';
+            RAISE 'the commit is not durable, because %%', coalesce((%s), 'standby ' || lagging
+              || ' lags by over 2 s; repair it, or remove it from synchronous_standby_names');
           END IF;
           PERFORM pg_sleep(0.001);
         END LOOP;
       END $$
       """
-          .formatted(LIST_LAGGING_STANDBYS.formatted("target_lsn"));
+          .formatted(LIST_LAGGING_STANDBYS.formatted("target_lsn"), formatDurabilityCheck(true));
 
   private Statements() {}
 
@@ -207,12 +294,15 @@ final class Statements {
         THEN 'commits do not wait for the standby to flush; set synchronous_commit = on'
       WHEN EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN (
           SELECT to_regclass('vadelma_v1_extents')::oid UNION ALL
+          SELECT to_regclass('vadelma_v1_identity')::oid UNION ALL
           SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass('vadelma_v1_shares')))
         THEN 'a table is unlogged; run ALTER TABLE ... SET LOGGED'
-      WHEN %1$b THEN 'standby ' || (%2$s)
-        || ' is not connected; start it, or replace it in synchronous_standby_names'
+      WHEN %1$b AND NOT pg_has_role('pg_read_all_stats', 'USAGE')
+        THEN 'the WAL positions of its standbys are hidden; grant pg_read_all_stats to the role '
+          || current_user
+      WHEN %1$b THEN (%2$s)
     END
     """
-        .formatted(requiresStandby, LIST_LAGGING_STANDBYS.formatted("'0/0'"));
+        .formatted(requiresStandby, DESCRIBE_STANDBY_PROBLEMS);
   }
 }

@@ -13,6 +13,11 @@ public record Label(long high, long low) implements Comparable<Label> {
     return new Label(buffer.getLong(), buffer.getLong());
   }
 
+  /** Returns the extent that holds the write probes of all leaders at the node {@code nodeId}. */
+  public static Label getWriteProbeExtent(int nodeId) {
+    return new Label(nodeId, 0);
+  }
+
   public byte[] toBytes() {
     return ByteBuffer.allocate(BYTES).putLong(high).putLong(low).array();
   }

@@ -217,7 +217,7 @@ class PostgresqlProviderTest {
           .contains(STANDBY_NAMES);
       assertThat(sendStore().getStatus()).isEqualTo(503);
     } finally {
-      primary.setSetting(STANDBY_NAMES, "*");
+      primary.setSetting(STANDBY_NAMES, "standby");
     }
     cluster.assertRecords(records);
   }
@@ -250,7 +250,7 @@ class PostgresqlProviderTest {
               refusal -> assertThat(refusal.reason()).contains("not durable"));
     } finally {
       standby.resumeProcesses();
-      primary.setSetting(STANDBY_NAMES, "*");
+      primary.setSetting(STANDBY_NAMES, "standby");
       cluster.restoreNodes();
     }
   }

@@ -115,7 +115,7 @@ final class TopologyEditor {
     cluster.nodes.reloadDescription();
   }
 
-  private void replaceInTopology(String pattern, String replacement) throws IOException {
+  void replaceInTopology(String pattern, String replacement) throws IOException {
     Files.writeString(
         topologyFile, Files.readString(topologyFile).replaceAll(pattern, replacement));
   }

@@ -81,7 +81,10 @@ public record Readiness(
         .forEach(
             node ->
                 problems.add(
-                    "node " + node + " cannot take writes, so check its disk and its release"));
+                    "node "
+                        + node
+                        + " cannot take writes, so check its disk and its release, or its"
+                        + " PostgreSQL standbys; the gateway's log has the cause"));
     return problems;
   }
 

@@ -71,7 +71,7 @@ public final class PostgresqlServer implements AutoCloseable {
   /** Starts a standby, and makes this server's commits wait for it. */
   public PostgresqlServer startSynchronousStandby() throws IOException, SQLException {
     PostgresqlServer standby = startStandby("standby");
-    setSetting("synchronous_standby_names", "*");
+    setSetting("synchronous_standby_names", "standby");
     return standby;
   }
 

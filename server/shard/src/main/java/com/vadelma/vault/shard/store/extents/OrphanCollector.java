@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.store.extents;
 
+import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -97,7 +98,10 @@ public final class OrphanCollector {
       return id.sequence() < context.pages.getNextExtentNumber();
     }
     ExtentPart part = inventory.index.findPart(id.sequence(), node.getProvider());
+    // Extents never move from a PostgreSQL member, so one that lists another member's live extent
+    // shares that member's tables.
     return part != null
+        && node.getMember().kind() == StorageKind.NATIVE
         && part.findCopy(node.getId()) == null
         && inventory.redundancy.hasAllCopies(part)
         && !repairer.isUnderRepair(part);

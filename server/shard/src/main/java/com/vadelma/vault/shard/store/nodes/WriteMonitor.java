@@ -79,7 +79,7 @@ final class WriteMonitor {
 
   private void sendProbe(StorageNode node, Request.Put.Stream stream, Runnable onFailure) {
     // All leaders use one extent per node, so each deletion also removes any earlier probe.
-    var extent = new Label(node.getId(), 0);
+    Label extent = Label.getWriteProbeExtent(node.getId());
     byte[] share = new byte[context.settings.pageBytes()];
     context.random.nextBytes(share);
     var label = new Label(context.random.nextLong(), context.random.nextLong());

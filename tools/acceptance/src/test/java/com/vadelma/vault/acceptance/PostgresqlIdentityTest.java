@@ -1,0 +1,188 @@
+package com.vadelma.vault.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.MembershipFile;
+import com.vadelma.vault.common.PostgresqlConnection;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A session uses only its member's tables, and never destroys their shares. */
+class PostgresqlIdentityTest {
+  @AutoClose private static PostgresqlServer server;
+
+  @TempDir private Path directory;
+  @AutoClose private PostgresqlClient client;
+  private Request.Put storedPut;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = PostgresqlServer.startPrimary("search_path = 'added, public'");
+  }
+
+  @BeforeEach
+  void createTables() throws IOException, SQLException {
+    server.executeSql("DROP SCHEMA IF EXISTS public, added CASCADE", "CREATE SCHEMA public");
+    client = createClient("cluster", "p0-pg");
+    storedPut = client.storeShare(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cluster, p0-pg2", "other-cluster, p0-pg"})
+  void tablesOfAnotherMemberAreRefused(String clusterId, String memberName) throws IOException {
+    try (var other = createClient(clusterId, memberName)) {
+      other.assertPutIsRefused("belong to [member p0-pg of cluster cluster]");
+      other.sendRequest(new Request.Delete(List.of(storedPut.extent())));
+    }
+    client.assertShare(storedPut);
+  }
+
+  @Test
+  void onlyAnExistingMemberClaimsTablesWithoutIdentity() throws IOException, SQLException {
+    removeIdentity(client, "public");
+    try (var joining = createClient("cluster", "p0-pg2")) {
+      MembershipFile.writeDurably(
+          joining.config.membershipFile(), new Membership(1, List.of(), List.of(client.member)));
+      joining.assertPutIsRefused("already hold shares");
+      client.assertShare(storedPut);
+      joining.assertPutIsRefused("belong to");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void newSchemaInTheSearchPathChangesNothing(boolean hasIdentity)
+      throws IOException, SQLException {
+    if (!hasIdentity) {
+      removeIdentity(client, "public");
+    }
+    server.executeSql("CREATE SCHEMA added");
+    client.restartTransport();
+    assertThat(listExtents(storedPut.owner())).hasSize(1);
+    client.assertShare(storedPut);
+  }
+
+  @Test
+  void tablesOutsideTheSearchPathNeedAnIdentity() throws IOException, SQLException {
+    switchToNewSchema(client);
+    client.assertShare(storedPut);
+    removeIdentity(client, "public");
+    client.assertPutIsRefused("outside the search_path");
+  }
+
+  @Test
+  void twoSchemasWithoutIdentityAreRefused() throws IOException, SQLException {
+    try (var other = createClient("other-cluster", "p0-pg")) {
+      switchToNewSchema(other);
+      other.assertShare(other.storeShare(2));
+      client.restartTransport();
+      client.assertShare(storedPut);
+      removeIdentity(other, "added");
+    }
+    removeIdentity(client, "public");
+    client.assertPutIsRefused("the schemas [added, public]");
+  }
+
+  @Test
+  void anotherDatabaseIsRefused() throws IOException, SQLException {
+    server.executeSql("CREATE DATABASE other");
+    PostgresqlConnection connection = describeConnection("/other?");
+    client.setConnection(connection);
+    client.assertPutIsRefused("no tables with database_id");
+    try (var newGateway = new PostgresqlClient(directory, "cluster", "p0-pg", connection)) {
+      newGateway.storeShare(2);
+    }
+    client.assertPutIsRefused("no tables with database_id");
+  }
+
+  @Test
+  void identityIsCheckedOnAnOpenSession() throws SQLException {
+    server.executeSql("UPDATE vadelma_v1_identity SET database_id = gen_random_uuid()");
+    client.assertPutIsRefused("database_id changed");
+  }
+
+  @Test
+  void sharesWithoutCountsAreNotTruncated() throws IOException, SQLException {
+    server.executeSql("TRUNCATE vadelma_v1_extents");
+    assertThat(listExtents(storedPut.owner())).isEmpty();
+    client.assertShare(storedPut);
+
+    server.executeSql("DROP TABLE vadelma_v1_extents");
+    removeIdentity(client, "public");
+    assertThat(listExtents(storedPut.owner())).isEmpty();
+    client.assertShare(storedPut);
+  }
+
+  @Test
+  void leftoverWriteProbeIsDeleted() {
+    Request.Put put = StorageClient.createPut(new Random(2), 1);
+    int owner = client.member.id();
+    assertThat(
+            client.sendRequest(
+                new Request.Put(owner, new Label(owner, 0), put.labels(), put.shares())))
+        .isInstanceOf(Response.Done.class);
+    assertThat(listExtents(owner)).isEmpty();
+    assertThat(((Response.Shares) client.sendRequest(new Request.Get(put.labels()))).shares())
+        .containsOnlyNulls();
+    client.assertShare(storedPut);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void firstRequestAfterARestartSucceeds(boolean isCrash) throws IOException {
+    if (isCrash) {
+      server.killProcesses();
+    } else {
+      server.shutDownCleanly();
+    }
+    server.startProcess();
+    server.waitUntilReady();
+    client.assertShare(storedPut);
+  }
+
+  private List<Response.ExtentSummary> listExtents(long owner) {
+    Response response = client.sendRequest(new Request.ListExtents(owner));
+    assertThat(response).isInstanceOf(Response.Extents.class);
+    return ((Response.Extents) response).extents();
+  }
+
+  private PostgresqlClient createClient(String clusterId, String memberName) throws IOException {
+    return new PostgresqlClient(
+        directory, clusterId, memberName, PostgresqlServer.describeConnection(server.getPort()));
+  }
+
+  private static void switchToNewSchema(PostgresqlClient target) throws IOException, SQLException {
+    server.executeSql("CREATE SCHEMA added");
+    target.setConnection(describeConnection("/postgres?currentSchema=added&"));
+  }
+
+  private static PostgresqlConnection describeConnection(String pathAndQueryPrefix) {
+    String url =
+        PostgresqlServer.formatUrl(server.getPort()).replace("/postgres?", pathAndQueryPrefix);
+    return new PostgresqlConnection(url, PostgresqlServer.USER, "unused", null, true);
+  }
+
+  /** Leaves {@code schema} and the gateway's data directory as release 0.3.0 writes them. */
+  private static void removeIdentity(PostgresqlClient target, String schema)
+      throws IOException, SQLException {
+    server.executeSql("DROP TABLE IF EXISTS " + schema + ".vadelma_v1_identity");
+    Files.deleteIfExists(target.config.dataDirectory().resolve("postgresql-p0-pg.json"));
+    target.restartTransport();
+  }
+}

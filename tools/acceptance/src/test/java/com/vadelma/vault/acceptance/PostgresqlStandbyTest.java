@@ -1,0 +1,121 @@
+package com.vadelma.vault.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.PostgresqlConnection;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.testing.ExpectedFailure;
+import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A put is acknowledged only with proof that every standby that may be promoted has it. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class PostgresqlStandbyTest {
+  private static final String STANDBY_NAMES = "synchronous_standby_names";
+
+  @AutoClose private static PostgresqlServer primary;
+  @AutoClose private static PostgresqlServer standby;
+
+  @TempDir private Path directory;
+  @AutoClose private PostgresqlClient client;
+
+  @BeforeAll
+  static void startServers() throws IOException, SQLException {
+    primary = PostgresqlServer.startPrimary("cluster_name = '15/main'", "wal_keep_size = 256MB");
+    primary.executeSql(
+        "CREATE ROLE vault LOGIN IN ROLE pg_read_all_stats",
+        "GRANT CREATE ON SCHEMA public TO vault");
+    standby = primary.startStandby("b");
+  }
+
+  @BeforeEach
+  void connectClient() throws IOException, SQLException {
+    primary.setSetting(STANDBY_NAMES, "ANY 1 (b)");
+    client = createClient();
+    client.waitForProbe("Done");
+  }
+
+  @Test
+  void roleWithoutStatisticsIsRefused() throws SQLException {
+    primary.executeSql("REVOKE pg_read_all_stats FROM vault");
+    try {
+      client.assertPutIsRefused("grant pg_read_all_stats to the role vault");
+    } finally {
+      primary.executeSql("GRANT pg_read_all_stats TO vault");
+    }
+    client.storeShare(1);
+  }
+
+  @Test
+  void twoStandbysWithOneNameAreRefused() throws IOException {
+    try (var _ = primary.startStandby("b")) {
+      client.waitForProbe("standby b has 2 connections");
+      client.assertPutIsRefused("standby b has 2 connections");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "walreceiver", "15/main"})
+  void nameThatAnyStandbyCanHaveIsRefused(String name) throws IOException, SQLException {
+    primary.setSetting(STANDBY_NAMES, '"' + name + '"');
+    client.waitForProbe("standby " + name + " is a wildcard or a default name");
+  }
+
+  /** An idle replication connection has the state "startup", like that of a diverged standby. */
+  @Test
+  void standbyThatDoesNotStreamIsNamed() throws IOException, SQLException {
+    String url =
+        PostgresqlServer.formatUrl(primary.getPort())
+            + "&replication=database&assumeMinServerVersion=15&preferQueryMode=simple&ApplicationName=c";
+    try (var _ = DriverManager.getConnection(url, PostgresqlServer.USER, "")) {
+      primary.setSetting(STANDBY_NAMES, "ANY 1 (b, c)");
+      client.waitForProbe("standby c is not streaming");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(issue = "A10", message = "standby c")
+  void putSucceedsAfterTheLossOfOneOfTwoStandbys() throws IOException, SQLException {
+    primary.setSetting(STANDBY_NAMES, "ANY 1 (b, c)");
+    try (var lostStandby = primary.startStandby("c")) {
+      client.waitForProbe("Done");
+      lostStandby.killProcesses();
+    }
+    client.storeShare(2);
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void idleSessionFollowsAFailoverFromASilentPrimary() throws IOException, SQLException {
+    primary.pauseProcesses();
+    standby.promoteStandby();
+    try (var _ = standby.startSynchronousStandby();
+        var busyClient = createClient()) {
+      busyClient.waitForProbe("Done");
+      assertThat(client.sendRequest(new Request.Probe())).isInstanceOf(Response.Done.class);
+    }
+  }
+
+  private PostgresqlClient createClient() throws IOException {
+    String url = PostgresqlServer.formatUrl(primary.getPort(), standby.getPort());
+    return new PostgresqlClient(
+        directory,
+        "cluster",
+        "p0-pg",
+        new PostgresqlConnection(url, "vault", "unused", null, null));
+  }
+}
