@@ -24,6 +24,11 @@ public class BoundedSocketFactory extends SocketFactory {
     return ScopedValue.where(REMAINING_BYTES, new AtomicLong(maxBytes)).call(request::get);
   }
 
+  /** Returns the bytes that the current request may still read. */
+  static AtomicLong getRemainingBytes() {
+    return REMAINING_BYTES.get();
+  }
+
   /** Counts {@code byteCount} against the request's limit. Closing may read outside any request. */
   static void countBytes(int byteCount) throws IOException {
     if (REMAINING_BYTES.isBound() && REMAINING_BYTES.get().addAndGet(-byteCount) < 0) {

@@ -34,6 +34,8 @@ final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   private static final String DISK_FULL = "53100";
+  private static final String DATA_CORRUPTED = "XX001";
+  private static final String INDEX_CORRUPTED = "XX002";
   private static final String NOT_DURABLE = "refused, because its commits are not durable: ";
 
   /** Below 100, because a statement starts later than its client's socket timeout. */
@@ -208,12 +210,27 @@ final class Session {
 
   private Reply getShares(List<Label> labels) throws SQLException {
     Map<Label, byte[]> found = new HashMap<>();
-    executeQuery(
-            row -> Map.entry(readLabel(row), row.getBytes(2)), Statements.GET, createArray(labels))
-        .forEach(entry -> found.put(entry.getKey(), entry.getValue()));
+    queryShares(labels).forEach(entry -> found.put(entry.getKey(), entry.getValue()));
     List<byte @Nullable []> shares = new ArrayList<>(labels.size());
     labels.forEach(label -> shares.add(found.get(label)));
     return new Response.Shares(state, shares);
+  }
+
+  /** Omits the shares in corrupted blocks, which would otherwise fail all {@code labels}. */
+  private List<Map.Entry<Label, byte[]>> queryShares(List<Label> labels) throws SQLException {
+    RowReader<Map.Entry<Label, byte[]>> reader = row -> Map.entry(readLabel(row), row.getBytes(2));
+    long maxReplyBytes = BoundedSocketFactory.getRemainingBytes().get();
+    try {
+      return executeQuery(reader, Statements.GET, createArray(labels));
+    } catch (SQLException e) {
+      if (!DATA_CORRUPTED.equals(e.getSQLState()) && !INDEX_CORRUPTED.equals(e.getSQLState())) {
+        throw e;
+      }
+      // The driver has discarded the rows that preceded the error.
+      BoundedSocketFactory.getRemainingBytes().set(maxReplyBytes);
+      executeUpdate(Statements.FILTER_READABLE_LABELS, createArray(labels));
+      return executeQuery(reader, Statements.GET_READABLE);
+    }
   }
 
   private Reply executeUpdate(String sql, Object... parameters) throws SQLException {

@@ -133,6 +133,24 @@ final class Statements {
   static final String GET =
       "SELECT label, share FROM vadelma_v1_shares WHERE label = ANY (?::uuid[])";
 
+  /** Stores in the setting vadelma.labels those of the given labels whose read gives no error. */
+  static final String FILTER_READABLE_LABELS =
+      """
+      SELECT length(set_config('vadelma.labels', ?::uuid[]::text, false))::bigint;
+      DO $$ DECLARE candidate uuid; readable uuid[] := '{}'; BEGIN
+        FOREACH candidate IN ARRAY current_setting('vadelma.labels')::uuid[] LOOP
+          BEGIN
+            PERFORM sha256(share) FROM vadelma_v1_shares WHERE label = candidate;
+            readable := readable || candidate;
+          EXCEPTION WHEN data_corrupted OR index_corrupted THEN NULL;
+          END;
+        END LOOP;
+        PERFORM set_config('vadelma.labels', readable::text, false);
+      END $$
+      """;
+
+  static final String GET_READABLE = GET.replace("?", "current_setting('vadelma.labels')");
+
   /**
    * Deletes the counts before the shares, so that a concurrent put either loses its shares too, or
    * is listed again.

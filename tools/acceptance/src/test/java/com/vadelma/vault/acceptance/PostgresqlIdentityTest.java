@@ -12,6 +12,7 @@ import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
@@ -127,6 +128,34 @@ class PostgresqlIdentityTest {
     removeIdentity(client, "public");
     assertThat(listExtents(storedPut.owner())).isEmpty();
     client.assertShare(storedPut);
+  }
+
+  @Test
+  void corruptedBlockAffectsOnlyItsShares() throws IOException, SQLException {
+    client.storeShare(2);
+    Request.Put intactPut = client.storeShare(3);
+    Path toastFile;
+    try (var connection = server.openConnection();
+        var rows =
+            connection
+                .createStatement()
+                .executeQuery(
+                    "SELECT pg_relation_filepath(reltoastrelid) FROM pg_class WHERE oid ="
+                        + " (SELECT tableoid FROM vadelma_v1_shares WHERE extent = '%s')"
+                            .formatted(storedPut.extent()))) {
+      rows.next();
+      toastFile = server.getDataDirectory().resolve(rows.getString(1));
+    }
+    server.shutDownCleanly();
+    Files.write(toastFile, new byte[8192], StandardOpenOption.WRITE);
+    server.startProcess();
+    server.waitUntilReady();
+    client.restartTransport();
+    var labels = List.of(storedPut.labels().getFirst(), intactPut.labels().getFirst());
+    assertThat(client.sendRequest(new Request.Get(labels)))
+        .isInstanceOfSatisfying(
+            Response.Shares.class,
+            reply -> assertThat(reply.shares()).containsExactly(null, intactPut.shares()));
   }
 
   @Test

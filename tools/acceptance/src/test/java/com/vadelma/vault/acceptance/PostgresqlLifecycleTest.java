@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.File;
 import java.io.IOException;
@@ -60,6 +61,39 @@ class PostgresqlLifecycleTest {
         server.killProcesses();
         topology.removeEntries("p2-pg");
       }
+      cluster.assertRecords(records);
+    }
+  }
+
+  @Test
+  void addressChangesAndASecondMemberOnTheSameTablesDeletesNothing() throws Exception {
+    try (var server = PostgresqlServer.startPrimary();
+        var cluster =
+            TestCluster.start(
+                TestCluster.createOptions()
+                    .setShardCount(1)
+                    .setPostgresqlProvider(
+                        0, PostgresqlServer.describeConnection(server.getPort())))) {
+      Map<String, byte[]> records = TestCluster.generateRecords("stored", 1000, 3000, 1);
+      cluster.storeRecords(records);
+      var topology = new TopologyEditor(cluster);
+      topology.replaceInTopology(
+          "port = " + server.getPort() + "\n", "port = " + FreePorts.findRange(1) + "\n");
+      topology.applyTopology();
+
+      topology.addPostgresqlServer("p0-pg2", 0, server);
+      topology.markDraining("p0-pg");
+      topology.startNewMembers();
+      assertThat(cluster.runCliInDirectory("membership", "apply").assertExitCode(5).errorText())
+          .contains("belong to [member p0-pg of cluster");
+
+      // Bypasses the identity, to reach the state that release 0.3.0 accepts.
+      server.executeSql(
+          "INSERT INTO vadelma_v1_identity SELECT cluster_id, 'p0-pg2', gen_random_uuid() FROM"
+              + " vadelma_v1_identity");
+      topology.applyTopology();
+      cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+      cluster.restoreNodes();
       cluster.assertRecords(records);
     }
   }

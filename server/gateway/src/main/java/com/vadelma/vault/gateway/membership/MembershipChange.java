@@ -159,7 +159,7 @@ public record MembershipChange(Membership current, Membership next) {
   private void checkAddresses(List<String> obstacles) {
     Map<String, String> nextAddresses = next.listAddresses();
     current
-        .listAddresses()
+        .listFixedAddresses()
         .forEach(
             (name, address) -> {
               if (!nextAddresses.getOrDefault(name, address).equals(address)) {
