@@ -4,15 +4,20 @@ import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultException;
+import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.deployment.RecoveryCopy;
+import com.vadelma.vault.gateway.documents.ShardMapFile;
 import com.vadelma.vault.gateway.endpoints.KeyRoutes.KeyringCopy;
+import com.vadelma.vault.gateway.membership.ClusterReport;
+import com.vadelma.vault.gateway.routing.ShardMap;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -24,7 +29,8 @@ final class RecoveryCopyCommand {
   @Command(
       name = "save",
       description = {
-        "Copy DIR with the cluster's current keyring and membership, and check the copy.",
+        "Copy DIR with the cluster's current keyring, membership and shard map, and check the"
+            + " copy.",
         "The copy has neither the passphrase nor the admin token."
       })
   int saveCopy(
@@ -34,15 +40,22 @@ final class RecoveryCopyCommand {
     Deployment deployment = directory.openDeployment();
     try (var observer =
         new ClusterObserver(ClientConfig.readClusterFile(deployment.getClusterFile()))) {
-      Membership membership = observer.fetchReport().membership();
+      ClusterReport report = observer.fetchReport();
+      Membership membership = report.membership();
       ApiResponse keyring = observer.getClient().call(ApiRequest.of("GET", "/v1/admin/keys/copy"));
+      ShardMap map = fetchShardMap(observer, report, deployment);
       RecoveryCopy copy =
           RecoveryCopy.createDurably(
               deployment,
               target,
               membership,
               Json.fromBytes(keyring.getBody(), KeyringCopy.class).savedKeyring(),
-              RevocationPublisher.fetchList(observer.getClient()));
+              RevocationPublisher.fetchList(observer.getClient()),
+              bundle -> {
+                if (map != null) {
+                  ShardMapFile.writeDurably(map, bundle.resolve(ShardMapFile.FILE_NAME));
+                }
+              });
       System.out.println(
           "Saved "
               + target
@@ -68,9 +81,28 @@ final class RecoveryCopyCommand {
     }
   }
 
+  /** Returns null if the cluster has never split a shard. Throws if the gateways lost the map. */
+  private static @Nullable ShardMap fetchShardMap(
+      ClusterObserver observer, ClusterReport report, Deployment deployment) throws IOException {
+    if (report.shards().size() == deployment.readInitialShardCount()) {
+      return null;
+    }
+    ShardMap map =
+        Json.fromBytes(
+            observer.getClient().call(ApiRequest.of("GET", "/v1/admin/shards")).getBody(),
+            ShardMap.class);
+    if (map.countShards() < report.shards().size()) {
+      throw new IOException(
+          "the gateways' shards.json has %d of %d shards; run 'vadelma status'"
+              .formatted(map.countShards(), report.shards().size()));
+    }
+    return map;
+  }
+
   private static int reportProblems(RecoveryCopy copy, ClusterObserver observer)
       throws IOException {
-    Membership membership = observer.fetchReport().membership();
+    ClusterReport report = observer.fetchReport();
+    Membership membership = report.membership();
     var problems =
         new ArrayList<>(
             copy.listProblems(membership, RevocationPublisher.fetchList(observer.getClient())));
@@ -87,6 +119,18 @@ final class RecoveryCopyCommand {
           throw e;
         }
         problems.add(file + ": " + e.getMessage());
+      }
+    }
+    ShardMap map =
+        problems.isEmpty() ? fetchShardMap(observer, report, copy.getDeployment()) : null;
+    for (Path bundle : copy.listBundles(membership)) {
+      Path file = bundle.resolve(ShardMapFile.FILE_NAME);
+      try {
+        if (map != null && !ShardMapFile.read(file).equals(map)) {
+          problems.add(file + " differs from the cluster's shard map");
+        }
+      } catch (ConfigException e) {
+        problems.add(String.valueOf(e.getMessage()));
       }
     }
     problems.forEach(problem -> System.out.println("Problem: " + problem));

@@ -203,6 +203,10 @@ public final class Deployment {
     return new BundleWriter(this, readTopology(), readState()).renewCertificates();
   }
 
+  public int readInitialShardCount() {
+    return readState().shardCount();
+  }
+
   public RevocationAuthority getRevocations() {
     return new RevocationAuthority(this);
   }

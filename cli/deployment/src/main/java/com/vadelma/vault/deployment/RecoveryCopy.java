@@ -24,10 +24,16 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A copy of a {@link Deployment} with the running cluster's keyring and membership in every
- * gateway's bundle. It has neither the passphrase nor the admin token.
+ * A copy of a {@link Deployment} with the running cluster's keyring, membership and shard map in
+ * every gateway's bundle. It has neither the passphrase nor the admin token.
  */
 public final class RecoveryCopy {
+  /** Adds files to one gateway's bundle before the copy appears. */
+  @FunctionalInterface
+  public interface BundleUpdater {
+    void updateBundleDurably(Path bundle) throws IOException;
+  }
+
   private final Deployment copy;
 
   private RecoveryCopy(Deployment copy) {
@@ -49,7 +55,8 @@ public final class RecoveryCopy {
       Path target,
       Membership membership,
       byte[] wrappedKeyring,
-      byte[] revocationList)
+      byte[] revocationList,
+      BundleUpdater updater)
       throws IOException {
     if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(target.toString());
@@ -69,12 +76,27 @@ public final class RecoveryCopy {
       Deployment staged = Deployment.open(staging);
       staged.getRevocations().mergeList(revocationList);
       staged.recordMembership(membership);
+      for (Path bundle : new RecoveryCopy(staged).listBundles(membership)) {
+        updater.updateBundleDurably(bundle);
+      }
       Files.move(staging, target, StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.syncDirectory(parent);
     } finally {
       DurableFiles.deleteRecursively(staging);
     }
     return open(target);
+  }
+
+  public Deployment getDeployment() {
+    return copy;
+  }
+
+  /** Returns the bundles that the copy has of the gateways of {@code current}. */
+  public List<Path> listBundles(Membership current) {
+    return current.listGatewayNames().stream()
+        .map(copy::getBundleDirectory)
+        .filter(Files::isDirectory)
+        .toList();
   }
 
   private static List<Path> listFiles(Deployment source) throws IOException {

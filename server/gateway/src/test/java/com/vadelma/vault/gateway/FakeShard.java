@@ -30,6 +30,7 @@ final class FakeShard implements Shard {
     private long lastVersion;
     volatile long delayNanos;
     volatile List<Integer> unreachableProviders = List.of();
+    volatile List<Integer> children = List.of();
     volatile int oldestKeyGeneration = 1;
     volatile boolean isStatusFailing;
     volatile UnaryOperator<Outcome> outcomeEditor = UnaryOperator.identity();
@@ -116,7 +117,7 @@ final class FakeShard implements Shard {
 
   @Override
   public CompletableFuture<SplitStatus> getSplitStatus() {
-    return CompletableFuture.completedFuture(new SplitStatus(true, List.of()));
+    return CompletableFuture.completedFuture(new SplitStatus(true, List.of(), store.children));
   }
 
   @Override

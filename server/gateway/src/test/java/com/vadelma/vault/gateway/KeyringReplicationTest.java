@@ -8,6 +8,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Changes the keyring while gateways are outdated or restored from an old bundle. */
@@ -25,6 +26,23 @@ class KeyringReplicationTest extends FakeClusterTestBase {
     assertThat(cluster.readKeyring(2).getCurrentGeneration()).isEqualTo(generation);
     assertThat(cluster.activateKeys(2, saved).statusCode()).isEqualTo(200);
     assertThat(cluster.readKeyring(0).getCurrentGeneration()).isEqualTo(generation + 1);
+  }
+
+  @Test
+  void keyIsKeptWhileAParentNamesAChildThatTheShardMapLacks() throws IOException {
+    assertThat(rotateKeys(0).statusCode()).isEqualTo(200);
+    assertThat(cluster.activateKeys(0, cluster.readKeyringFile(0)).statusCode()).isEqualTo(200);
+    int previousGeneration = cluster.store.oldestKeyGeneration;
+    cluster.store.oldestKeyGeneration = cluster.readKeyring(0).getCurrentGeneration();
+    cluster.store.children = List.of(1);
+    try {
+      var response = sendToKeys(0, "POST", "/retire");
+      assertProblem(response, 409, "conflict");
+      assertThat(parseJson(response).get("detail").asText()).contains("shards.json lacks shard 1");
+    } finally {
+      cluster.store.children = List.of();
+      cluster.store.oldestKeyGeneration = previousGeneration;
+    }
   }
 
   @Test

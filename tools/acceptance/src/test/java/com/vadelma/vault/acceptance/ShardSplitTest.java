@@ -2,6 +2,7 @@ package com.vadelma.vault.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.cli.VadelmaCommand;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Json;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Grows a running cluster as an operator does, while clients work. */
 class ShardSplitTest {
@@ -67,7 +69,7 @@ class ShardSplitTest {
 
   /** The bundles get the map that a cluster has when it fails at the start of a split. */
   @Test
-  void recoveryNeedsNoBackupOfAChildUntilItHasServed() throws Exception {
+  void recoveryNeedsNoBackupOfAChildUntilItHasServed(@TempDir Path directory) throws Exception {
     try (var cluster = TestCluster.start(TestCluster.createOptions().setShardCount(1))) {
       Map<String, byte[]> records = TestCluster.generateRecords("stored", 200, 2000, 1);
       cluster.storeRecords(records);
@@ -82,10 +84,14 @@ class ShardSplitTest {
       splitShards(cluster, 2).assertSuccess();
       cluster.assertRecords(records);
 
+      checkRecoveryCopyHasShardMap(cluster, directory, started.finishSplit());
+
       replaceShardMap(cluster, ShardMap.createInitial(1));
       cluster.nodes.startAll();
       assertThat(splitShards(cluster, 3).assertExitCode(5).errorText())
           .contains("stores the shards [1], which its shards.json lacks");
+      assertThat(cluster.runCli("status").assertExitCode(5).getText())
+          .contains("shards.json lacks the shards from 1 on");
 
       replaceGatewayState(cluster, started.finishSplit().planSplit(3).startSplit().finishSplit());
       assertThat(TestCluster.runRecover(cluster.nodes).errorText())
@@ -96,6 +102,23 @@ class ShardSplitTest {
       cluster.assertRecords(records);
       assertThat(fetchReport(cluster).shards().get(2).recordCount()).isPositive();
     }
+  }
+
+  /** Saves from a deployment directory in whose bundles no gateway runs, as in production. */
+  private static void checkRecoveryCopyHasShardMap(
+      TestCluster cluster, Path directory, ShardMap expected) throws IOException {
+    Path source = directory.resolve("source");
+    cluster.runCliInDirectory("recovery-copy", "save", source.toString()).assertSuccess();
+    Files.delete(source.resolve("bundles/g1/shards.json"));
+    assertThat(
+            cluster.runCli("recovery-copy", "check", source.toString()).assertExitCode(1).getText())
+        .contains("shards.json does not exist");
+    Path copy = directory.resolve("copy");
+    assertThat(
+            VadelmaCommand.executeCommand(
+                "recovery-copy", "save", copy.toString(), "--dir=" + source))
+        .isZero();
+    assertThat(ShardMapFile.read(copy.resolve("bundles/g1/shards.json"))).isEqualTo(expected);
   }
 
   private static ClusterReport fetchReport(TestCluster cluster) {

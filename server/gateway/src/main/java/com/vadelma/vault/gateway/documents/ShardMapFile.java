@@ -10,6 +10,8 @@ import java.nio.file.Path;
 
 /** The stored form of a {@link ShardMap}, in a gateway's bundle. */
 public final class ShardMapFile {
+  public static final String FILE_NAME = "shards.json";
+
   private static final int FORMAT_VERSION = 1;
 
   private record Content(int formatVersion, ShardMap shardMap) {}
@@ -18,7 +20,7 @@ public final class ShardMapFile {
 
   /** Returns the file's path. A bundle without the file gets the initial map. */
   public static Path createIfAbsent(GatewayConfig config) throws IOException {
-    Path file = config.membershipFile().resolveSibling("shards.json");
+    Path file = config.membershipFile().resolveSibling(FILE_NAME);
     if (!Files.exists(file)) {
       writeDurably(ShardMap.createInitial(config.shardCount()), file);
     }

@@ -34,4 +34,8 @@ public record GatewayStatus(
   /** Asks another gateway for its status. The request is ignored. */
   public static final PeerMethod<Boolean, GatewayStatus> FETCH =
       new PeerMethod<>("status", Boolean.class, GatewayStatus.class);
+
+  /** Returns the shards that a gateway stores or has split off, but that its shard map lacks. */
+  public static final PeerMethod<Boolean, int[]> LIST_UNMAPPED_SHARDS =
+      new PeerMethod<>("split.unmapped-shards", Boolean.class, int[].class);
 }

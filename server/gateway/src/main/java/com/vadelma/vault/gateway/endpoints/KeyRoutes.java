@@ -153,6 +153,10 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
             ledShards.add(shard.shard());
           }
         }
+        for (int shard :
+            caller.callGateway(member.name(), GatewayStatus.LIST_UNMAPPED_SHARDS, true).get()) {
+          needs.addNeed(generations.getFirst(), "shards.json lacks shard " + shard);
+        }
       } catch (ExecutionException e) {
         needs.addNeed(generations.getFirst(), member.name() + " is unreachable");
       }

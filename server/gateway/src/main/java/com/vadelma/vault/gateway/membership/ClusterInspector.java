@@ -7,6 +7,7 @@ import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.gateway.routing.ShardMap;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +116,14 @@ final class ClusterInspector {
     Membership membership = membershipSource.get();
     var statusCalls = new HashMap<String, CompletableFuture<Optional<GatewayStatus>>>();
     var gatewayProbes = new HashMap<String, CompletableFuture<Optional<NodeProbe.Result>>>();
+    var unmappedCalls = new HashMap<String, CompletableFuture<Optional<int[]>>>();
     for (Membership.GatewayMember gateway : membership.gateways()) {
+      unmappedCalls.put(
+          gateway.name(),
+          limitCall(
+              caller
+                  .callGateway(gateway.name(), GatewayStatus.LIST_UNMAPPED_SHARDS, true)
+                  .thenApply(Optional::of)));
       var call = caller.callGateway(gateway.name(), GatewayStatus.FETCH, true);
       statusCalls.put(gateway.name(), limitCall(call.thenApply(Optional::of)));
       // The certificate of a gateway that does not answer may give the cause.
@@ -133,10 +141,24 @@ final class ClusterInspector {
     List<String> splitSteps = splitter.listRemainingSteps(map);
     Map<String, GatewayStatus> statuses = awaitAnswers(statusCalls);
     // Another gateway may have a newer shard map.
-    int shardCount =
+    int mappedShardCount =
         statuses.values().stream()
             .mapToInt(GatewayStatus::shardCount)
             .reduce(map.countShards(), Math::max);
+    // A shard that every map lacks has no leader, so nothing counts as healthy, drained or erased.
+    int shardCount =
+        awaitAnswers(unmappedCalls).values().stream()
+            .flatMapToInt(Arrays::stream)
+            .map(shard -> shard + 1)
+            .reduce(mappedShardCount, Math::max);
+    if (shardCount > mappedShardCount) {
+      splitSteps =
+          List.of(
+              "shards.json lacks the shards from %d on; copy it from a recovery copy to each gateway's bundle and restart, or run 'vadelma recover --replace-state'"
+                  .formatted(mappedShardCount));
+    } else if (shardCount > map.countShards()) {
+      splitSteps = List.of("this gateway lacks the new shard map");
+    }
     var snapshot =
         new ClusterSnapshot(membership, shardCount, config.replicaCount(), statuses, probes);
     Instant end = Instant.now();
@@ -145,12 +167,7 @@ final class ClusterInspector {
         // During a split, a deleted record may still have a live copy in another shard.
         .filter(_ -> shardCount == map.settledShardCount())
         .ifPresentOrElse(erasureTracker::addObservation, erasureTracker::onOutage);
-    return snapshot.createReport(
-        end,
-        erasureTracker.getErasedBefore(),
-        shardCount > map.countShards()
-            ? List.of("this gateway lacks the new shard map")
-            : splitSteps);
+    return snapshot.createReport(end, erasureTracker.getErasedBefore(), splitSteps);
   }
 
   private static <T> CompletableFuture<Optional<T>> limitCall(CompletableFuture<Optional<T>> call) {

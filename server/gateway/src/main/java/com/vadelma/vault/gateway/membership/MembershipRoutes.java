@@ -22,6 +22,7 @@ public final class MembershipRoutes {
   private final long erasureDeadlineSeconds;
   private final NodeProbe probe;
   private final ClusterInspector inspector;
+  private final ShardSplitter splitter;
 
   public MembershipRoutes(
       GatewayConfig config,
@@ -34,6 +35,7 @@ public final class MembershipRoutes {
     replicaCount = config.replicaCount();
     erasureDeadlineSeconds = config.shardSettings().erasureDeadlineSeconds();
     probe = new NodeProbe(tls, transport);
+    this.splitter = splitter;
     inspector = new ClusterInspector(config, membership, splitter, caller, probe);
   }
 
@@ -45,6 +47,7 @@ public final class MembershipRoutes {
   public List<Route> getRoutes() {
     return List.of(
         Route.ofMonitoring("/v1/cluster", _ -> Reply.ofJson(200, inspector.inspectCluster())),
+        splitter.getMapRoute(),
         Route.ofAdmin(
             "PUT",
             "membership",

@@ -6,11 +6,13 @@ import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.documents.ReplicatedDocument;
+import com.vadelma.vault.gateway.endpoints.GatewayStatus;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.http.Reply;
 import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.routing.CallHandlers;
+import com.vadelma.vault.gateway.routing.HostedShard;
 import com.vadelma.vault.gateway.routing.LeaderClaim;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import com.vadelma.vault.gateway.routing.Router;
@@ -23,7 +25,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -42,10 +46,6 @@ public final class ShardSplitter implements AutoCloseable {
   private static final int STATUS_TIMEOUT_SECONDS = 2;
   private static final PeerMethod<Integer, SplitStatus> FETCH_STATUS =
       new PeerMethod<>("split.status", Integer.class, SplitStatus.class);
-
-  /** Returns the shards that have a Raft group on a gateway's disk, but are not in its map. */
-  private static final PeerMethod<Boolean, int[]> LIST_UNMAPPED_SHARDS =
-      new PeerMethod<>("split.unmapped-shards", Boolean.class, int[].class);
 
   /** The body of {@code PUT /v1/admin/shards}, and of its response. */
   public record Target(int shardCount) {}
@@ -67,17 +67,35 @@ public final class ShardSplitter implements AutoCloseable {
     this.shards = shards;
     this.router = router;
     handlers.addHandler(FETCH_STATUS, shard -> shards.requireShard(shard).getSplitStatus().get());
-    handlers.addHandler(
-        LIST_UNMAPPED_SHARDS,
-        _ ->
-            GroupSeeder.listGroupsFrom(raftDirectory, shards.getShardCount()).stream()
-                .mapToInt(Integer::intValue)
-                .toArray());
+    handlers.addHandler(GatewayStatus.LIST_UNMAPPED_SHARDS, _ -> listUnmappedShards(raftDirectory));
     thread =
         Thread.ofVirtual()
             .name("shard-splitter")
             .uncaughtExceptionHandler((_, cause) -> EventLoopScheduler.haltProcess(cause))
             .start(this::advanceUntilClosed);
+  }
+
+  private int[] listUnmappedShards(Path raftDirectory)
+      throws InterruptedException, ExecutionException {
+    var knownShards =
+        new TreeSet<>(GroupSeeder.listGroupsFrom(raftDirectory, shards.getShardCount()));
+    for (HostedShard hosted : shards.getShards()) {
+      knownShards.addAll(
+          Objects.requireNonNull(hosted.getShard().getSplitStatus().get().children()));
+    }
+    // Reads the count last, so that the children of a split that starts meanwhile are not listed.
+    return knownShards.tailSet(shards.getShardCount()).stream()
+        .mapToInt(Integer::intValue)
+        .toArray();
+  }
+
+  /** Returns the route that gives the shard map to a recovery copy. */
+  Route getMapRoute() {
+    return Route.ofAdmin(
+        "GET",
+        "shards",
+        Action.INSPECT,
+        _ -> Reply.ofJson(200, shardMap.readCommittedValues().getLast()));
   }
 
   ShardMap getShardMap() {
@@ -116,7 +134,7 @@ public final class ShardSplitter implements AutoCloseable {
     for (String gateway : membership.get().listGatewayNames()) {
       int[] unmapped;
       try {
-        unmapped = router.callGateway(gateway, LIST_UNMAPPED_SHARDS, true).get();
+        unmapped = router.callGateway(gateway, GatewayStatus.LIST_UNMAPPED_SHARDS, true).get();
       } catch (ExecutionException e) {
         throw new ProblemException(
             Problem.CONFLICT, "The split is refused: gateway " + gateway + " does not answer.");

@@ -62,7 +62,8 @@ public final class SplitService {
                         ? leader.getProgress(handover)
                         : new SplitStatus.Progress(
                             handover.child(), ownership.getState(handover), 0, 0))
-            .toList());
+            .toList(),
+        ownership.listChildren());
   }
 
   private SplitStatus.Progress getProgress(Handover handover) {
