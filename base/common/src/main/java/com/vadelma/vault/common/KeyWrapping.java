@@ -70,7 +70,8 @@ public record KeyWrapping(
     return passphraseFile.resolveSibling(passphraseFile.getFileName() + ".previous");
   }
 
-  private static FileChannel lockFile(Path file) throws IOException {
+  /** Waits for the lock file beside {@code file}. Closing the result releases it. */
+  public static FileChannel lockFile(Path file) throws IOException {
     var channel =
         FileChannel.open(
             file.resolveSibling(file.getFileName() + LOCK_SUFFIX),

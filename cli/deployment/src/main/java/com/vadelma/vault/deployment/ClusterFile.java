@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.common.Json;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The file {@code cluster.json}, which tells programs how to reach a cluster. */
@@ -35,5 +36,30 @@ public record ClusterFile(List<String> gatewayUrls, Path caFile, Path tokenFile,
 
   public static ClusterFile read(Path file) {
     return Json.readFile(file, ClusterFile.class);
+  }
+
+  /** Returns this description for {@code directory}, to which it may have been copied or moved. */
+  ClusterFile relocateTo(Path directory) {
+    Path origin = caFile.resolveSibling("");
+    UnaryOperator<Path> relocator =
+        path -> path.startsWith(origin) ? directory.resolve(origin.relativize(path)) : path;
+    return new ClusterFile(
+        gatewayUrls,
+        relocator.apply(caFile),
+        relocator.apply(tokenFile),
+        nodes.stream()
+            .map(
+                node ->
+                    new Node(
+                        node.name(),
+                        node.role(),
+                        node.provider(),
+                        relocator.apply(node.pidFile()),
+                        relocator.apply(node.dataDirectory()),
+                        node.requestLog() == null ? null : relocator.apply(node.requestLog()),
+                        relocator.apply(node.bundleDirectory()),
+                        node.host(),
+                        node.port()))
+            .toList());
   }
 }

@@ -74,6 +74,8 @@ public final class Deployment {
       throw new ConfigException(
           directory + " is not empty, and keys are never overwritten; give a new directory");
     }
+    // Fails in all but one of simultaneous commands, so that none deletes the keys of another.
+    Files.createDirectory(deployment.getAuthorityFile(""));
     try {
       deployment.createAuthority(topology);
       DurableFiles.writeAtomically(deployment.getTopologyFile(), topology.toToml());
@@ -143,6 +145,10 @@ public final class Deployment {
    * get the last membership that the cluster is known to have committed.
    */
   public Membership writeBundles() throws IOException {
+    return DeploymentLock.runLocked(this, this::writeBundlesWhileLocked);
+  }
+
+  private Membership writeBundlesWhileLocked() throws IOException {
     Topology topology = readTopology();
     DeploymentState state = readState();
     checkFixedKeys(topology, state);
@@ -163,9 +169,13 @@ public final class Deployment {
    * interruption skips none.
    */
   public void recordMembership(Membership committed) throws IOException {
+    DeploymentLock.runLocked(this, () -> recordMembershipIfCurrent(committed));
+  }
+
+  private boolean recordMembershipIfCurrent(Membership committed) throws IOException {
     DeploymentState state = readState();
     if (committed.version() < state.membership().version()) {
-      return;
+      return false;
     }
     getRevocations().revokeRemovedMembers(state.membership(), committed);
     writeStateDurably(state.withMembers(state.storageNodeNames(), committed));
@@ -174,6 +184,7 @@ public final class Deployment {
         BundleWriter.updateMembership(getBundleDirectory(name), committed);
       }
     }
+    return true;
   }
 
   /** Returns how {@link #writeBundles} would change the settings in a gateway's bundle. */
@@ -200,7 +211,8 @@ public final class Deployment {
 
   /** Issues every node a new certificate for its existing key, and returns the files written. */
   public List<Path> renewCertificates() throws IOException {
-    return new BundleWriter(this, readTopology(), readState()).renewCertificates();
+    return DeploymentLock.runLocked(
+        this, () -> new BundleWriter(this, readTopology(), readState()).renewCertificates());
   }
 
   public int readInitialShardCount() {

@@ -46,7 +46,8 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(Deployment deployment, LocalClusterOptions options) {
     this.deployment = deployment;
     this.options = options;
-    this.description = ClusterFile.read(deployment.getClusterFile());
+    this.description =
+        ClusterFile.read(deployment.getClusterFile()).relocateTo(deployment.getDirectory());
   }
 
   /** Creates or reopens the cluster in {@code directory}, starts it and waits until it is ready. */
@@ -94,7 +95,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Reads cluster.json again, after a change of membership. */
   public void reloadDescription() {
-    description = ClusterFile.read(getClusterFile());
+    description = ClusterFile.read(getClusterFile()).relocateTo(deployment.getDirectory());
   }
 
   /** Returns the provider nodes, then the gateways in the order of their URLs. */

@@ -8,6 +8,7 @@ import com.vadelma.vault.common.PostgresqlConnection;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -89,11 +90,31 @@ public final class LocalTopology {
 
   /** Returns the topology of a reopened cluster; refuses options that would change its members. */
   static Topology updateTopology(Topology topology, LocalClusterOptions options) {
-    long nodesPerProvider = topology.nodes().stream().filter(node -> node.provider() == 0).count();
+
     checkUnchanged("--gateways", options.gatewayCount, topology.gateways().size());
-    if (options.postgresqlProviders.isEmpty()) {
-      checkUnchanged("--nodes-per-provider", options.nodesPerProvider, nodesPerProvider);
+    List<Integer> nativeProviders =
+        topology.nodes().stream()
+            .filter(node -> node.postgresql() == null)
+            .map(Topology.Node::provider)
+            .sorted()
+            .toList();
+    if (!nativeProviders.isEmpty()) {
+      checkUnchanged(
+          "--nodes-per-provider",
+          options.nodesPerProvider,
+          Collections.frequency(nativeProviders, nativeProviders.getFirst()));
     }
+    options.postgresqlProviders.forEach(
+        (provider, connection) -> {
+          if (topology.nodes().stream()
+              .noneMatch(
+                  node ->
+                      provider.equals(node.provider()) && connection.equals(node.postgresql()))) {
+            throw new ConfigException(
+                "--postgresql gives provider %d a connection that the existing cluster lacks; change topology.toml and run 'vadelma membership apply', or give a new directory"
+                    .formatted(provider));
+          }
+        });
     checkUnchanged("--base-port", options.basePort, topology.gateways().getFirst().port());
     return applyOptions(topology, options);
   }

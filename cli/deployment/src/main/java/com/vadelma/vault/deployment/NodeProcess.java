@@ -58,10 +58,26 @@ final class NodeProcess {
       return Processes.readStat(pid)
           .filter(stat -> stat.startTime().equals(startTime))
           .filter(stat -> !stat.state().equals("Z") || stat.threadCount() > 1)
+          .filter(_ -> !runsInAnotherDirectory(pid))
           .map(_ -> OptionalLong.of(pid))
           .orElse(OptionalLong.empty());
     } catch (IOException | NumberFormatException e) {
       return OptionalLong.empty();
+    }
+  }
+
+  /**
+   * Returns whether the pid file was copied from another cluster directory. A node runs in its log
+   * directory, and the kernel follows a rename of that. It compares the parents, since the logs may
+   * have been deleted.
+   */
+  private boolean runsInAnotherDirectory(long pid) {
+    try {
+      return !Files.isSameFile(
+          Path.of("/proc/" + pid + "/cwd/.."), logFile.resolveSibling("..").normalize());
+    } catch (IOException e) {
+      // An exiting process has no working directory, but may still hold its files.
+      return false;
     }
   }
 

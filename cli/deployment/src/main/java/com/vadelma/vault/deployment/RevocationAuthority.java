@@ -40,8 +40,12 @@ public final class RevocationAuthority {
 
   /** Revokes every certificate that has been issued to {@code nodeNames}, members or not. */
   public void revokeCertificates(Collection<String> nodeNames) throws IOException {
+    DeploymentLock.runLocked(deployment, () -> addRevocations(createRevocations(nodeNames)));
+  }
+
+  private Set<RevocationList.Revocation> createRevocations(Collection<String> nodeNames) {
     RevocationList current = readList();
-    var revocations = new HashSet<>(current.getRevocations());
+    var revocations = new HashSet<RevocationList.Revocation>();
     for (String name : Set.copyOf(nodeNames)) {
       if (!NodeIdentity.NAME_PATTERN.matcher(name).matches()) {
         throw new ConfigException(
@@ -55,7 +59,7 @@ public final class RevocationAuthority {
                   () -> NodeCertificate.createSerialNumber(current.getValidGeneration(name)));
       revocations.add(new RevocationList.Revocation(name, serialNumber, Instant.now()));
     }
-    writeList(revocations);
+    return revocations;
   }
 
   /**
@@ -69,10 +73,7 @@ public final class RevocationAuthority {
     } catch (CRLException e) {
       throw new IOException("a gateway sent an invalid list: " + e.getMessage(), e);
     }
-    var revocations = new HashSet<>(readList().getRevocations());
-    if (revocations.addAll(other.getRevocations())) {
-      writeList(revocations);
-    }
+    DeploymentLock.runLocked(deployment, () -> addRevocations(other.getRevocations()));
   }
 
   void revokeRemovedMembers(Membership previous, Membership next) throws IOException {
@@ -98,7 +99,13 @@ public final class RevocationAuthority {
                     >= list.getValidGeneration(nodeName));
   }
 
-  private void writeList(Set<RevocationList.Revocation> revocations) throws IOException {
-    new CertificateAuthority(authorityFile).signRevocations(revocations).writeDurably(listFile);
+  /** Returns whether the list has changed. The caller holds the {@link DeploymentLock}. */
+  private boolean addRevocations(Collection<RevocationList.Revocation> added) throws IOException {
+    var revocations = new HashSet<>(readList().getRevocations());
+    boolean hasChanged = revocations.addAll(added);
+    if (hasChanged) {
+      new CertificateAuthority(authorityFile).signRevocations(revocations).writeDurably(listFile);
+    }
+    return hasChanged;
   }
 }

@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +37,28 @@ class DeploymentTest {
   @BeforeEach
   void createDeployment() throws IOException {
     deployment = Deployment.create(directory.resolve("cluster"), topology);
+  }
+
+  @Test
+  void simultaneousRevocationsAllTakeEffect() throws Exception {
+    List<String> names = List.of("p0-n0", "p1-n0", "p2-n0", "p3-n0");
+    var revocations = new ArrayList<Callable<Membership>>();
+    for (String name : names) {
+      revocations.add(
+          () -> {
+            Deployment opened = Deployment.open(deployment.getDirectory());
+            opened.getRevocations().revokeCertificates(List.of(name));
+            return opened.writeBundles();
+          });
+    }
+    try (var executor = Executors.newFixedThreadPool(names.size())) {
+      for (var result : executor.invokeAll(revocations)) {
+        result.get();
+      }
+    }
+    assertThat(deployment.getRevocations().readList().getRevocations())
+        .map(revocation -> revocation.nodeName())
+        .containsExactlyInAnyOrderElementsOf(names);
   }
 
   @Test
