@@ -75,9 +75,7 @@ run_vadelma() {
       read -ra extra_options <<<"${VADELMA_OPTS:-}"
       ;;
   esac
-  if [[ $command =~ ^(put|get|delete|status|safe-to-stop)$ && -w $library_directory ]]; then
-    # The first run after a build saves its parsed classes for the later ones.
-    options+=(-XX:+AutoCreateSharedArchive "-XX:SharedArchiveFile=$library_directory/$command.jsa" -Xlog:disable)
+  if [[ $command =~ ^(put|get|delete|status|safe-to-stop)$ ]]; then
     # One compiler thread saves a quarter of the CPU time on a machine with many cores.
     options+=(-XX:CICompilerCount=1)
   fi
