@@ -2,6 +2,7 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response.ExtentSummary;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -21,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * The durable, live shares of a node, by label and by extent. Any thread may query it. Each
  * stream's thread adds shares, and only the writer thread removes them. The lock is never held
  * during I/O.
+ *
+ * <p>A share that fails its checksum is dropped. One that cannot be read stays live, and so on the
+ * disk, until repair has stored another copy or its extent is deleted. Listings omit it meanwhile.
  */
 final class Catalog {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
@@ -28,6 +32,7 @@ final class Catalog {
   private final LongSupplier clock;
   private final Executor writer;
   private final LabelIndex index = new LabelIndex();
+  private final UnreadableShares unreadableShares = new UnreadableShares();
   private final Map<Label, StoredExtent> extents = new HashMap<>();
 
   /** The same extents, so that a listing does not scan those of other shards. */
@@ -42,6 +47,12 @@ final class Catalog {
     StoredExtent(long owner) {
       this.owner = owner;
     }
+
+    /** Adds {@code location} to the listing if {@code delta} is 1, and removes it if that is -1. */
+    void updateListing(ShareLocation location, int delta) {
+      shareCount += delta;
+      labelDigest = location.getLabel().toggleInDigest(labelDigest);
+    }
   }
 
   Catalog(LongSupplier clock, Executor writer) {
@@ -51,6 +62,17 @@ final class Catalog {
 
   synchronized @Nullable ShareLocation findShare(Label label) {
     return index.find(label);
+  }
+
+  synchronized boolean isUnreadable(Label label) {
+    ShareLocation location = index.find(label);
+    return location != null && unreadableShares.containsShare(location);
+  }
+
+  /** Returns whether the node lacks a readable share under {@code label}. */
+  synchronized boolean isMissing(Label label) {
+    ShareLocation location = index.find(label);
+    return location == null || unreadableShares.containsShare(location);
   }
 
   /** Returns the size of the share under {@code label}, or 0 if there is none. */
@@ -66,25 +88,56 @@ final class Catalog {
   /**
    * Reads a share from disk, and has the writer thread drop it if it fails its checksum.
    *
-   * @return null if the share is missing or corrupt
+   * @return null if the share is missing, unreadable or corrupt
    */
   byte @Nullable [] readShare(Label label) {
     ShareLocation location = findShare(label);
     while (location != null) {
-      byte[] share = location.readShare();
+      byte[] share = readShareAt(location);
       if (share != null) {
         return share;
       }
-      // Looks the label up again before it reports corruption. Compaction may have moved the share,
-      // and its old segment may already be reused.
+      // Compaction may have moved the share, and its old segment may already be reused.
       ShareLocation current = findShare(label);
-      if (location.equals(current)) {
-        reportCorruptShare(location);
-        return null;
-      }
-      location = current;
+      location = location.equals(current) ? null : current;
     }
     return null;
+  }
+
+  /** Returns the share, or null after recording that it is corrupt or unreadable. */
+  private byte @Nullable [] readShareAt(ShareLocation location) {
+    try {
+      byte[] share = location.readShare();
+      if (share == null) {
+        reportCorruptShare(location);
+      }
+      return share;
+    } catch (IOException e) {
+      markUnreadable(location, e);
+      return null;
+    }
+  }
+
+  /**
+   * Reads the unreadable shares of one chunk again, up to the first failure, and lists those that
+   * are intact.
+   *
+   * @return the bytes that were read, or 0 if there is no such chunk or a read failed
+   */
+  long retryUnreadableShares() {
+    long readBytes = 0;
+    for (ShareLocation location : listSharesToRetry()) {
+      if (readShareAt(location) == null) {
+        return 0;
+      }
+      markReadable(location);
+      readBytes += location.chunk().shareBytes;
+    }
+    return readBytes;
+  }
+
+  private synchronized List<ShareLocation> listSharesToRetry() {
+    return unreadableShares.listSharesOfNextChunk();
   }
 
   /** Like {@link #readShare} for each label, with one disk read for adjacent shares. */
@@ -101,7 +154,10 @@ final class Catalog {
     return shares;
   }
 
-  /** Returns the live shares of {@code chunk} in their order on disk, and drops corrupt ones. */
+  /**
+   * Returns the readable, live shares of {@code chunk} in their order on disk, and drops corrupt
+   * ones.
+   */
   SequencedMap<Label, byte[]> readLiveShares(Chunk chunk) {
     List<ShareLocation> locations = listLiveShares(chunk);
     List<byte @Nullable []> shares = ShareLocation.readShares(locations);
@@ -109,8 +165,9 @@ final class Catalog {
     for (int position = 0; position < locations.size(); position++) {
       byte[] share = shares.get(position);
       if (share == null) {
-        reportCorruptShare(locations.get(position));
-      } else {
+        share = readShareAt(locations.get(position));
+      }
+      if (share != null) {
         intactShares.put(locations.get(position).getLabel(), share);
       }
     }
@@ -134,6 +191,7 @@ final class Catalog {
         ? List.of()
         : stored.chunks.stream()
             .flatMap(chunk -> listLiveShares(chunk).stream())
+            .filter(location -> !unreadableShares.containsShare(location))
             .map(ShareLocation::getLabel)
             .toList();
   }
@@ -162,8 +220,7 @@ final class Catalog {
       var location = new ShareLocation(chunk, position);
       if (isAccepted.test(location)) {
         chunk.liveShareCount++;
-        extent.shareCount++;
-        extent.labelDigest = location.getLabel().toggleInDigest(extent.labelDigest);
+        extent.updateListing(location, 1);
         ShareLocation previous = index.find(location.getLabel());
         if (previous != null) {
           removeShare(previous);
@@ -192,16 +249,41 @@ final class Catalog {
   /** Forgets a share that failed its checksum, so that repair restores it. */
   private synchronized void dropCorruptShare(ShareLocation location) {
     if (isLive(location)) {
-      Segment segment = location.chunk().segment;
-      if (!segment.isDamaged) {
-        LOG.warn(
-            "Segment {} has a corrupt share at offset {}; repair will restore it. Check the disk.",
-            segment.fileNumber,
-            location.chunk().getSharePosition(location.index()));
-      }
-      segment.isDamaged = true;
+      markDamaged(location.chunk(), "a corrupt share");
       removeShare(location);
     }
+  }
+
+  private synchronized void markUnreadable(ShareLocation location, IOException cause) {
+    if (isLive(location) && unreadableShares.addShare(location)) {
+      getExtent(location).updateListing(location, -1);
+      markDamaged(location.chunk(), "an unreadable share (" + cause.getMessage() + ")");
+    }
+  }
+
+  private synchronized void markReadable(ShareLocation location) {
+    if (unreadableShares.removeShare(location)) {
+      getExtent(location).updateListing(location, 1);
+    }
+  }
+
+  /**
+   * Has the {@link Cleaner} move the shares out of the segment of {@code chunk}. Ignores a dead
+   * chunk, whose bytes may have been overwritten.
+   */
+  synchronized void markDamaged(Chunk chunk, String damage) {
+    if (chunk.liveShareCount > 0 && !chunk.segment.isDamaged) {
+      chunk.segment.isDamaged = true;
+      LOG.warn(
+          "Segment {} has {} in the chunk at offset {}; repair will restore it. Check the disk.",
+          chunk.segment.fileNumber,
+          damage,
+          chunk.offset);
+    }
+  }
+
+  private StoredExtent getExtent(ShareLocation location) {
+    return Objects.requireNonNull(extents.get(location.chunk().extent));
   }
 
   private synchronized List<Chunk> listChunks(Label extent) {
@@ -215,10 +297,11 @@ final class Catalog {
 
   private void removeShare(ShareLocation location) {
     Chunk chunk = location.chunk();
-    StoredExtent extent = Objects.requireNonNull(extents.get(chunk.extent));
+    StoredExtent extent = getExtent(location);
     index.remove(location.getLabel());
-    extent.shareCount--;
-    extent.labelDigest = location.getLabel().toggleInDigest(extent.labelDigest);
+    if (!unreadableShares.removeShare(location)) {
+      extent.updateListing(location, -1);
+    }
     if (--chunk.liveShareCount == 0) {
       removeChunk(chunk, extent);
     }

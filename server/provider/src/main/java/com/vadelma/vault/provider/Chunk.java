@@ -98,20 +98,12 @@ final class Chunk {
 
   /**
    * Reads {@code count} shares from {@code firstIndex} on. An element is null if that share is
-   * unreadable or corrupt, or its segment has been reused.
+   * corrupt, or its segment has been reused.
    */
-  List<byte @Nullable []> readShares(int firstIndex, int count) {
+  List<byte @Nullable []> readShares(int firstIndex, int count) throws IOException {
     List<byte @Nullable []> shares = new ArrayList<>(count);
     var buffer = ByteBuffer.allocate(count * shareBytes);
-    try {
-      segment.file.read(buffer, getSharePosition(firstIndex));
-    } catch (IOException e) {
-      // Reads each share alone, so that a bad sector costs only the shares on it.
-      for (int index = firstIndex; index < firstIndex + count; index++) {
-        shares.add(count == 1 ? null : readShares(index, 1).getFirst());
-      }
-      return shares;
-    }
+    segment.file.read(buffer, getSharePosition(firstIndex));
     for (int position = 0; position < count; position++) {
       int start = position * shareBytes;
       int end = start + shareBytes;

@@ -98,15 +98,11 @@ final class ChunkFormat {
   }
 
   /** Returns whether the segment file holds the header of {@code chunk}, intact. */
-  static boolean isHeaderOnDisk(Chunk chunk) {
+  static boolean isHeaderOnDisk(Chunk chunk) throws IOException {
     var expected = ByteBuffer.allocate(computeHeaderBytes(chunk.getShareCount()));
     var actual = ByteBuffer.allocate(expected.capacity());
     writeHeader(expected, chunk);
-    try {
-      chunk.segment.file.read(actual, chunk.offset);
-    } catch (IOException e) {
-      return false;
-    }
+    chunk.segment.file.read(actual, chunk.offset);
     return actual.flip().equals(expected.flip());
   }
 

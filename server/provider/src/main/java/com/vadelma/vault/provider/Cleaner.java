@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  *   <li>The emptiest segment is compacted while space is nearly low or dead bytes exceed live
  *       bytes.
  *   <li>The {@link SurplusSegments} are zeroed and unlinked.
- *   <li>A damaged segment is compacted at once.
+ *   <li>A damaged segment is compacted as soon as none of its live shares is unreadable.
  * </ul>
  *
  * <p>Short-lived shares are not worth copying. Their segments are zeroed in place for erasure, and
@@ -129,7 +129,9 @@ final class Cleaner {
   }
 
   private static boolean isCheaperToCompact(Segment segment) {
-    return !segment.stream.isShortLived() && segment.getLiveBytes() < segment.fileBytes / 2;
+    return segment.isReadable()
+        && !segment.stream.isShortLived()
+        && segment.getLiveBytes() < segment.fileBytes / 2;
   }
 
   private boolean isExpectedToEmpty(Segment segment) {
@@ -150,6 +152,7 @@ final class Cleaner {
         pool.needsCompaction()
             || deadBytes > liveBytes + (long) TOLERATED_DEAD_SEGMENTS * segmentBytes;
     return sealed.stream()
+        .filter(Segment::isReadable)
         .filter(
             segment ->
                 segment.isDamaged

@@ -7,6 +7,7 @@ import com.vadelma.vault.protocol.TrafficClass;
 import com.vadelma.vault.protocol.WireFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -91,6 +92,11 @@ final class GetHandler {
           state.get(), "the reply exceeds " + MAX_REPLY_BYTES + " bytes; ask for fewer labels");
     }
     List<byte @Nullable []> shares = catalog.readShares(get.labels());
+    if (shares.stream().allMatch(Objects::isNull)
+        && get.labels().stream().anyMatch(catalog::isUnreadable)) {
+      // A reply without shares would tell a recovery that they were never stored.
+      return new Response.Rejected(state.get(), "the reads of the shares failed; check the disk");
+    }
     if (get.mode() == Request.Get.Mode.REPAIR_DIGESTS) {
       shares.replaceAll(share -> share == null ? null : PieceDigest.computeDigest(share));
     }

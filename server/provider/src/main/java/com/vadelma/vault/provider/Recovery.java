@@ -2,6 +2,7 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.protocol.Request.Put.Stream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -16,6 +17,8 @@ import java.util.concurrent.Executor;
  * <p>A stream syncs a segment before it uses the next, so only its newest can be torn, and only its
  * shares are verified. Deletions are not logged: an extent whose bytes had not been overwritten yet
  * is listed again, and its shard's leader deletes it again.
+ *
+ * <p>A read error fails the recovery. Whatever it hides would otherwise be erased as garbage.
  */
 final class Recovery {
   private record Scan(Segment segment, List<Chunk> chunks) {}
@@ -51,17 +54,32 @@ final class Recovery {
   /** After a process crash, a commit or an erasure may be only in the page cache. */
   private static Scan syncAndScan(Segment segment, long nowNanos) {
     segment.file.sync();
-    return new Scan(segment, SegmentScanner.scanSegment(segment, nowNanos));
+    try {
+      return new Scan(segment, SegmentScanner.scanSegment(segment, nowNanos));
+    } catch (IOException e) {
+      throw createReadException(segment, e);
+    }
   }
 
   /** A copy that compaction or repair wrote replaces an older one only if it is intact. */
   private static boolean isUsable(ShareLocation location, boolean isNewest, Catalog catalog) {
     boolean needsCheck = isNewest || catalog.findShare(location.getLabel()) != null;
-    if (needsCheck && location.readShare() == null) {
-      location.chunk().segment.isDamaged = true;
-      return false;
+    try {
+      if (needsCheck && location.readShare() == null) {
+        location.chunk().segment.isDamaged = true;
+        return false;
+      }
+    } catch (IOException e) {
+      throw createReadException(location.chunk().segment, e);
     }
     return true;
+  }
+
+  private static UncheckedIOException createReadException(Segment segment, IOException cause) {
+    return new UncheckedIOException(
+        "cannot read segment %d; start the node again once its disk works, or replace the disk"
+            .formatted(segment.fileNumber),
+        cause);
   }
 
   private static Scan awaitScan(CompletableFuture<Scan> scan) {

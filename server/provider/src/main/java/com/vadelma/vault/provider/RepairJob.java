@@ -46,7 +46,7 @@ abstract sealed class RepairJob permits CopyRepairJob, StripeRepairJob {
   }
 
   boolean isMissing(Label label) {
-    return catalog.findShare(label) == null;
+    return catalog.isMissing(label);
   }
 
   void sendToSource(Request.Source source, Request message, Consumer<Response> handler) {

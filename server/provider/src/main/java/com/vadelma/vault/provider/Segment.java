@@ -50,7 +50,8 @@ final class Segment {
   volatile long sealedAtNanos;
 
   /**
-   * Whether a share failed its checksum; the other shares then move, and the file is not reused.
+   * Whether a read, a write or a checksum failed; the intact shares then move, and the file is not
+   * reused.
    */
   volatile boolean isDamaged;
 
@@ -60,6 +61,7 @@ final class Segment {
   private final List<Range> garbage = new ArrayList<>();
   private long garbageSinceNanos;
   private int liveBytes;
+  private int unreadableShareCount;
 
   // An active file's bytes from writeOffset on are left from its previous use.
   private int writeOffset;
@@ -112,6 +114,15 @@ final class Segment {
 
   synchronized int getLiveBytes() {
     return liveBytes;
+  }
+
+  synchronized void addUnreadableShares(int delta) {
+    unreadableShareCount += delta;
+  }
+
+  /** Returns whether compaction could move all live shares, as far as earlier reads show. */
+  synchronized boolean isReadable() {
+    return unreadableShareCount == 0;
   }
 
   synchronized List<Chunk> listChunks() {

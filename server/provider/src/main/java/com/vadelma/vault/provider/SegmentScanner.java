@@ -1,12 +1,9 @@
 package com.vadelma.vault.provider;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Finds the chunks of one segment in its {@link SegmentSummary}, or else by reading their headers.
@@ -14,8 +11,6 @@ import org.slf4j.LoggerFactory;
  * chunks that it touches.
  */
 final class SegmentScanner {
-  private static final Logger LOG = LoggerFactory.getLogger(SegmentScanner.class);
-
   // Holds the padding of a group commit and the header after it.
   private static final int WINDOW_BYTES = 3 * StreamWriter.BLOCK_BYTES;
 
@@ -31,17 +26,13 @@ final class SegmentScanner {
   }
 
   /** Returns the chunks of {@code segment}, and sets its size, stream, sequence and garbage. */
-  static List<Chunk> scanSegment(Segment segment, long nowNanos) {
-    try {
-      segment.fileBytes = Math.toIntExact(segment.file.getSize());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  static List<Chunk> scanSegment(Segment segment, long nowNanos) throws IOException {
+    segment.fileBytes = Math.toIntExact(segment.file.getSize());
     List<Chunk> summarized = SegmentSummary.readSummary(segment);
     return summarized != null ? summarized : new SegmentScanner(segment, nowNanos).findChunks();
   }
 
-  private List<Chunk> findChunks() {
+  private List<Chunk> findChunks() throws IOException {
     int gapStart = 0;
     boolean gapHasData = false;
     int offset = 0;
@@ -66,16 +57,11 @@ final class SegmentScanner {
   }
 
   /** Makes the window cover any header at {@code offset}, and returns the index of that offset. */
-  private int moveWindow(int offset) {
+  private int moveWindow(int offset) throws IOException {
     int neededEnd = Math.min(segment.fileBytes, offset + ChunkFormat.MAX_HEADER_BYTES);
     if (neededEnd > windowOffset + window.limit()) {
       windowOffset = offset;
-      try {
-        segment.file.read(window.clear(), offset);
-      } catch (IOException e) {
-        LOG.warn("Cannot read segment {} at {}; check the disk", segment.fileNumber, offset, e);
-        segment.isDamaged = true;
-      }
+      segment.file.read(window.clear(), offset);
       Zeros.appendZeros(window, window.remaining());
     }
     return offset - windowOffset;

@@ -81,7 +81,7 @@ final class SegmentSummary {
    * Returns the chunks and sets the segment's stream and sequence, or returns null if it must be
    * scanned.
    */
-  static @Nullable List<Chunk> readSummary(Segment segment) {
+  static @Nullable List<Chunk> readSummary(Segment segment) throws IOException {
     ByteBuffer headers = readHeaders(segment);
     if (headers == null) {
       return null;
@@ -106,24 +106,17 @@ final class SegmentSummary {
     return chunks;
   }
 
-  private static @Nullable ByteBuffer readHeaders(Segment segment) {
+  private static @Nullable ByteBuffer readHeaders(Segment segment) throws IOException {
     int footerOffset = segment.fileBytes - FOOTER_BYTES;
-    try {
-      var footer = ByteBuffer.allocate(FOOTER_BYTES);
-      segment.file.read(footer, Math.max(0, footerOffset));
-      int length = footer.clear().getInt();
-      int checksum = footer.getInt();
-      if (footer.getInt() != MAGIC || length <= 0 || length > footerOffset) {
-        return null;
-      }
-      var headers = ByteBuffer.allocate(length);
-      segment.file.read(headers, (long) footerOffset - length);
-      return Chunk.computeChecksum(headers.clear()) == checksum ? headers.clear() : null;
-    } catch (IOException e) {
-      // Marks the file as damaged, so that it is not recycled: it may have a summary that nothing
-      // would invalidate.
-      segment.isDamaged = true;
+    var footer = ByteBuffer.allocate(FOOTER_BYTES);
+    segment.file.read(footer, Math.max(0, footerOffset));
+    int length = footer.clear().getInt();
+    int checksum = footer.getInt();
+    if (footer.getInt() != MAGIC || length <= 0 || length > footerOffset) {
       return null;
     }
+    var headers = ByteBuffer.allocate(length);
+    segment.file.read(headers, (long) footerOffset - length);
+    return Chunk.computeChecksum(headers.clear()) == checksum ? headers.clear() : null;
   }
 }

@@ -1,8 +1,10 @@
 package com.vadelma.vault.provider;
 
 import com.vadelma.vault.protocol.Label;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,8 @@ record ShareLocation(Chunk chunk, int index) {
     return chunk.getLabel(index);
   }
 
-  byte @Nullable [] readShare() {
+  /** Returns null if the share fails its checksum. */
+  byte @Nullable [] readShare() throws IOException {
     return chunk.readShares(index, 1).getFirst();
   }
 
@@ -25,7 +28,10 @@ record ShareLocation(Chunk chunk, int index) {
     return isIntact ? share : null;
   }
 
-  /** Like {@link #readShare} for each location, with one disk read for adjacent ones. */
+  /**
+   * Like {@link #readShare} for each location, with one disk read for adjacent ones. All shares of
+   * a read that fails are null, so the caller must read each of those alone.
+   */
   static List<byte @Nullable []> readShares(List<ShareLocation> locations) {
     List<byte @Nullable []> shares = new ArrayList<>(locations.size());
     while (shares.size() < locations.size()) {
@@ -38,7 +44,11 @@ record ShareLocation(Chunk chunk, int index) {
               .equals(new ShareLocation(first.chunk, first.index + count))) {
         count++;
       }
-      shares.addAll(first.chunk.readShares(first.index, count));
+      try {
+        shares.addAll(first.chunk.readShares(first.index, count));
+      } catch (IOException e) {
+        shares.addAll(Collections.nCopies(count, null));
+      }
     }
     return shares;
   }

@@ -214,6 +214,10 @@ final class StreamWriter {
   }
 
   private boolean isExpected(Append append, Label label) {
+    if (append.movedFrom == null && stream == Stream.DATA) {
+      // Replaces an unreadable share too, which only the writer thread may remove.
+      return catalog.isMissing(label);
+    }
     ShareLocation current = catalog.findShare(label);
     return Objects.equals(append.movedFrom, current == null ? null : current.chunk());
   }

@@ -3,6 +3,7 @@ package com.vadelma.vault.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.history.HistoryRecorder;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,7 +44,9 @@ final class FaultInjector {
     REJECT_WRITES,
     ROTATE_KEY,
     DRAIN_NODE,
-    ADD_NODE
+    ADD_NODE,
+    ADD_OPERATOR,
+    FAIL_READS
   }
 
   private final SimulatedCluster cluster;
@@ -134,11 +137,18 @@ final class FaultInjector {
       case ROTATE_KEY -> cluster.rotateKey();
       case DRAIN_NODE -> {
         List<SimulatedStorageNode> nodes = drawProviderNodes();
-        if (nodes.size() > MIN_NODES_PER_PROVIDER) {
+        StorageMember first = nodes.getFirst().getMember();
+        if (nodes.stream().filter(node -> node.getMember().isPeerOf(first)).count()
+            > MIN_NODES_PER_PROVIDER) {
           cluster.drainNode(cluster.drawElement(nodes));
         }
       }
       case ADD_NODE -> cluster.addStorageNode(cluster.random.nextInt(Membership.PROVIDER_COUNT));
+      case ADD_OPERATOR ->
+          cluster.addStorageNode(
+              cluster.random.nextInt(Membership.PROVIDER_COUNT),
+              "single-node-operator" + cluster.storageNodes.size());
+      case FAIL_READS -> failMostNodes(SimulatedStorageNode::setReadFailure);
     }
   }
 
@@ -245,6 +255,7 @@ final class FaultInjector {
     cluster.network.unblockAllDirections();
     for (SimulatedStorageNode node : cluster.storageNodes) {
       node.setDiskFull(false);
+      node.setReadFailure(false);
       node.setRejectingWrites(false);
       node.setForgingShares(false);
       node.setLies(Set.of());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -89,7 +90,10 @@ record LastingFault(Failure failure, List<SimulatedStorageNode> nodes, Set<Reply
    */
   boolean allowsService(Membership membership) {
     return IntStream.range(0, Membership.PROVIDER_COUNT)
-        .allMatch(provider -> allowsService(provider, membership.listActiveNodes(provider)));
+        .allMatch(
+            provider ->
+                allowsService(
+                    provider, PeerGroup.listEligibleNodes(membership.listActiveNodes(provider))));
   }
 
   private boolean allowsService(int provider, List<StorageMember> members) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -25,6 +26,7 @@ public final class MemoryDisk implements Disk {
   private long writtenBytes;
   private long readBytes;
   private boolean failsSync;
+  private boolean failsReads;
 
   /** Makes writes fail that would take the files' total size above {@code bytes}. */
   public void setCapacityBytes(long bytes) {
@@ -33,6 +35,16 @@ public final class MemoryDisk implements Disk {
 
   public void setSyncFailure(boolean enabled) {
     failsSync = enabled;
+  }
+
+  /** Makes all reads fail, without changing a stored byte. */
+  public void setReadFailure(boolean enabled) {
+    failsReads = enabled;
+  }
+
+  /** Makes the reads of the byte at {@code position} fail for as long as its file exists. */
+  public void addBadSector(long fileNumber, int position) {
+    Objects.requireNonNull(files.get(fileNumber)).badSectors.set(position / SECTOR_BYTES);
   }
 
   public long getUsedBytes() {
@@ -130,6 +142,7 @@ public final class MemoryDisk implements Disk {
 
   private final class MemoryFile implements File {
     private final BitSet dirtySectors = new BitSet();
+    private final BitSet badSectors = new BitSet();
     private byte[] cached = new byte[0];
     private byte[] durable = new byte[0];
     private int size;
@@ -141,7 +154,12 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public void read(ByteBuffer buffer, long position) {
+    public void read(ByteBuffer buffer, long position) throws IOException {
+      int badSector = badSectors.nextSetBit((int) (position / SECTOR_BYTES));
+      if (failsReads
+          || (badSector >= 0 && (long) badSector * SECTOR_BYTES < position + buffer.remaining())) {
+        throw new IOException("Input/output error");
+      }
       readBytes += buffer.remaining();
       if (position < size) {
         buffer.put(cached, (int) position, Math.min(buffer.remaining(), size - (int) position));
@@ -155,7 +173,11 @@ public final class MemoryDisk implements Disk {
         return false;
       }
       var buffer = ByteBuffer.wrap(share);
-      read(buffer, position);
+      try {
+        read(buffer, position);
+      } catch (IOException e) {
+        return false;
+      }
       return !buffer.hasRemaining();
     }
 

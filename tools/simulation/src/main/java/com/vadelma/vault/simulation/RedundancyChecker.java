@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.Slots;
@@ -100,7 +101,7 @@ final class RedundancyChecker {
   }
 
   private List<StorageMember> listActiveNodes(int provider) {
-    return cluster.getMembership().listActiveNodes(provider);
+    return PeerGroup.listEligibleNodes(cluster.getMembership().listActiveNodes(provider));
   }
 
   private static List<Long> countNodesByMachine(List<StorageMember> nodes) {

@@ -44,6 +44,7 @@ final class SimulatedStorageNode implements SimulatedNode {
   private @Nullable StorageService service;
   private long stallEndNanos;
   private boolean failsNextSync;
+  private boolean failsReads;
   private boolean rejectsWrites;
   private long putBytes;
   private boolean forgesShares;
@@ -97,6 +98,7 @@ final class SimulatedStorageNode implements SimulatedNode {
     if (process.isAlive()) {
       return;
     }
+    setReadFailure(false);
     process = cluster.createProcess();
     try {
       service =
@@ -119,6 +121,12 @@ final class SimulatedStorageNode implements SimulatedNode {
   void setSyncFailure(boolean enabled) {
     failsNextSync = enabled;
     disk.setSyncFailure(enabled);
+  }
+
+  /** Makes the disk's reads fail, at most until the next start. */
+  void setReadFailure(boolean enabled) {
+    failsReads = enabled;
+    disk.setReadFailure(enabled);
   }
 
   void saveDiskImage() {
@@ -234,9 +242,12 @@ final class SimulatedStorageNode implements SimulatedNode {
         : response;
   }
 
+  /** Bypasses {@link #setReadFailure}, which changes no stored byte. */
   boolean holdsShare(Label label) {
-    return getImmediateReply(new Request.Get(List.of(label))) instanceof Response.Shares reply
-        && reply.shares().getFirst() != null;
+    disk.setReadFailure(false);
+    Response.Reply reply = getImmediateReply(new Request.Get(List.of(label)));
+    disk.setReadFailure(failsReads);
+    return reply instanceof Response.Shares shares && shares.shares().getFirst() != null;
   }
 
   boolean isLowOnSpace() {
