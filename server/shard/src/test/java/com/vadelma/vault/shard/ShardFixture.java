@@ -22,6 +22,7 @@ import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.api.SplitEnvironment;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.backup.BackupName;
 import com.vadelma.vault.shard.store.backup.BackupRestorer;
@@ -85,6 +86,7 @@ public final class ShardFixture implements Scheduler {
   public final SecureRandom random;
   public Keyring keyring;
   public ShardReplica replica;
+  SplitEnvironment splitEnvironment = SplitEnvironment.NONE;
   public Predicate<BackupName> isWriteDropped = _ -> false;
   public BiPredicate<StorageMember, Request.Put> isReplyDropped = (_, _) -> false;
 
@@ -112,7 +114,7 @@ public final class ShardFixture implements Scheduler {
   /** Replaces the leader by one that starts from {@code checkpoint}, or empty if that is null. */
   public void startReplica(Checkpoint checkpoint) throws IOException {
     events.clear();
-    var started = new ShardReplica(createEnvironment());
+    var started = new ShardReplica(createEnvironment(), splitEnvironment);
     if (checkpoint != null) {
       var bytes = new ByteArrayOutputStream();
       checkpoint.writeTo(bytes);
@@ -212,6 +214,11 @@ public final class ShardFixture implements Scheduler {
     runUntil(() -> nowNanos >= endNanos);
   }
 
+  /** Advances the time without running any event, like a pause of the process. */
+  void skipTime(Duration duration) {
+    nowNanos += duration.toNanos();
+  }
+
   @Override
   public long nanoTime() {
     return nowNanos;
@@ -241,7 +248,7 @@ public final class ShardFixture implements Scheduler {
   private void runUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       Event event = events.remove();
-      nowNanos = event.timeNanos();
+      nowNanos = Math.max(nowNanos, event.timeNanos());
       event.task().run();
     }
   }

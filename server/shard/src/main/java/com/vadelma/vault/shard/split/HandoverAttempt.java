@@ -139,7 +139,7 @@ final class HandoverAttempt {
     }
     records.startDueRequests();
     if (results == null && records.isScanFinished()) {
-      results = new ResultCopier(directory, session, context.random);
+      results = new ResultCopier(directory, operations, session, context.random);
     }
     if (results != null) {
       results.startDueRequests();

@@ -4,6 +4,7 @@ import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Result;
+import com.vadelma.vault.shard.records.HandoverOperations;
 import com.vadelma.vault.shard.split.SplitRequest.PutResults;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.random.RandomGenerator;
  * Copies the results of idempotency keys to a child, during one session, so that a write that the
  * parent applied is not applied again. A saved key does not name its record, so the scan copies
  * all.
+ *
+ * <p>A result is sent only once the parent's backup holds it. Otherwise a recovery of the parent
+ * could undo a write whose repetition the child would answer as done.
  */
 final class ResultCopier {
   private static final int MAX_RESULTS_PER_REQUEST = 1024;
@@ -21,6 +25,7 @@ final class ResultCopier {
   private static final int MAX_QUEUED_RESULTS = 65_536;
 
   private final Directory directory;
+  private final HandoverOperations operations;
   private final ChildSession session;
   private final SliceCursor cursor;
 
@@ -29,8 +34,13 @@ final class ResultCopier {
 
   private boolean isSending;
 
-  ResultCopier(Directory directory, ChildSession session, RandomGenerator random) {
+  ResultCopier(
+      Directory directory,
+      HandoverOperations operations,
+      ChildSession session,
+      RandomGenerator random) {
     this.directory = directory;
+    this.operations = operations;
     this.session = session;
     cursor = new SliceCursor(directory.getSavedResultCount(), random);
   }
@@ -61,14 +71,18 @@ final class ResultCopier {
     if (!queue.isEmpty()) {
       List<Command.ImportResult> batch = queue.stream().limit(MAX_RESULTS_PER_REQUEST).toList();
       isSending = true;
-      session.sendRequest(
-          new PutResults(batch),
-          _ -> {
-            batch.forEach(_ -> queue.remove());
-            isSending = false;
-            startDueRequests();
-          },
-          () -> isSending = false);
+      operations.awaitBackup(() -> sendResults(batch));
     }
+  }
+
+  private void sendResults(List<Command.ImportResult> batch) {
+    session.sendRequest(
+        new PutResults(batch),
+        _ -> {
+          batch.forEach(_ -> queue.remove());
+          isSending = false;
+          startDueRequests();
+        },
+        () -> isSending = false);
   }
 }
