@@ -507,6 +507,18 @@ paths:
         "200": {$ref: "#/components/responses/Keys"}
         4XX: {$ref: "#/components/responses/Rejected"}
         5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/time:
+    get:
+      operationId: getClusterTime
+      summary: Get the time of the gateways' shared clock
+      security: []
+      responses:
+        "204":
+          description: >-
+            Every response has this header. Send it as Vadelma-Start-Time with all attempts of a
+            write that has an Idempotency-Key; an attempt over 4 minutes later then gets 408.
+          headers:
+            Vadelma-Time: {required: true, schema: {type: string}}
   /livez:
     get:
       operationId: checkLiveness
@@ -568,7 +580,8 @@ components:
       in: header
       description: >-
         A repeat within 5 minutes, at any gateway, applies at most once and returns the first
-        result. The same key with a different request gets 422.
+        result. The same key with a different request gets 422. A request that takes over 4 minutes
+        gets 408.
       schema: {type: string, minLength: 1, maxLength: 256}
   responses:
     NotFound:
@@ -720,4 +733,4 @@ components:
              precondition_failed, body_too_large, idempotency_conflict, rate_limited, internal_error,
              overloaded, no_leader, no_quorum, provider_unavailable, disk_full, page_unreadable,
              recovery_required, audit_unavailable, not_ready, outcome_unknown, digest_mismatch,
-             unsupported_encoding, reply_too_large, unsupported_interaction]
+             unsupported_encoding, reply_too_large, unsupported_interaction, write_expired]

@@ -33,7 +33,16 @@ class Vault:
         self.token = Path(cluster["token_file"]).read_text().strip()
 
     def send_request(self, method, record_id, body=None, if_match=None):
-        """Returns (status, ETag, body) for a success, 404 or 412, and raises otherwise."""
+        """Returns (status, ETag, body) for a success, 404 or 412, and raises otherwise.
+
+        body is bytes, text or an open file.
+        """
+        if hasattr(body, "read"):
+            body = body.read()
+        if not isinstance(body, (bytes, bytearray, memoryview, str, type(None))):
+            raise TypeError(f"body is a {type(body).__name__}; give bytes, which a retry can send again")
+        if if_match == "":
+            raise ValueError("if_match is empty; give the record's ETag")
         path = "/v1/records/" + urllib.parse.quote(record_id, safe="")
         is_write = method in ("PUT", "DELETE")
         headers = {
@@ -42,15 +51,25 @@ class Vault:
         }
         if is_write:
             headers["Idempotency-Key"] = str(uuid.uuid4())
+            # A proxy may repeat a PUT or DELETE and pass on only the last refusal. It does not repeat a POST.
+            headers["Vadelma-Method"] = method
+            method = "POST"
         if if_match:
             headers["If-Match"] = if_match
         outcome_unknown = False
         for attempt in range(MAX_ATTEMPTS):
             address = self.addresses[attempt % len(self.addresses)]
             connection = http.client.HTTPSConnection(address, context=self.tls, timeout=10)
+            is_sent = False
             try:
+                if is_write and not outcome_unknown:
+                    # Gateways refuse an attempt that arrives so long after this time that the key may be forgotten.
+                    headers["Vadelma-Start-Time"] = fetch_cluster_time(connection)
+                is_sent = True
                 connection.request(method, path, body, headers)
                 response = connection.getresponse()
+                if response.length is None and not response.chunked:
+                    raise http.client.HTTPException("the response has no length, so it may be truncated")
                 content = response.read()
                 status = response.status
                 # Only a gateway's answer for the record has this header. A proxy's 404 lacks it.
@@ -58,16 +77,26 @@ class Vault:
                     return status, response.getheader("ETag"), content
                 cause = f"status {status}: {content.decode(errors='replace')}"
                 is_gateway_error = b'"urn:vadelma:problem:' in content
-                if is_gateway_error and status < 500 and status != 429:
+                if is_gateway_error and status < 500 and status not in (408, 429):
                     break
-                outcome_unknown |= is_write and not (is_gateway_error and status in (429, 503))
+                outcome_unknown |= is_write and not (is_gateway_error and status in (408, 429, 503))
             except (OSError, http.client.HTTPException) as error:
                 cause = repr(error)
-                outcome_unknown |= is_write
+                outcome_unknown |= is_write and is_sent
             finally:
                 connection.close()
             time.sleep(0.05 * 2**attempt)
         raise OutcomeUnknownError(cause) if outcome_unknown else RefusedError(cause)
+
+
+def fetch_cluster_time(connection):
+    connection.request("GET", "/v1/time")
+    response = connection.getresponse()
+    response.read()
+    cluster_time = response.getheader("Vadelma-Time")
+    if cluster_time is None:
+        raise http.client.HTTPException(f"status {response.status} of GET /v1/time is not from a gateway of 0.4.0 or later")
+    return cluster_time
 
 
 def main():

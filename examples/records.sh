@@ -15,9 +15,11 @@ call_vault() {
 call_vault --fail --request PUT --data-binary '{"name":"Aino"}' --header 'Content-Type: application/json'
 etag=$(call_vault --fail --head | sed -n 's/^etag: *\("[^"]*"\).*/\1/Ip')
 
-# --retry is safe on a store only with an idempotency key.
+# --retry is safe on a store only with an idempotency key. With the start time, gateways refuse
+# an attempt that is delayed until the key may be forgotten.
+start_time=$(call_vault --fail --head | sed -n 's/^vadelma-time: *\([0-9a-f-]*\).*/\1/Ip')
 call_vault --fail --request PUT --data-binary '{"name":"Aino Virtanen"}' \
-  --header 'Content-Type: application/json' \
+  --header 'Content-Type: application/json' --header "Vadelma-Start-Time: $start_time" \
   --header "If-Match: $etag" --header "Idempotency-Key: rename-$etag" --retry 5
 call_vault --fail --write-out '\n'
 

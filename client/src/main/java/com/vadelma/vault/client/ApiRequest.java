@@ -2,9 +2,14 @@ package com.vadelma.vault.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.vadelma.vault.network.ApiHeaders;
 import com.vadelma.vault.network.IdChecksum;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,17 +23,26 @@ public record ApiRequest(
     Map<String, String> headers,
     byte[] body,
     @Nullable String recordId) {
+  static final String MISMATCH_MESSAGE =
+      "the response has the Vadelma-Request-Id of another request; check any proxy";
+
   private static final byte[] EMPTY_BODY = {};
+  private static final Pattern FHIR_RESOURCE_PATH =
+      Pattern.compile("/fhir(/[a-z0-9-]+)?/[A-Z][A-Za-z]*/[^/?]");
 
   /** Rejects text that would change the structure of the HTTP message. */
   public ApiRequest {
-    requirePrintable("method", method, '!');
+    requireToken("method", method);
     requirePrintable("path", path, '!');
     headers.forEach(
         (name, value) -> {
-          requirePrintable("header name", name, '!');
+          requireToken("header name", name);
           requirePrintable(name, value, ' ');
         });
+    // Spaces around a value are not part of it (RFC 9110, section 5.5).
+    var strippedHeaders = new HashMap<>(headers);
+    strippedHeaders.replaceAll((name, value) -> value.strip());
+    headers = strippedHeaders;
   }
 
   /** Creates a request without headers or body. {@code path} is already percent-encoded. */
@@ -60,12 +74,40 @@ public record ApiRequest(
     return endUser == null ? this : withHeader("vadelma-end-user", endUser);
   }
 
+  ApiRequest withNewRequestId() {
+    return withHeader(
+        ApiHeaders.REQUEST_ID, Long.toHexString(ThreadLocalRandom.current().nextLong()));
+  }
+
+  /**
+   * Returns false if {@code responseHeaders} name another request. Those of a proxy's own response,
+   * and of a gateway before release 0.4.0, name none.
+   */
+  boolean matchesResponse(Function<String, @Nullable CharSequence> responseHeaders) {
+    CharSequence requestId = responseHeaders.apply(ApiHeaders.REQUEST_ID);
+    return requestId == null || requestId.toString().equals(headers.get(ApiHeaders.REQUEST_ID));
+  }
+
+  boolean hasHeader(String name) {
+    return headers.keySet().stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  /** Returns whether the path names one record, in any of its representations. */
   boolean isForRecord() {
-    return path.startsWith(RecordLimits.PATH_PREFIX);
+    return path.startsWith(RecordLimits.PATH_PREFIX)
+        || path.startsWith("/v1/envelopes/")
+        || FHIR_RESOURCE_PATH.matcher(path).lookingAt();
   }
 
   boolean isReadOnly() {
     return method.equals("GET") || method.equals("HEAD") || path.equals(BatchFetch.PATH);
+  }
+
+  private static void requireToken(String name, String value) {
+    requirePrintable(name, value, '!');
+    if (value.isEmpty() || HttpHeaderValidationUtil.validateToken(value) >= 0) {
+      throw new IllegalArgumentException(name + " '" + value + "' is not an HTTP token");
+    }
   }
 
   static void requirePrintable(String name, String value, char lowestCharacter) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class ApiResponse {
   static final String SHARD_HEADER = "vadelma-shard";
   static final String PROBLEM_TYPE_PREFIX = "urn:vadelma:problem:";
+  static final String UNFRAMED_MESSAGE =
+      "the response has neither Content-Length nor chunks, so it may be truncated; check any proxy";
 
   private final int status;
   private final Function<String, @Nullable CharSequence> headers;
@@ -68,6 +70,11 @@ public final class ApiResponse {
       return !request.isForRecord();
     }
     return request.method().equals("HEAD") ? hasProblemType() : findGatewayProblem() != null;
+  }
+
+  boolean hasProblemCode(String code) {
+    JsonNode problem = findGatewayProblem();
+    return problem != null && problem.path("type").asText().equals(PROBLEM_TYPE_PREFIX + code);
   }
 
   /** Returns whether a gateway admitted the request as one for a record. */

@@ -42,6 +42,10 @@ final class ConnectionPool {
   private final long timeoutNanos;
   private final Map<Channel, Connection> connections = new HashMap<>();
   private final Set<Channel> connectingChannels = new HashSet<>();
+
+  /** The connections that {@link #reopenConnections} has replaced, until they are closed. */
+  private final Set<Channel> drainingChannels = new HashSet<>();
+
   private final Set<Exchange> queue = new LinkedHashSet<>();
   private final Set<Exchange> outstandingExchanges = new HashSet<>();
 
@@ -122,6 +126,7 @@ final class ConnectionPool {
   /** Closes every connection once it is idle, and opens the maximum number of new ones at once. */
   void reopenConnections() {
     List.copyOf(connections.values()).forEach(Connection::closeWhenIdle);
+    drainingChannels.addAll(connections.keySet());
     connections.clear();
     freeSlots.clear();
     for (int count = connectingChannels.size(); count < maxConnections; count++) {
@@ -135,6 +140,7 @@ final class ConnectionPool {
     // Closes each socket here, because without a quiet period Netty can end a loop and leave them
     // open.
     List.copyOf(connections.keySet()).forEach(Channel::close);
+    List.copyOf(drainingChannels).forEach(Channel::close);
   }
 
   private void dispatchQueue() {
@@ -207,6 +213,7 @@ final class ConnectionPool {
   }
 
   private void removeChannel(Channel channel, String cause) {
+    drainingChannels.remove(channel);
     if (connectingChannels.remove(channel)) {
       if (connections.isEmpty()) {
         failQueue(cause);

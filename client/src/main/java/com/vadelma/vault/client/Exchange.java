@@ -41,11 +41,15 @@ final class Exchange {
   private int polledBodyLength;
 
   Exchange(ApiRequest request, int expectedResponseBytes) {
-    this.request = request;
+    this.request = request.withNewRequestId();
     timeoutFactor = 1 + (request.body().length + expectedResponseBytes) / BYTES_PER_TIMEOUT;
   }
 
+  /** Throws IllegalStateException if the headers are those of another request's response. */
   void receiveHeaders(int responseStatus, Function<String, @Nullable CharSequence> lookup) {
+    if (!request.matchesResponse(lookup)) {
+      throw new IllegalStateException(ApiRequest.MISMATCH_MESSAGE);
+    }
     status = responseStatus;
     headers = lookup;
   }
@@ -69,7 +73,21 @@ final class Exchange {
     return hasProgress;
   }
 
+  /** Returns whether the response may have a body, which its Content-Length then describes. */
+  boolean expectsBody() {
+    return !request.method().equals("HEAD") && status != 204 && status != 304;
+  }
+
+  /** Completes the attempt with the response, or fails it if that is incomplete. */
   void completeAttempt() {
+    CharSequence contentLength = headers.apply("content-length");
+    if (status == 0
+        || (expectsBody()
+            && contentLength != null
+            && Long.parseLong(contentLength.toString()) != bodyLength)) {
+      failAttempt("the response is incomplete after " + bodyLength + " bytes of its body");
+      return;
+    }
     byte[] exactBody = bodyLength == body.length ? body : Arrays.copyOf(body, bodyLength);
     result.complete(new ApiResponse(status, headers, exactBody));
   }

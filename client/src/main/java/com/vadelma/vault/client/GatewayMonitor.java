@@ -76,6 +76,7 @@ final class GatewayMonitor {
             (response, failure) -> {
               probeInFlight[index] = false;
               if (response != null) {
+                transport.clusterTime.recordResponse(response);
                 // A gateway answers 503 while it would refuse every request, as after a long pause.
                 gateways.get(index).reachable = response.getStatus() != 503;
                 if (response.getStatus() == 200) {

@@ -26,7 +26,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private final Channel channel;
   private @Nullable Exchange exchange;
   private boolean isClosing;
-  private String closeCause = "the gateway closed the connection";
+  private boolean isInterimResponse;
 
   private Http1Connection(ConnectionPool pool, Channel channel) {
     this.pool = pool;
@@ -86,8 +86,10 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
       throw new IllegalStateException("malformed or unsolicited HTTP response");
     }
     if (message instanceof HttpResponse response) {
-      isClosing |= !HttpUtil.isKeepAlive(response);
-      current.receiveHeaders(response.status().code(), response.headers()::get);
+      receiveHead(current, response);
+    }
+    if (isInterimResponse) {
+      return;
     }
     if (message instanceof HttpContent content) {
       current.receiveContent(content.content());
@@ -105,17 +107,43 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     }
   }
 
+  private void receiveHead(Exchange current, HttpResponse response) {
+    int status = response.status().code();
+    if (status == 101) {
+      throw new IllegalStateException("unsupported status 101 (Switching Protocols)");
+    }
+    isInterimResponse = status < 200;
+    if (isInterimResponse) {
+      return;
+    }
+    isClosing |= !HttpUtil.isKeepAlive(response);
+    current.receiveHeaders(status, response.headers()::get);
+    if (status == 200
+        && current.expectsBody()
+        && !HttpUtil.isContentLengthSet(response)
+        && !HttpUtil.isTransferEncodingChunked(response)) {
+      throw new IllegalStateException(ApiResponse.UNFRAMED_MESSAGE);
+    }
+  }
+
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (exchange != null) {
-      pool.failExchange(exchange, closeCause);
+    failExchange("the gateway closed the connection");
+  }
+
+  /** Detaches the exchange, so that the rest of a rejected response cannot complete it. */
+  private void failExchange(String cause) {
+    Exchange current = exchange;
+    exchange = null;
+    if (current != null) {
+      pool.failExchange(current, cause);
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeCause = cause.toString();
     isClosing = true;
     channel.close();
+    failExchange(cause.toString());
   }
 }

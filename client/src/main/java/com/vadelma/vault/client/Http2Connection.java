@@ -126,7 +126,10 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
       ChannelHandlerContext unused, int streamId, Http2Headers headers, int padding, boolean end) {
     Exchange exchange = exchanges.get(streamId);
     if (exchange != null && headers.status() != null) {
-      exchange.receiveHeaders(AsciiString.of(headers.status()).parseInt(), headers::get);
+      int status = AsciiString.of(headers.status()).parseInt();
+      if (status >= 200) {
+        exchange.receiveHeaders(status, headers::get);
+      }
     }
     if (exchange != null && end) {
       completeExchange(streamId, exchange);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,8 @@ final class MultiRecordFetch {
   }
 
   private Throwable addRecordId(Throwable failure, @Nullable String id) {
-    return id != null && failure instanceof RefusedException refusal
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return id != null && cause instanceof RefusedException refusal
         ? new RefusedException(
             refusal.getStatus(),
             "ids[" + requestedIds.indexOf(id) + "]: " + refusal.getMessage(),
@@ -64,9 +66,14 @@ final class MultiRecordFetch {
 
   private CompletableFuture<?> fetchSeparately(List<String> group) {
     return CompletableFuture.allOf(
-        group.stream()
-            .map(id -> recordFetcher.apply(id).thenAccept(record -> results.put(id, record)))
-            .toArray(CompletableFuture<?>[]::new));
+        group.stream().map(this::fetchRecord).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> fetchRecord(String id) {
+    return recordFetcher
+        .apply(id)
+        .thenAccept(record -> results.put(id, record))
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(addRecordId(failure, id)));
   }
 
   private Map<String, StoredRecord> collectRecords() {

@@ -8,4 +8,10 @@ public final class OutcomeUnknownException extends VaultException {
   OutcomeUnknownException(int status, String message) {
     super(status, message);
   }
+
+  /** Returns a copy whose message starts with {@code context}. */
+  public OutcomeUnknownException withContext(String context) {
+    return new OutcomeUnknownException(
+        getStatus(), context + " (last attempt: " + getMessage() + ")");
+  }
 }

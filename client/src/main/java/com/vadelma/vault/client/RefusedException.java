@@ -17,8 +17,8 @@ public sealed class RefusedException extends VaultException permits Precondition
   }
 
   /**
-   * Returns the id whose refusal within a batch failed {@link VaultClient#getAll}. The message has
-   * only its index, so that ids stay out of logs.
+   * Returns the id whose refusal failed {@link VaultClient#getAll}. The message has only its index,
+   * so that ids stay out of logs.
    */
   public Optional<String> getRecordId() {
     return Optional.ofNullable(recordId);

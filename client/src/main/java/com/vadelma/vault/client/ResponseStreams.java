@@ -25,7 +25,8 @@ final class ResponseStreams {
     this.trust = trust;
   }
 
-  InputStream openStream(Gateway gateway, ApiRequest request) throws IOException {
+  InputStream openStream(Gateway gateway, ApiRequest plainRequest) throws IOException {
+    ApiRequest request = plainRequest.withNewRequestId();
     String path = request.path();
     if (!path.startsWith("/")) {
       throw new IllegalArgumentException("path must start with '/'");
@@ -49,8 +50,14 @@ final class ResponseStreams {
       }
     }
     int status = connection.getResponseCode();
+    String defect = findDefect(request, connection);
+    if (defect != null) {
+      connection.disconnect();
+      throw new IOException(defect);
+    }
     if (status == 200) {
-      return connection.getInputStream();
+      long expectedBytes = request.method().equals("HEAD") ? 0 : connection.getContentLengthLong();
+      return new LengthCheckingInputStream(connection.getInputStream(), expectedBytes);
     }
     try (InputStream error =
         Objects.requireNonNullElse(connection.getErrorStream(), InputStream.nullInputStream())) {
@@ -58,6 +65,28 @@ final class ResponseStreams {
           new ApiResponse(status, connection::getHeaderField, error.readNBytes(MAX_PROBLEM_BYTES));
       throw new RefusedException(status, response.describeProblem());
     }
+  }
+
+  /** Returns why the response cannot be used as a gateway's answer to {@code request}, or null. */
+  private static @Nullable String findDefect(ApiRequest request, HttpsURLConnection connection)
+      throws IOException {
+    int status = connection.getResponseCode();
+    if (status < 200) {
+      return "unsupported status " + status;
+    }
+    if (!request.matchesResponse(connection::getHeaderField)) {
+      return ApiRequest.MISMATCH_MESSAGE;
+    }
+    if (status != 200 || !request.isForRecord()) {
+      return null;
+    }
+    if (connection.getHeaderField(ApiResponse.SHARD_HEADER) == null) {
+      return "status 200 is not a gateway's answer; check that any proxy passes Vadelma-Shard on";
+    }
+    return connection.getContentLengthLong() < 0
+            && connection.getHeaderField("transfer-encoding") == null
+        ? ApiResponse.UNFRAMED_MESSAGE
+        : null;
   }
 
   /**

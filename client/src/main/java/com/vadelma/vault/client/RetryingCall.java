@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RetryingCall {
   private static final Set<Integer> NO_EFFECT_STATUSES =
       Set.of(400, 401, 403, 404, 405, 408, 409, 413, 415, 422, 429, 501, 503);
+  private static final ApiRequest TIME_REQUEST = ApiRequest.of("GET", "/v1/time");
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
@@ -45,6 +46,7 @@ final class RetryingCall {
   private final long retryTimeoutNanos;
   private final @Nullable String endUser;
   private final CompletableFuture<ApiResponse> result = new CompletableFuture<>();
+  private final WriteEncoder writeEncoder;
   private ApiRequest request;
   private long deadlineNanos;
   private int pendingPartCount;
@@ -53,6 +55,8 @@ final class RetryingCall {
   private int expectedResponseBytes;
   private boolean outcomeUnknown;
   private boolean wasRedirected;
+  private boolean hasRequestedTime;
+  private boolean hasRenewedStartTime;
 
   RetryingCall(
       Transport transport,
@@ -66,6 +70,7 @@ final class RetryingCall {
     this.router = router;
     this.budget = budget;
     this.attempts = attempts;
+    writeEncoder = new WriteEncoder(transport.clusterTime);
     request = attempts.createRequest();
     this.retryTimeoutNanos = retryTimeoutNanos;
     pendingPartCount = attempts.countPendingParts();
@@ -83,7 +88,20 @@ final class RetryingCall {
 
   private void sendAttempt() {
     gatewayIndex = router.chooseGateway(request, gatewayIndex);
-    var exchange = new Exchange(request.withEndUser(endUser), expectedResponseBytes);
+    sendExchange();
+  }
+
+  /** A client's first write is preceded by a request whose response has the gateways' time. */
+  private void sendExchange() {
+    boolean isTimeRequest =
+        !hasRequestedTime
+            && !transport.clusterTime.isInitialized()
+            && WriteEncoder.isRecordWrite(request);
+    ApiRequest wireRequest =
+        isTimeRequest
+            ? TIME_REQUEST
+            : writeEncoder.encodeRequest(request, outcomeUnknown).withEndUser(endUser);
+    var exchange = new Exchange(wireRequest, expectedResponseBytes);
     boolean isSentToLeader = router.findLeader(request.recordId()) == gatewayIndex;
     exchange.mayAbort = () -> hasTimeForRetry() || (isSentToLeader && isLeaderReplaced());
     transport
@@ -95,7 +113,12 @@ final class RetryingCall {
                 // caused this timeout.
                 expectedResponseBytes = RecordLimits.MAX_BODY_BYTES;
               }
-              if (tryRedirect(exchange)) {
+              if (response != null) {
+                transport.clusterTime.recordResponse(response);
+              }
+              if (response == null
+                  ? tryRedirect(exchange, isTimeRequest)
+                  : tryContinueAttempt(exchange, isTimeRequest, response)) {
                 return;
               }
               try {
@@ -108,10 +131,35 @@ final class RetryingCall {
             });
   }
 
+  /**
+   * Sends the write to the same gateway if {@code response} only told how to encode it. That is no
+   * retry, and each cause counts once.
+   */
+  private boolean tryContinueAttempt(
+      Exchange exchange, boolean isTimeRequest, ApiResponse response) {
+    if (isTimeRequest && response.getStatus() >= 500 && !transport.clusterTime.isInitialized()) {
+      retryOrFail(computeMinDelayNanos(response), response.getStatus(), response.describeProblem());
+      return true;
+    }
+    if (isTimeRequest) {
+      hasRequestedTime = true;
+    } else if (!outcomeUnknown && !hasRenewedStartTime && isWriteExpired(response)) {
+      hasRenewedStartTime = true;
+    } else if (!writeEncoder.tryDisablePost(exchange.request, response)) {
+      return false;
+    }
+    sendExchange();
+    return true;
+  }
+
+  private static boolean isWriteExpired(ApiResponse response) {
+    return response.getStatus() == 408 && response.hasProblemCode("write_expired");
+  }
+
   /** Moves a request that never left this process to another gateway, once. That is no retry. */
-  private boolean tryRedirect(Exchange exchange) {
+  private boolean tryRedirect(Exchange exchange, boolean isTimeRequest) {
     if (wasRedirected
-        || exchange.abortAction != null
+        || (exchange.abortAction != null && !isTimeRequest)
         || exchange.timedOut
         || transport.isClosed()
         || transport.gateways.get(gatewayIndex).reachable
@@ -127,20 +175,17 @@ final class RetryingCall {
     if (response == null) {
       outcomeUnknown |= failure instanceof OutcomeUnknownException;
       String message = String.valueOf(Objects.requireNonNull(failure).getMessage());
-      if (!scheduleRetry(0)) {
-        failCall(VaultException.NO_RESPONSE, message);
-      }
+      retryOrFail(0, VaultException.NO_RESPONSE, message);
       return;
     }
     int status = response.getStatus();
     if (!response.isFromGateway(request)) {
       outcomeUnknown |= !request.isReadOnly();
-      if (!scheduleRetry(computeMinDelayNanos(response))) {
-        failCall(
-            status,
-            "status %d from %s is not a gateway's answer; check the URL, and that any proxy has a route and passes Vadelma-Shard on"
-                .formatted(status, transport.gateways.get(gatewayIndex).url));
-      }
+      retryOrFail(
+          computeMinDelayNanos(response),
+          status,
+          "status %d from %s is not a gateway's answer; check the URL, and that any proxy has a route and passes Vadelma-Shard on"
+              .formatted(status, transport.gateways.get(gatewayIndex).url));
       return;
     }
     if (attempts.countPendingParts() < pendingPartCount) {
@@ -156,7 +201,9 @@ final class RetryingCall {
     } else {
       outcomeUnknown |= !request.isReadOnly() && !NO_EFFECT_STATUSES.contains(status);
       boolean temporary = status == 408 || status == 429 || (status >= 500 && status != 501);
-      if (!temporary || !scheduleRetry(computeMinDelayNanos(response))) {
+      if (temporary && !(outcomeUnknown && isWriteExpired(response))) {
+        retryOrFail(computeMinDelayNanos(response), status, response.describeProblem());
+      } else {
         failCall(status, response.describeProblem());
       }
     }
@@ -184,7 +231,8 @@ final class RetryingCall {
     return System.nanoTime() + MAX_BACKOFF_NANOS - deadlineNanos < 0;
   }
 
-  private boolean scheduleRetry(long minDelayNanos) {
+  /** Fails the call with {@code status} and {@code message} unless a retry can start in time. */
+  private void retryOrFail(long minDelayNanos, int status, String message) {
     long delayNanos =
         minDelayNanos
             + ThreadLocalRandom.current()
@@ -192,15 +240,23 @@ final class RetryingCall {
     if (System.nanoTime() + delayNanos - deadlineNanos >= 0
         || transport.isClosed()
         || result.isDone()) {
-      return false;
+      failCall(status, message);
+      return;
     }
     request = attempts.createRequest();
     backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     // Uses the JDK's timer, because that of the I/O threads drops its tasks when the client is
     // closed.
     CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
-        .execute(this::sendAttempt);
-    return true;
+        .execute(
+            () -> {
+              // The process may have been paused during the delay.
+              if (System.nanoTime() - deadlineNanos < 0) {
+                sendAttempt();
+              } else {
+                failCall(status, message);
+              }
+            });
   }
 
   private void failCall(int status, String message) {

@@ -22,6 +22,7 @@ import javax.net.ssl.TrustManagerFactory;
 final class Transport implements AutoCloseable {
   final List<Gateway> gateways;
   final List<EventLoop> eventLoops = new ArrayList<>();
+  final ClusterTimeEstimator clusterTime = new ClusterTimeEstimator();
   private final EventLoopGroup group;
   private final ConnectionPool[][] pools;
 
@@ -121,12 +122,20 @@ final class Transport implements AutoCloseable {
 
   @Override
   public void close() {
+    beginShutdown();
+    // An I/O thread would wait for its own termination.
+    if (findCurrentLoop() < 0) {
+      group.terminationFuture().awaitUninterruptibly();
+    }
+  }
+
+  private synchronized void beginShutdown() {
     if (!isClosed()) {
       forEachPool(ConnectionPool::close);
       for (ConnectionPool pool : probePools) {
         eventLoops.get(0).execute(pool::close);
       }
-      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
   }
 }

@@ -19,6 +19,9 @@ public record WriteOptions(
   public static final WriteOptions IF_ABSENT = new WriteOptions(null, true, null);
 
   public WriteOptions {
+    if (ifMatch != null && ifMatch.isBlank()) {
+      throw new IllegalArgumentException("ifMatch is empty; give the record's ETag");
+    }
     if (mediaType != null) {
       RecordLimits.checkMediaType(mediaType);
     }
@@ -28,7 +31,11 @@ public record WriteOptions(
     this(ifMatch, ifAbsent, idempotencyKey, null);
   }
 
+  /** Throws {@link IllegalArgumentException} if {@code etag} is null. */
   public static WriteOptions ifMatch(String etag) {
+    if (etag == null) {
+      throw new IllegalArgumentException("etag is null; use IF_ABSENT or UNCONDITIONAL instead");
+    }
     return new WriteOptions(etag, false, null);
   }
 

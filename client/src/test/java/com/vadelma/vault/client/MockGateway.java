@@ -40,6 +40,7 @@ final class MockGateway implements AutoCloseable {
     server.setHttpsConfigurator(new HttpsConfigurator(createSslContext(authority)));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/v1/routing", exchange -> probeHandler.handle(exchange));
+    server.createContext("/v1/time", exchange -> probeHandler.handle(exchange));
     server.createContext(
         "/v1/",
         exchange -> {

@@ -3,6 +3,7 @@ package com.vadelma.vault.cli;
 import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
+import com.vadelma.vault.client.OutcomeUnknownException;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.GatewayConfig;
@@ -68,7 +69,16 @@ final class CredentialsCommand {
                 idPrefixes,
                 requestsPerSecond,
                 expiry == null ? null : resolveExpiry(expiry)));
-    ApiResponse response = cluster.callApi(ApiRequest.of("POST", PATH).withBody(grant));
+    ApiResponse response;
+    try {
+      response = cluster.callApi(ApiRequest.of("POST", PATH).withBody(grant));
+    } catch (OutcomeUnknownException e) {
+      // A retry's 409 may be caused by the first attempt or by another administrator, so the
+      // credential is not revoked here.
+      throw e.withContext(
+          "an attempt had no result, so credential %s may exist without a known token; unless it is someone else's, run 'vadelma credentials revoke %s' and issue it again"
+              .formatted(name, name));
+    }
     try {
       StandardStreams.printLine(Json.fromBytes(response.getBody(), IssuedToken.class).token());
       StandardStreams.syncStandardOutput();

@@ -109,7 +109,15 @@ public final class Directory {
 
   /** Returns whether a write with {@code key} would only repeat an earlier result. */
   public boolean hasResultFor(IdempotencyKey key) {
-    return idempotentResults.findResult(key) != null;
+    return idempotentResults.findResult(key, clockMillis) != null;
+  }
+
+  /**
+   * Returns the first result of {@code key} if the key has expired lately or is about to, so that a
+   * command with it could take effect again. Otherwise returns null.
+   */
+  public @Nullable Result findExpiringResult(IdempotencyKey key) {
+    return idempotentResults.findExpiringResult(key, clockMillis);
   }
 
   public long getSavedResultCount() {

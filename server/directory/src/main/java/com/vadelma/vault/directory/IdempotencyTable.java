@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The first results of recent stores and deletes that carried an idempotency key. Keys expire a
- * whole generation at a time.
+ * whole generation at a time. An expired generation decides no command, but is kept for a grace
+ * period, in which the leader answers a repetition that was sent in time and then delayed.
  *
  * <pre>
  * row: key | status | fingerprint, with its lowest bit set | version
@@ -19,16 +21,38 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdempotencyTable {
   private static final long GENERATION_MILLIS = IdempotencyKey.RETENTION_MILLIS / 3;
+
+  /** Exceeds the time from a write's start to its deadline. */
+  private static final long GRACE_MILLIS = 270_000;
+
+  /** Exceeds the advance of the directory's clock between a proposal and its application. */
+  private static final long PROPOSAL_MARGIN_MILLIS = 60_000;
+
   private static final Status[] STATUSES = Status.values();
 
   private final ArrayDeque<Generation> generations = new ArrayDeque<>();
 
-  private record Generation(long endMillis, CompactTable rows) {}
+  private record Generation(long endMillis, CompactTable rows) {
+    boolean hasExpired(long clockMillis) {
+      return endMillis + IdempotencyKey.RETENTION_MILLIS <= clockMillis;
+    }
+  }
 
   /** Returns the answer to a repeated key, or null if the key is new. */
-  @Nullable Result findResult(IdempotencyKey key) {
-    for (Generation generation : generations) {
-      Row row = generation.rows().get(key.high(), key.low());
+  @Nullable Result findResult(IdempotencyKey key, long clockMillis) {
+    return findResult(key, generation -> !generation.hasExpired(clockMillis));
+  }
+
+  /** Returns the answer to a key that may have expired when a command proposed now is applied. */
+  @Nullable Result findExpiringResult(IdempotencyKey key, long clockMillis) {
+    long applicationMillis = clockMillis + PROPOSAL_MARGIN_MILLIS;
+    Result result = findResult(key, generation -> generation.hasExpired(applicationMillis));
+    return result != null && findResult(key, applicationMillis) == null ? result : null;
+  }
+
+  private @Nullable Result findResult(IdempotencyKey key, Predicate<Generation> filter) {
+    for (Generation generation : generations.reversed()) {
+      Row row = filter.test(generation) ? generation.rows().get(key.high(), key.low()) : null;
       if (row != null) {
         return row.first() == (key.fingerprint() | 1)
             ? new Result(STATUSES[row.small()], row.second(), true)
@@ -78,7 +102,7 @@ final class IdempotencyTable {
 
   void expireResults(long clockMillis) {
     while (!generations.isEmpty()
-        && generations.getFirst().endMillis() + IdempotencyKey.RETENTION_MILLIS <= clockMillis) {
+        && generations.getFirst().hasExpired(clockMillis - GRACE_MILLIS)) {
       generations.removeFirst();
     }
   }

@@ -76,7 +76,7 @@ final class WriteApplier {
     IdempotencyKey key = replacement.key();
     return replacement.tag().equals(store.tag())
         && replacement.precondition().isUnconditional()
-        && (key == null || idempotentResults.findResult(key) == null)
+        && (key == null || idempotentResults.findResult(key, clockMillis.getAsLong()) == null)
         && records.isPublishable(replacement.tag(), replacement.location());
   }
 
@@ -86,7 +86,8 @@ final class WriteApplier {
    */
   private Result decideResult(
       RecordTag tag, long newVersion, Precondition precondition, @Nullable IdempotencyKey key) {
-    Result firstResult = key == null ? null : idempotentResults.findResult(key);
+    Result firstResult =
+        key == null ? null : idempotentResults.findResult(key, clockMillis.getAsLong());
     if (firstResult != null) {
       return firstResult;
     }

@@ -26,6 +26,7 @@ import com.vadelma.vault.gateway.membership.RevocationRoutes;
 import com.vadelma.vault.gateway.membership.ShardSplitter;
 import com.vadelma.vault.gateway.monitoring.GatewayMetrics;
 import com.vadelma.vault.gateway.routing.CallHandlers;
+import com.vadelma.vault.gateway.routing.ClusterClock;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
 import com.vadelma.vault.gateway.routing.PeerTls;
 import com.vadelma.vault.gateway.routing.Router;
@@ -63,6 +64,7 @@ final class FrontEnd {
   private final MemoryBudget budget;
   private final AuditLog auditLog;
   private final EventLoopGroup eventLoops;
+  private final ClusterClock clock = new ClusterClock(System::nanoTime);
   private final Map<EventLoop, Router> routers = new LinkedHashMap<>();
   private final List<Channel> clientListeners = new ArrayList<>();
   private final HttpServer httpServer;
@@ -94,7 +96,8 @@ final class FrontEnd {
             documents.getMembership(),
             new PeerTls(tls, documents.getMembership()),
             budget,
-            callHandlers);
+            callHandlers,
+            clock);
     eventLoops.forEach(
         loop -> routers.put((EventLoop) loop, new Router((EventLoop) loop, routing)));
     splitTransport = new SplitTransport(shards, List.copyOf(routers.values()), callHandlers);
@@ -253,6 +256,10 @@ final class FrontEnd {
     draining = true;
     httpServer.startDraining();
     clientListeners.forEach(listener -> listener.close().awaitUninterruptibly());
+  }
+
+  ClusterClock getClock() {
+    return clock;
   }
 
   /** Returns once no router will send another operation to the replica of {@code shard}. */

@@ -57,6 +57,7 @@ class OpenApiTest {
             "/v1/admin/keys")) {
       assertResponse(200, ApiRequest.of("GET", path));
     }
+    assertResponse(204, ApiRequest.of("GET", "/v1/time"));
     assertResponse(400, ApiRequest.of("GET", "/v1/export/x"));
     JsonNode membership =
         assertResponse(200, ApiRequest.of("GET", "/v1/cluster")).parseJson().get("membership");

@@ -47,6 +47,8 @@ public record StatusRoutes(
     return List.of(
         Route.ofPublic("/livez", _ -> Reply.ofJson(200, Map.of("status", "live"))),
         Route.ofPublic("/readyz", _ -> checkReadiness()),
+        // Every response has the time in a header. This one costs no part of a rate limit.
+        Route.ofPublic("/v1/time", _ -> Reply.NO_CONTENT),
         Route.ofMonitoring("/v1/status", _ -> Reply.ofJson(200, collectStatus())),
         Route.ofAuthenticated(
             "/v1/routing", request -> Reply.ofJson(200, collectRouting(request.requireCaller()))));

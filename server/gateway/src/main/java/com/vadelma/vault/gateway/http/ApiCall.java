@@ -6,6 +6,7 @@ import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.Actor;
 import com.vadelma.vault.gateway.audit.AuditEvent;
+import com.vadelma.vault.network.ApiHeaders;
 import com.vadelma.vault.shard.api.Operation;
 import io.netty.util.AsciiString;
 import java.util.Locale;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** What one request means. Its {@link Exchange} calls these methods in order, on the event loop. */
 abstract class ApiCall {
   static final byte[] NO_ID = {};
+
+  private static final AsciiString TIME_HEADER = AsciiString.cached(ApiHeaders.CLUSTER_TIME);
+  private static final AsciiString REQUEST_ID_HEADER = AsciiString.cached(ApiHeaders.REQUEST_ID);
 
   final LoopContext context;
   final RequestHead head;
@@ -95,6 +99,11 @@ abstract class ApiCall {
 
   void addHeaders(Reply reply, BiConsumer<AsciiString, CharSequence> headers) {
     reply.addHeaders(headers);
+    headers.accept(TIME_HEADER, context.getRouter().getClock().getTime().formatHeader());
+    String requestId = head.findRequestId();
+    if (requestId != null) {
+      headers.accept(REQUEST_ID_HEADER, requestId);
+    }
   }
 
   int getMaxBodyBytes() {

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.http;
 
+import com.vadelma.vault.network.ApiHeaders;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ enum CheckedHeader {
   IF("If"),
   IF_NONE_EXIST("If-None-Exist"),
   EXPECT("Expect"),
+  METHOD(ApiHeaders.METHOD),
+  REQUEST_ID(ApiHeaders.REQUEST_ID),
+  START_TIME(ApiHeaders.START_TIME),
   X_HTTP_METHOD_OVERRIDE("X-HTTP-Method-Override"),
   X_HTTP_METHOD("X-HTTP-Method"),
   X_METHOD_OVERRIDE("X-Method-Override");
@@ -64,6 +68,21 @@ enum CheckedHeader {
       case IF_NONE_EXIST ->
           throw createFailure(
               "is not supported, since there is no search. Use PUT with If-None-Match: *.");
+      case METHOD -> {
+        if (!value.equals(head.method)) {
+          throw createFailure("must be PUT or DELETE, on a POST for one record. Correct it.");
+        }
+      }
+      case REQUEST_ID -> {
+        if (head.findRequestId() == null) {
+          throw createFailure("must be 1 to 64 letters, digits and hyphens. Use a random UUID.");
+        }
+      }
+      case START_TIME -> {
+        if (head.idempotencyKey == null) {
+          throw createFailure("applies only to a write with an Idempotency-Key. Remove it.");
+        }
+      }
       case EXPECT -> throw createFailure("supports only 100-continue. Remove it.");
       case X_HTTP_METHOD_OVERRIDE, X_HTTP_METHOD, X_METHOD_OVERRIDE ->
           throw createFailure("is not supported. Send the request with that method.");

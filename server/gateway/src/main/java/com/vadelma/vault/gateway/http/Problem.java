@@ -22,6 +22,11 @@ public enum Problem {
   UNKNOWN_PATH(404, "The path does not exist. Records are at /v1/records/{id}."),
   METHOD_NOT_ALLOWED(405, "The path does not support this method. Use one in the Allow header."),
   UPLOAD_STALLED(408, "The body stopped arriving, and nothing was stored. Send the request again."),
+  WRITE_EXPIRED(
+      408,
+      "The write began over 4 minutes ago, or before all gateways restarted, so its Idempotency-Key"
+          + " may be forgotten. This attempt had no effect. Fetch the record to see whether an"
+          + " earlier one had."),
   CONFLICT(409, "The request conflicts with the state of the cluster."),
   PRECONDITION_FAILED(
       412, "If-Match or If-None-Match does not hold. Fetch the record for its current ETag."),

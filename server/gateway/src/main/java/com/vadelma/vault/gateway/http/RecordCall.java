@@ -8,9 +8,12 @@ import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
+import com.vadelma.vault.gateway.routing.ClusterDeadline;
+import com.vadelma.vault.gateway.routing.ClusterTime;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.WriteDeadline;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -39,6 +42,7 @@ class RecordCall extends ApiCall {
   private String callerName = "";
   private Precondition precondition = Precondition.NONE;
   private MediaType mediaType = MediaType.NONE;
+  private WriteDeadline deadline = WriteDeadline.NONE;
   private int shard = -1;
 
   RecordCall(LoopContext context, RequestHead head) {
@@ -74,17 +78,19 @@ class RecordCall extends ApiCall {
 
   @Override
   void admitRequest() {
-    checkAvailability();
     try {
-      // Decodes the id first, so that a denial is audited with it. If both the id and the token are
+      // Decodes the id first, so that a refusal is audited with it. If both the id and the token
+      // are
       // bad, the answer is 401.
       id = decodeId();
       RecordIds.verifyChecksum(id, head.idChecksum);
       tag = context.getLocator().computeTag(id);
     } catch (ProblemException invalidId) {
+      checkAvailability();
       authenticateCaller();
       throw invalidId;
     }
+    checkAvailability();
     Caller caller = authenticateCaller();
     callerName = caller.getName();
     checkRight(caller, getRequiredRight());
@@ -92,6 +98,9 @@ class RecordCall extends ApiCall {
       throw new ProblemException(Problem.FORBIDDEN);
     }
     checkIdempotencyKey();
+    if (head.idempotencyKey != null && !head.isRead()) {
+      deadline = new ClusterDeadline(context.getRouter().getClock(), getStartTime());
+    }
     precondition = EntityTags.parsePrecondition(head.ifMatch, head.ifNoneMatch);
     if (action == Action.STORE) {
       mediaType = ContentTypes.parseHeader(head.contentType);
@@ -109,6 +118,20 @@ class RecordCall extends ApiCall {
       case DELETE -> Right.DELETE;
       default -> throw new ProblemException(Reply.ofWrongMethod(getAllowedMethods()));
     };
+  }
+
+  private ClusterTime getStartTime() {
+    String header = head.checkedHeaders.get(CheckedHeader.START_TIME);
+    if (header == null) {
+      return context.getRouter().getEarliestArrival();
+    }
+    ClusterTime startTime = ClusterTime.parseHeader(header);
+    if (startTime == null) {
+      throw new ProblemException(
+          Problem.INVALID_HEADER,
+          "Vadelma-Start-Time is malformed. Send the Vadelma-Time header of a recent response.");
+    }
+    return startTime;
   }
 
   private void checkIdempotencyKey() {
@@ -139,7 +162,7 @@ class RecordCall extends ApiCall {
     Operation operation =
         action == Action.DELETE
             ? new Operation.Delete(
-                recordTag, precondition, computeIdempotencyKey(Reply.NO_BODY, false))
+                recordTag, precondition, computeIdempotencyKey(Reply.NO_BODY, false), deadline)
             : new Operation.Fetch(recordTag, precondition, action == Action.HEAD);
     context.getRouter().routeOperation(operation, callback);
   }
@@ -164,7 +187,8 @@ class RecordCall extends ApiCall {
 
   private Operation.Store createStore(byte[] body, boolean hashesMediaType) {
     IdempotencyKey key = computeIdempotencyKey(body, hashesMediaType);
-    return new Operation.Store(Objects.requireNonNull(tag), precondition, key, id, body, mediaType);
+    return new Operation.Store(
+        Objects.requireNonNull(tag), precondition, key, id, body, mediaType, deadline);
   }
 
   private @Nullable IdempotencyKey computeIdempotencyKey(byte[] body, boolean hashesMediaType) {
@@ -205,7 +229,9 @@ class RecordCall extends ApiCall {
               ? WEAK_TAG_FAILED
               : Reply.ofProblem(Problem.PRECONDITION_FAILED);
       case Outcome.IdempotencyConflict() -> Reply.ofProblem(Problem.IDEMPOTENCY_CONFLICT);
-      case Outcome.Refused(var cause) -> Reply.ofProblem(Problem.fromRefusal(cause));
+      case Outcome.Refused(var cause) ->
+          Reply.ofProblem(
+              deadline.hasExpired() ? Problem.WRITE_EXPIRED : Problem.fromRefusal(cause));
       case Outcome.Unknown() -> Reply.ofProblem(Problem.OUTCOME_UNKNOWN);
     };
   }

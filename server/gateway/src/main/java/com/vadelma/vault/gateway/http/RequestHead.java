@@ -7,6 +7,7 @@ import io.netty.util.AsciiString;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The request line and the headers that the API uses. Repeated headers are joined by commas. */
@@ -14,6 +15,7 @@ final class RequestHead {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString ID_CHECKSUM = AsciiString.cached(IdChecksum.HEADER_NAME);
   private static final AsciiString END_USER = AsciiString.cached("vadelma-end-user");
+  private static final Pattern REQUEST_ID_PATTERN = Pattern.compile("[A-Za-z0-9-]{1,64}");
 
   final String method;
   final String target;
@@ -41,15 +43,31 @@ final class RequestHead {
       String target,
       long contentLength,
       Iterator<Map.Entry<CharSequence, CharSequence>> headers) {
-    this.method = method;
     this.target = target;
     this.contentLength = contentLength;
     byteCount = target.length();
     while (headers.hasNext()) {
       Map.Entry<CharSequence, CharSequence> header = headers.next();
       byteCount += header.getValue().length();
-      readHeader(header.getKey(), header.getValue());
+      // Trims the value, which only the HTTP/1.1 decoder does by itself.
+      readHeader(header.getKey(), header.getValue().toString().trim());
     }
+    this.method =
+        resolveMethod(method, target, checkedHeaders.getOrDefault(CheckedHeader.METHOD, ""));
+  }
+
+  private static String resolveMethod(String method, String target, String override) {
+    return method.equals("POST")
+            && (override.equals("PUT") || override.equals("DELETE"))
+            && !target.startsWith("/v1/admin/")
+        ? override
+        : method;
+  }
+
+  /** Returns the Vadelma-Request-Id header, or null if it is absent or invalid. */
+  @Nullable String findRequestId() {
+    String requestId = checkedHeaders.get(CheckedHeader.REQUEST_ID);
+    return requestId != null && REQUEST_ID_PATTERN.matcher(requestId).matches() ? requestId : null;
   }
 
   private void readHeader(CharSequence name, CharSequence value) {

@@ -38,6 +38,7 @@ final class InboundLink extends Link {
         channel,
         router.getLoop(),
         environment.budget(),
+        environment.clock(),
         environment.membership().get().gateways().size());
     this.router = router;
     this.environment = environment;
@@ -72,6 +73,9 @@ final class InboundLink extends Link {
     while (payload.isReadable()) {
       received.add(OperationCodec.readText(payload));
     }
+    if (received.remove(CLOCK_CAPABILITY)) {
+      enableClockFrames();
+    }
     if (!received.equals(relayTargets)) {
       relayTargets = received;
       sendHeartbeat();
@@ -94,7 +98,11 @@ final class InboundLink extends Link {
     } else if (body == null) {
       sendOutcome(number, Router.OVERLOADED);
     } else {
-      handleOperation(number, gateway, OperationCodec.readOperation(header, body), body.length);
+      handleOperation(
+          number,
+          gateway,
+          OperationCodec.readOperation(header, body, environment.clock()),
+          body.length);
     }
   }
 
@@ -114,13 +122,14 @@ final class InboundLink extends Link {
   }
 
   private void sendOutcome(int number, Outcome outcome) {
-    pendingCount--;
     byte[] body = OperationCodec.getBody(outcome);
     boolean sent =
         trySend(
             FrameType.OPERATION, number, out -> OperationCodec.writeOutcome(out, outcome), body);
     if (!sent && body.length > 0) {
       sendOutcome(number, Router.OVERLOADED);
+    } else {
+      pendingCount--;
     }
   }
 

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
  * frame:        length of the rest (4) | format version (1) | type (1) | payload
  * HEARTBEAT:    see the subclasses
  * CONTINUATION: the next chunk of the one large body in transit
+ * CLOCK:        clock id (8) | milliseconds (8); precedes each heartbeat to a peer that supports it
  * other types:  request number (4) | body length (4) | first chunk of the body | header
  * </pre>
  */
@@ -47,8 +48,15 @@ abstract class Link extends ByteToMessageDecoder {
     OPERATION,
     CALL,
     RELAYED_OPERATION,
-    RELAYED_CALL
+    RELAYED_CALL,
+    CLOCK
   }
+
+  /**
+   * The relay target with which a gateway announces that it supports {@link FrameType#CLOCK}. No
+   * gateway has this name, so release 0.3.0 ignores it.
+   */
+  static final String CLOCK_CAPABILITY = "";
 
   static final int MAX_MESSAGE_BYTES = SplitEnvironment.MAX_MESSAGE_BYTES;
 
@@ -93,6 +101,7 @@ abstract class Link extends ByteToMessageDecoder {
   private final Channel channel;
   private final Scheduler loop;
   private final MemoryBudget budget;
+  private final ClusterClock clock;
   private final CoalescedTask flushTask;
   private final Queue<LargeMessage> largeMessages = new ArrayDeque<>();
   private int sentBytes;
@@ -104,13 +113,15 @@ abstract class Link extends ByteToMessageDecoder {
   private int silentIntervals;
   private int pendingSilentIntervals;
   private boolean isPeerIncompatible;
+  private boolean sendsClockFrames;
 
-  Link(Channel channel, Scheduler loop, MemoryBudget budget, int gatewayCount) {
+  Link(Channel channel, Scheduler loop, MemoryBudget budget, ClusterClock clock, int gatewayCount) {
     idleHeartbeatIntervals =
         Math.clamp(gatewayCount / GATEWAYS_PER_IDLE_INTERVAL, 1, MAX_IDLE_INTERVALS);
     this.channel = channel;
     this.loop = loop;
     this.budget = budget;
+    this.clock = clock;
     flushTask = new CoalescedTask(loop, this::flushFrames);
   }
 
@@ -163,8 +174,19 @@ abstract class Link extends ByteToMessageDecoder {
     return true;
   }
 
+  /** Call when the peer has shown that it supports {@link FrameType#CLOCK}. */
+  final void enableClockFrames() {
+    if (!sendsClockFrames) {
+      sendsClockFrames = true;
+      sendHeartbeat();
+    }
+  }
+
   final void sendHeartbeat() {
     if (channel.isActive()) {
+      if (sendsClockFrames) {
+        appendFrame(FrameType.CLOCK, 0, clock.getTime()::writeTo);
+      }
       appendFrame(FrameType.HEARTBEAT, 0, this::writeHeartbeat);
       flushTask.requestRun();
     }
@@ -262,6 +284,10 @@ abstract class Link extends ByteToMessageDecoder {
     FrameType type = OperationCodec.readEnum(frame, FRAME_TYPES);
     switch (type) {
       case HEARTBEAT -> handleHeartbeat(frame);
+      case CLOCK -> {
+        clock.mergeTime(ClusterTime.readFrom(frame));
+        enableClockFrames();
+      }
       case CONTINUATION -> receiveChunk(frame);
       case OPERATION, CALL, RELAYED_OPERATION, RELAYED_CALL -> receiveMessage(type, frame);
     }

@@ -6,6 +6,7 @@ import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.WriteDeadline;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * operation: kind (1) | tag (12) | If-Match | If-None-Match | key (writes) | id, media type (stores)
+ *            | start time (writes with a deadline; release 0.3.0 omits and skips it)
+ * start time: clock id (8) | milliseconds (8)
  * versions:  count (1; -1 if absent) | count x version (8)
  * key:       present (1) | high (8) | low (4) | fingerprint (8)
  * id:        length (2) | bytes
@@ -82,9 +85,13 @@ final class OperationCodec {
         writeKey(output, delete.idempotencyKey());
       }
     }
+    if (operation instanceof Operation.Write write
+        && write.deadline() instanceof ClusterDeadline deadline) {
+      deadline.startTime().writeTo(output);
+    }
   }
 
-  static Operation readOperation(ByteBuf input, byte[] body) {
+  static Operation readOperation(ByteBuf input, byte[] body, ClusterClock clock) {
     OperationKind kind = readEnum(input, OPERATION_KINDS);
     var tag = new RecordTag(input.readLong(), input.readInt());
     var precondition = new Precondition(readVersions(input), readVersions(input));
@@ -97,9 +104,22 @@ final class OperationCodec {
               input.isReadable() ? input.readInt() : Operation.MAX_BODY_BYTES);
       case STORE ->
           new Operation.Store(
-              tag, precondition, readKey(input), readBytes(input), body, readMediaType(input));
-      case DELETE -> new Operation.Delete(tag, precondition, readKey(input));
+              tag,
+              precondition,
+              readKey(input),
+              readBytes(input),
+              body,
+              readMediaType(input),
+              readDeadline(input, clock));
+      case DELETE ->
+          new Operation.Delete(tag, precondition, readKey(input), readDeadline(input, clock));
     };
+  }
+
+  private static WriteDeadline readDeadline(ByteBuf input, ClusterClock clock) {
+    return input.isReadable()
+        ? new ClusterDeadline(clock, ClusterTime.readFrom(input))
+        : WriteDeadline.NONE;
   }
 
   static void writeOutcome(ByteBuf output, Outcome outcome) {

@@ -34,11 +34,12 @@ final class OutboundLink extends Link {
       Channel channel,
       Scheduler loop,
       MemoryBudget budget,
+      ClusterClock clock,
       int gatewayCount,
       String gateway,
       Supplier<List<String>> relayTargets,
       Runnable onClaimsChanged) {
-    super(channel, loop, budget, gatewayCount);
+    super(channel, loop, budget, clock, gatewayCount);
     this.gateway = gateway;
     this.relayTargets = relayTargets;
     this.onClaimsChanged = onClaimsChanged;
@@ -91,6 +92,7 @@ final class OutboundLink extends Link {
 
   @Override
   void writeHeartbeat(ByteBuf output) {
+    OperationCodec.writeText(output, CLOCK_CAPABILITY);
     relayTargets.get().forEach(target -> OperationCodec.writeText(output, target));
   }
 

@@ -146,6 +146,7 @@ final class PeerConnector {
                     channel,
                     loop,
                     environment.budget(),
+                    environment.clock(),
                     environment.membership().get().gateways().size(),
                     name,
                     () -> relayTargets,

@@ -46,6 +46,7 @@ public final class Router implements PeerCaller {
   private final Scheduler loop;
   private final RoutingEnvironment environment;
   private final PeerConnector peers;
+  private final ArrivalEstimator arrivals;
   private final Set<InboundLink> inboundLinks = new HashSet<>();
   private final @Nullable LocalShardSink[] localSinks;
   private final @Nullable OperationSink[] leaderSinks;
@@ -61,12 +62,29 @@ public final class Router implements PeerCaller {
     this.environment = environment;
     loop = new EventLoopScheduler(eventLoop);
     peers = new PeerConnector(eventLoop, loop, environment, this::publishRelayedClaims);
+    arrivals = new ArrivalEstimator(environment.clock());
     localSinks = new LocalShardSink[GatewayConfig.MAX_SHARD_COUNT];
     leaderSinks = new OperationSink[localSinks.length];
     servingTerms = new long[localSinks.length];
     environment.shards().addClaimListener(() -> loop.execute(this::publishLocalClaims));
     loop.execute(peers::maintainConnections);
     loop.execute(this::updateLeaders);
+    loop.execute(this::sampleClock);
+  }
+
+  private void sampleClock() {
+    arrivals.recordTick();
+    loop.schedule(ArrivalEstimator.TICK_NANOS, this::sampleClock);
+  }
+
+  /** Thread-safe. */
+  public ClusterClock getClock() {
+    return environment.clock();
+  }
+
+  /** Returns the earliest time at which a request that is read now may have reached its socket. */
+  public ClusterTime getEarliestArrival() {
+    return arrivals.getEarliestArrival();
   }
 
   /** Runs {@code operation} and calls {@code callback} exactly once, on this router's loop. */
@@ -156,7 +174,7 @@ public final class Router implements PeerCaller {
   /** Makes one attempt at {@code gateway}, which may be this one, without a relay. */
   void submitDirectly(String gateway, Operation operation, Consumer<Outcome> callback) {
     OperationSink sink = findSink(gateway, selectShard(operation.tag()), peers::getDirectLink);
-    if (sink == null) {
+    if (sink == null || operation.hasExpired()) {
       callback.accept(NOT_LEADER);
     } else {
       sink.submitOperation(operation, callback);
@@ -244,6 +262,10 @@ public final class Router implements PeerCaller {
     }
 
     void startAttempt() {
+      if (operation.hasExpired()) {
+        callback.accept(mayHaveTakenEffect ? UNKNOWN : NOT_LEADER);
+        return;
+      }
       int shard = selectShard(operation.tag());
       deadline.beginAttempt(transferringShards.get(shard));
       OperationSink sink = leaderSinks[shard];

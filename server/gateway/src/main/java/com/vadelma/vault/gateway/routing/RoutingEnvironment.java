@@ -9,4 +9,5 @@ public record RoutingEnvironment(
     Supplier<Membership> membership,
     PeerTls tls,
     MemoryBudget budget,
-    CallHandlers callHandlers) {}
+    CallHandlers callHandlers,
+    ClusterClock clock) {}

@@ -21,7 +21,14 @@ class LinkLivenessTest implements Scheduler {
   LinkLivenessTest() {
     link =
         new OutboundLink(
-            channel, this, MemoryBudget.forHeap(1 << 30), 30, "g1", List::of, () -> {});
+            channel,
+            this,
+            MemoryBudget.forHeap(1 << 30),
+            new ClusterClock(this::nanoTime),
+            30,
+            "g1",
+            List::of,
+            () -> {});
     channel.pipeline().addLast(link).fireUserEventTriggered(SslHandshakeCompletionEvent.SUCCESS);
   }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class OperationCodecTest {
   private final Random random = new Random(1);
+  private final ClusterClock clock = new ClusterClock(() -> 0);
   private final ByteBuf buffer = Unpooled.buffer();
 
   private long[] createVersions() {
@@ -41,15 +42,25 @@ class OperationCodecTest {
           round % 2 == 0
               ? null
               : new IdempotencyKey(random.nextLong(), random.nextInt(), random.nextLong());
+      var deadline = new ClusterDeadline(clock, new ClusterTime(-round, round));
       for (Operation operation :
           List.of(
               new Operation.Fetch(tag, precondition, random.nextBoolean()),
               new Operation.Fetch(tag, precondition, false, random.nextInt(1 << 20)),
               new Operation.Store(
                   tag, precondition, key, createBytes(), createBytes(), createMediaType()),
+              new Operation.Store(
+                  tag,
+                  precondition,
+                  key,
+                  createBytes(),
+                  createBytes(),
+                  createMediaType(),
+                  deadline),
+              new Operation.Delete(tag, precondition, key, deadline),
               new Operation.Delete(tag, precondition, key))) {
         OperationCodec.writeOperation(buffer, operation);
-        assertThat(OperationCodec.readOperation(buffer, OperationCodec.getBody(operation)))
+        assertThat(OperationCodec.readOperation(buffer, OperationCodec.getBody(operation), clock))
             .usingRecursiveComparison()
             .withStrictTypeChecking()
             .isEqualTo(operation);

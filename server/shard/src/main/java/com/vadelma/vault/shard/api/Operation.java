@@ -15,6 +15,11 @@ public sealed interface Operation {
 
   Precondition precondition();
 
+  /** Returns whether this is a write that must not be proposed any more. */
+  default boolean hasExpired() {
+    return this instanceof Write write && write.deadline().hasExpired();
+  }
+
   /**
    * Reads a record. It returns just the version and size with {@code metadataOnly}, or if the body
    * exceeds {@code maxBodyBytes}. A leader of release 0.2.0 ignores that limit.
@@ -29,6 +34,8 @@ public sealed interface Operation {
   /** A store or a delete. */
   sealed interface Write extends Operation {
     @Nullable IdempotencyKey idempotencyKey();
+
+    WriteDeadline deadline();
   }
 
   /** Creates or replaces a record. */
@@ -38,8 +45,20 @@ public sealed interface Operation {
       @Nullable IdempotencyKey idempotencyKey,
       byte[] id,
       byte[] body,
-      MediaType mediaType)
+      MediaType mediaType,
+      WriteDeadline deadline)
       implements Write {
+    /** Creates a store without a deadline. */
+    public Store(
+        RecordTag tag,
+        Precondition precondition,
+        @Nullable IdempotencyKey idempotencyKey,
+        byte[] id,
+        byte[] body,
+        MediaType mediaType) {
+      this(tag, precondition, idempotencyKey, id, body, mediaType, WriteDeadline.NONE);
+    }
+
     /** Creates a store without a media type. */
     public Store(
         RecordTag tag,
@@ -52,6 +71,16 @@ public sealed interface Operation {
   }
 
   /** Deletes a record, present or not. */
-  record Delete(RecordTag tag, Precondition precondition, @Nullable IdempotencyKey idempotencyKey)
-      implements Write {}
+  record Delete(
+      RecordTag tag,
+      Precondition precondition,
+      @Nullable IdempotencyKey idempotencyKey,
+      WriteDeadline deadline)
+      implements Write {
+    /** Creates a delete without a deadline. */
+    public Delete(
+        RecordTag tag, Precondition precondition, @Nullable IdempotencyKey idempotencyKey) {
+      this(tag, precondition, idempotencyKey, WriteDeadline.NONE);
+    }
+  }
 }

@@ -31,6 +31,12 @@ public final class Proposer {
   /** An idle leader still advances the directory's clock this often. */
   private static final long IDLE_LOG_ENTRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * The most that one log entry advances the directory's clock. A longer pause of the leader counts
+   * as time without one, and so cannot expire the idempotency keys of the queued commands.
+   */
+  private static final long MAX_ELAPSED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final LeaderContext context;
   private final ReplicatedLog log;
   private final long term;
@@ -103,8 +109,8 @@ public final class Proposer {
       pacer.recordEarlyEvent(context.roundDelay.getHalfNanos());
       hasAwaitedCommand = false;
       long now = context.nanoTime();
-      int elapsedMillis =
-          (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(now - clockNanos));
+      clockNanos = now - Math.min(now - clockNanos, MAX_ELAPSED_NANOS);
+      int elapsedMillis = (int) TimeUnit.NANOSECONDS.toMillis(now - clockNanos);
       clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
       proposedTicket = context.barrier.getLastTicket();
       uncommitted.add(new Proposal(callbacks, proposedTicket, now));

@@ -39,7 +39,7 @@ final class DeleteProposer {
   }
 
   private void proposeDelete(PendingOperation pending, Operation.Delete delete) {
-    if (!pending.isFinished()) {
+    if (writes.admitProposal(pending)) {
       writes.proposeWrite(
           pending,
           Precondition.ABSENT,

@@ -74,6 +74,14 @@ public class OperationTracker {
         });
   }
 
+  /** Answers a repeated write with its first {@code result}, and releases what it holds. */
+  void finishWithoutProposal(PendingOperation operation, Result result) {
+    if (!operation.isFinished()) {
+      finishOperation(operation, result);
+      releaseResources(operation);
+    }
+  }
+
   /** Refuses the operation, unless it was proposed and may still take effect. */
   void abandonOperation(PendingOperation operation, RefusalCause cause) {
     if (operation.isFinished()) {
@@ -81,6 +89,10 @@ public class OperationTracker {
     }
     finishOperation(
         operation, operation.isProposed() ? new Outcome.Unknown() : new Outcome.Refused(cause));
+    releaseResources(operation);
+  }
+
+  private static void releaseResources(PendingOperation operation) {
     if (operation.onAbandoned != null) {
       operation.onAbandoned.run();
     }

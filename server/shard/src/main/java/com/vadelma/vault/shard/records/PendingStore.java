@@ -255,7 +255,7 @@ final class PendingStore implements LargeTransfers.Transfer {
   }
 
   private void proposeOrQueue(boolean needsNoPage) {
-    if (needsNoPage) {
+    if (needsNoPage && leader.writes().admitProposal(pending)) {
       proposeCommand(
           new Command.UnwrittenStore(
               request.tag(), version, request.precondition(), request.idempotencyKey()),
@@ -332,7 +332,7 @@ final class PendingStore implements LargeTransfers.Transfer {
 
     @Override
     public void onPageDurable(long slot) {
-      if (isFinished()) {
+      if (!leader.writes().admitProposal(pending)) {
         return;
       }
       if (fragmentCount == 1) {

@@ -67,8 +67,8 @@ public final class RecordService {
       Runnable onIncompleteCopy) {
     this.cache = cache;
     records = directory.getRecords();
-    var writes = new WriteProposer(context, directory, proposer);
     tracker = factory.createTracker(context, records);
+    var writes = new WriteProposer(context, directory, proposer, tracker);
     pool = factory.createShufflePool(context, records, copy, proposer, cache.createReservation());
     copy.setMoveListener(pool::onEntryMoved);
     fetches = new FetchTable(context, records, cache, writeCauses, tracker, copy);

@@ -24,6 +24,7 @@ final class WriteProposer {
   private final LeaderContext context;
   private final Directory directory;
   private final Proposer proposer;
+  private final OperationTracker tracker;
   private final Map<RecordTag, UnappliedChange> lastChanges = new HashMap<>();
   private final Set<IdempotencyKey> unappliedKeys = new HashSet<>();
 
@@ -33,7 +34,9 @@ final class WriteProposer {
    */
   private record UnappliedChange(PendingOperation operation, long version) {}
 
-  WriteProposer(LeaderContext context, Directory directory, Proposer proposer) {
+  WriteProposer(
+      LeaderContext context, Directory directory, Proposer proposer, OperationTracker tracker) {
+    this.tracker = tracker;
     this.directory = directory;
     this.context = context;
     this.proposer = proposer;
@@ -55,6 +58,22 @@ final class WriteProposer {
   private boolean isUsed(@Nullable IdempotencyKey key) {
     return key != null
         && (unappliedKeys.contains(key.withoutFingerprint()) || directory.hasResultFor(key));
+  }
+
+  /**
+   * Returns whether {@code pending} may be proposed. A write past its deadline makes no further
+   * progress, so the tracker's timeout answers it. One whose key is expiring gets its first result.
+   */
+  boolean admitProposal(PendingOperation pending) {
+    if (pending.isFinished() || pending.operation.hasExpired()) {
+      return false;
+    }
+    IdempotencyKey key = ((Operation.Write) pending.operation).idempotencyKey();
+    Result firstResult = key == null ? null : directory.findExpiringResult(key);
+    if (firstResult != null) {
+      context.barrier.addWaiter(() -> tracker.finishWithoutProposal(pending, firstResult));
+    }
+    return firstResult == null;
   }
 
   /**

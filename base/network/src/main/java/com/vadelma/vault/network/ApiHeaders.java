@@ -1,0 +1,18 @@
+package com.vadelma.vault.network;
+
+/** The lowercase names of the headers that tie a request to its response and to its time. */
+public final class ApiHeaders {
+  /** A value that is unique for each attempt. A gateway copies it to the response. */
+  public static final String REQUEST_ID = "vadelma-request-id";
+
+  /** In a response, the time of the gateways' shared clock, as {@code CLOCK_ID-MILLIS}. */
+  public static final String CLUSTER_TIME = "vadelma-time";
+
+  /** In a keyed write, the {@link #CLUSTER_TIME} of its first attempt. */
+  public static final String START_TIME = "vadelma-start-time";
+
+  /** Makes a POST, which proxies do not repeat, a PUT or a DELETE. */
+  public static final String METHOD = "vadelma-method";
+
+  private ApiHeaders() {}
+}

@@ -1,0 +1,59 @@
+package com.vadelma.vault.gateway.routing;
+
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The clock by which all gateways measure the age of a write. It follows this process's monotonic
+ * clock, and jumps forward to any later time that a peer reports, so it catches up after standing
+ * still on a frozen machine. It reads no wall clock. Thread-safe.
+ *
+ * <p>Each process starts at 0 with a random clock id, and adopts the id of a peer whose time is
+ * later. An id therefore lasts until all gateways are down at once.
+ */
+public final class ClusterClock {
+  private record Reference(ClusterTime time, long nanos) {}
+
+  private final LongSupplier nanoTime;
+  private final long initialClockId = new SecureRandom().nextLong();
+
+  /** Null until the first reading, so that the time of a slow start does not reach the peers. */
+  private volatile @Nullable Reference reference;
+
+  public ClusterClock(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+  }
+
+  public ClusterTime getTime() {
+    Reference current = reference;
+    if (current == null) {
+      current = startClock();
+    }
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong() - current.nanos());
+    return new ClusterTime(current.time().clockId(), current.time().millis() + elapsedMillis);
+  }
+
+  boolean isStarted() {
+    return reference != null;
+  }
+
+  private synchronized Reference startClock() {
+    if (reference == null) {
+      reference = new Reference(new ClusterTime(initialClockId, 0), nanoTime.getAsLong());
+    }
+    return reference;
+  }
+
+  /** Advances the clock to {@code peerTime}, if that is later. */
+  public synchronized void mergeTime(ClusterTime peerTime) {
+    ClusterTime localTime = getTime();
+    if (peerTime.millis() > localTime.millis()) {
+      // Adds the time under the previous id, during which the peer's clock may have stood still.
+      long unsharedMillis = peerTime.clockId() == localTime.clockId() ? 0 : localTime.millis();
+      var mergedTime = new ClusterTime(peerTime.clockId(), peerTime.millis() + unsharedMillis);
+      reference = new Reference(mergedTime, nanoTime.getAsLong());
+    }
+  }
+}

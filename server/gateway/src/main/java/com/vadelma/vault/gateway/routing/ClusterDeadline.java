@@ -1,0 +1,24 @@
+package com.vadelma.vault.gateway.routing;
+
+import com.vadelma.vault.shard.api.WriteDeadline;
+
+/**
+ * Admits a keyed write only while {@code clock} is near {@code startTime}. All attempts with one
+ * {@code startTime} are thus proposed within 270 s of each other, whatever clock supplied it, and a
+ * directory keeps a key for that long beyond its promised 300 s.
+ */
+public record ClusterDeadline(ClusterClock clock, ClusterTime startTime) implements WriteDeadline {
+  private static final long MAX_AGE_MILLIS = 240_000;
+
+  /** How far a client's estimate of the time may be ahead of {@code clock}. */
+  private static final long MAX_SKEW_MILLIS = 30_000;
+
+  @Override
+  public boolean hasExpired() {
+    ClusterTime now = clock.getTime();
+    long ageMillis = now.millis() - startTime.millis();
+    return now.clockId() != startTime.clockId()
+        || ageMillis > MAX_AGE_MILLIS
+        || ageMillis < -MAX_SKEW_MILLIS;
+  }
+}
