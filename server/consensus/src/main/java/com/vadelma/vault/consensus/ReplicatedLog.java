@@ -13,4 +13,12 @@ public interface ReplicatedLog {
    * @param onFailure runs on any thread if the commit is not confirmed; the entry may still commit
    */
   void propose(long term, byte[] entry, Runnable onFailure);
+
+  /**
+   * Returns the term in which this member opened its log. Entries up to that term may come from
+   * restored disks. A log that has no disks returns -1.
+   */
+  default long getStartTerm() {
+    return -1;
+  }
 }

@@ -43,7 +43,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * REPAIR     verify the disk and discard what is damaged            -> WAIT
- * WAIT       for enough peers to set the vote threshold, and for space  -> RUN
+ * WAIT       for space, and after a start or a loss of entries
+ *            for enough peers to set the vote threshold             -> RUN
  * RUN        Ratis is open; a full disk, an unreadable log or a
  *            downloaded checkpoint closes it                        -> REPAIR
  * any state  the group has removed this member: delete its files    -> end
@@ -62,6 +63,9 @@ final class GroupMember {
       "; start the missing gateways, or accept the risk of lost writes with `vadelma"
           + " override-vote-floor`";
 
+  private static final String RECOVERY_HINT =
+      "; no gateway has that log entry, so if no leader is elected, run `vadelma recover`";
+
   private final ConsensusConfig config;
   private final int shard;
   private final GroupStorage storage;
@@ -69,6 +73,7 @@ final class GroupMember {
   private final PeerMonitor monitor;
   private final ReplicaHost host;
   private final VoteThreshold threshold;
+  private final ThresholdReviewer reviewer;
   private final StateMachineDriver driver;
   private final SuccessorSelector successors;
   private final AtomicBoolean isOverrideRequested = new AtomicBoolean();
@@ -85,6 +90,10 @@ final class GroupMember {
   // Used by the member's thread only.
   private boolean needsVoteThreshold = true;
   private long minimumTerm;
+
+  /** The last index that was on disk when Ratis closed. No later entry was acknowledged. */
+  private long flushedIndex = -1;
+
   private List<String> initialMembers = List.of();
 
   GroupMember(
@@ -97,6 +106,7 @@ final class GroupMember {
     this.host = host;
     storage = GroupStorage.locateGroup(config.directory(), shard);
     threshold = new VoteThreshold(storage.getVoteThresholdFile());
+    reviewer = new ThresholdReviewer(shard, threshold);
     driver = new StateMachineDriver(host.openReplica(shard), host::onFatalError);
     successors = new SuccessorSelector(shard, driver, network);
     thread = Threads.startDaemon("raft-member-" + shard, this::runLoop);
@@ -127,7 +137,9 @@ final class GroupMember {
             && !threshold.admitsCandidate(state.getLastEntry());
     String text =
         isBlocked
-            ? "no leader, and this log is below the vote threshold " + threshold + OVERRIDE_HINT
+            ? "no leader, and this log is below the vote threshold "
+                + threshold
+                + (reviewer.isThresholdUnreachable() ? RECOVERY_HINT : OVERRIDE_HINT)
             : detail;
     return new GroupStatus(
         shard,
@@ -204,6 +216,7 @@ final class GroupMember {
         Contents contents = storage.repairDurably(threshold);
         minimumTerm = Math.max(minimumTerm, contents.state().term());
         waitingState = contents.state();
+        checkForLostEntries(contents.state().lastIndex());
         if (contents.checkpoint() != null) {
           driver.loadCheckpoint(storage.getCheckpointFile(), contents.checkpoint());
         }
@@ -226,6 +239,20 @@ final class GroupMember {
         Thread.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  /** Requires a new threshold if the repaired log, which ends at {@code lastIndex}, has shrunk. */
+  private void checkForLostEntries(long lastIndex) throws IOException {
+    if (lastIndex < flushedIndex) {
+      LOG.warn(
+          "shard {}: log entries {} to {} are lost; it will catch up from its peers",
+          shard,
+          lastIndex + 1,
+          flushedIndex);
+      needsVoteThreshold = true;
+      threshold.raiseMinimumDurably(driver.getSubmittedEntry());
+    }
+    flushedIndex = lastIndex;
   }
 
   private boolean waitUntilStartable() throws IOException, InterruptedException {
@@ -253,17 +280,13 @@ final class GroupMember {
     Map<String, MemberState> states = collectStates(reports);
     Set<String> gateways = Set.copyOf(membership.listGatewayNames());
     Set<String> awaited = VoteThreshold.findAwaitedPeers(config.gatewayName(), states, gateways);
-    // Also waits while a peer has a newer membership, which may name further gateways to ask.
-    reports.forEach(
-        (peer, report) -> {
-          if (report.membershipVersion() > membership.version()) {
-            awaited.add(peer);
-          }
-        });
+    awaited.addAll(listPeersWithNewerMembership(reports, membership));
     MemberState newest = VoteThreshold.findNewestState(states);
     boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
     if (isOverdue && isOverrideRequested.getAndSet(false)) {
       applyOverride(newest.getLastEntry());
+    } else if (awaited.isEmpty() && getState().lastIndex() < 0) {
+      threshold.raiseMinimumDurably(newest.getLastEntry());
     } else if (awaited.isEmpty()) {
       threshold.raiseDurably(newest.getLastEntry());
     } else {
@@ -283,6 +306,24 @@ final class GroupMember {
         newest.members().isEmpty() ? config.getDesiredMembers(shard) : newest.members();
     initialMembers = members.contains(config.gatewayName()) ? members : List.of();
     return true;
+  }
+
+  /** Returns the peers whose membership may name further gateways to ask. */
+  private static List<String> listPeersWithNewerMembership(
+      Map<String, PeerReport> reports, Membership membership) {
+    return reports.entrySet().stream()
+        .filter(report -> report.getValue().membershipVersion() > membership.version())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void reviewVoteThreshold() throws IOException {
+    Membership membership = config.membership().get();
+    Map<String, PeerReport> reports = monitor.getReportsSince(reviewer.getRoundStartNanos());
+    if (listPeersWithNewerMembership(reports, membership).isEmpty()) {
+      reviewer.reviewStates(
+          config.gatewayName(), collectStates(reports), membership.listGatewayNames());
+    }
   }
 
   private Map<String, MemberState> collectStates(Map<String, PeerReport> reports) {
@@ -336,6 +377,8 @@ final class GroupMember {
         member = null;
         successors.close();
       }
+    } finally {
+      flushedIndex = running.findFlushedIndex().orElse(flushedIndex);
     }
     Throwable logFailure = running.getDiskFailure();
     if (logFailure != null) {
@@ -352,6 +395,7 @@ final class GroupMember {
   private Optional<Header> superviseMember(RatisMember running)
       throws IOException, InterruptedException {
     var balancer = new GroupBalancer(config, shard, running, host, successors);
+    reviewer.restartReview();
     while (shouldContinue() && running.isHealthy()) {
       running.recordTick();
       MemberState state = running.getState();
@@ -379,6 +423,11 @@ final class GroupMember {
       Map<String, PeerReport> reports = monitor.getReports();
       if (isOverrideRequested.getAndSet(false)) {
         applyOverride(VoteThreshold.findNewestState(collectStates(reports)).getLastEntry());
+      }
+      if (threshold.admitsCandidate(state.getLastEntry())) {
+        reviewer.restartReview();
+      } else {
+        reviewVoteThreshold();
       }
       balancer.balanceGroup(state, reports, monitor.getStoppedPeers(), isDraining);
       String source = checkpointSource;

@@ -61,7 +61,7 @@ public final class GroupSeeder {
           directory.resolve(storage.root().getFileName() + ".replaced-" + now.toEpochMilli()));
     }
     DurableFiles.createDirectories(storage.getLogDirectory());
-    new VoteThreshold(storage.getVoteThresholdFile()).raiseDurably(GroupStorage.FIRST_ENTRY);
+    new VoteThreshold(storage.getVoteThresholdFile()).raiseMinimumDurably(GroupStorage.FIRST_ENTRY);
     if (checkpoint == null) {
       return;
     }

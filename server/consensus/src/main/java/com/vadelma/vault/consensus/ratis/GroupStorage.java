@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
  * shard-N/erase-ID                   a hard link to a file that is being deleted, to zero it
  * shard-N/term                       see TermFile
  * shard-N/vote-floor                 see VoteThreshold
+ * shard-N/vote-floor-minimum         see VoteThreshold
  * shard-N/ratis/GROUP-ID/current/    log segments, term and vote, in the formats of Ratis
  * </pre>
  */
@@ -170,14 +171,14 @@ public record GroupStorage(int shard, Path root) {
           shard,
           log.getLastEntry(),
           log.getLastDiscardedEntry());
-      threshold.raiseDurably(log.getLastDiscardedEntry());
+      threshold.raiseMinimumDurably(log.getLastDiscardedEntry());
     }
     if (hasCheckpointFile && checkpoint == null) {
       LOG.warn(
           "shard {}: discarding {}, whose checksum is wrong; it will catch up from its peers",
           shard,
           getCheckpointFile());
-      threshold.raiseDurably(FIRST_ENTRY);
+      threshold.raiseMinimumDurably(FIRST_ENTRY);
       FileEraser.eraseRecursively(getCheckpointFile());
     }
     log.repairDurably();

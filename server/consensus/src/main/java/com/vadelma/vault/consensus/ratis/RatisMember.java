@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -79,6 +80,7 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("raft-propose").factory());
 
+  private volatile long startTerm = Long.MAX_VALUE;
   private volatile boolean isStarted;
   private volatile boolean isClosed;
 
@@ -123,6 +125,7 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
 
   public void start() throws IOException {
     server.start();
+    startTerm = division.getInfo().getCurrentTerm();
     isStarted = true;
   }
 
@@ -132,6 +135,16 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
 
   public RaftLog getLog() {
     return division.getRaftLog();
+  }
+
+  /** Returns the last index on disk, also after {@link #close}; empty if the start failed. */
+  public OptionalLong findFlushedIndex() {
+    return isStarted ? OptionalLong.of(getLog().getFlushIndex()) : OptionalLong.empty();
+  }
+
+  @Override
+  public long getStartTerm() {
+    return startTerm;
   }
 
   public List<FollowerAppender> getAppenders() {

@@ -33,6 +33,7 @@ public final class StateMachineDriver {
   private final Consumer<Throwable> fatalErrorHandler;
   private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_ENTRY_COUNT);
   private volatile long submittedIndex = -1;
+  private volatile long submittedTerm;
   private volatile boolean isClosed;
   private volatile boolean expectsTransfer;
 
@@ -64,15 +65,28 @@ public final class StateMachineDriver {
     return submittedIndex;
   }
 
+  /** Returns the last entry that was queued for the state machine. Call while Ratis is closed. */
+  public TermIndex getSubmittedEntry() {
+    return TermIndex.valueOf(submittedTerm, submittedIndex);
+  }
+
   long getAppliedIndex() {
     return appliedIndex;
   }
 
   /** Queues a committed entry, and blocks while the queue is full. Call in log order. */
   void submitEntry(LogEntryProto entry) {
+    if (entry.getIndex() <= submittedIndex && entry.getTerm() > submittedTerm && !isClosed) {
+      close();
+      fatalErrorHandler.accept(
+          new IllegalStateException(
+              "log entry %d of term %d replaces an entry that is applied; restart this gateway"
+                  .formatted(entry.getIndex(), entry.getTerm())));
+    }
     if (entry.getIndex() <= submittedIndex || !acquirePermit()) {
       return;
     }
+    submittedTerm = entry.getTerm();
     submittedIndex = entry.getIndex();
     submitTask(
         () -> {
@@ -90,13 +104,14 @@ public final class StateMachineDriver {
 
   /** Replaces the state with the verified checkpoint in {@code file}, unless the state is newer. */
   public void loadCheckpoint(Path file, Header header) throws IOException {
-    if (header.lastEntry().getIndex() <= submittedIndex) {
+    if (header.lastEntry().compareTo(getSubmittedEntry()) <= 0) {
       return;
     }
     Runnable replaceState;
     try (InputStream input = CheckpointFile.openData(file)) {
       replaceState = stateMachine.readCheckpoint(input);
     }
+    submittedTerm = header.lastEntry().getTerm();
     submittedIndex = header.lastEntry().getIndex();
     submitTask(
         () -> {

@@ -21,32 +21,45 @@ import org.jspecify.annotations.Nullable;
  * disk breaks that, and cannot always be detected, so after every start the threshold is raised to
  * the greatest last entry of enough peers to include every entry that this member helped to commit.
  *
+ * <p>That entry may be uncommitted and disappear from every log, so the threshold can be lowered
+ * again, but not below its <em>minimum</em>, which covers the entries that this member is known to
+ * have lost. journal/vote-threshold.md has the safety argument.
+ *
  * <pre>
  * file: | version (4) = 1 | term (8) | index (8) | CRC-32C of the preceding bytes (4) |
  * </pre>
  *
  * <p>The member's thread writes the threshold; any thread may read it. Its file and the command
- * that overrides it have the name "vote-floor".
+ * that overrides it have the name "vote-floor". The minimum is in "vote-floor-minimum".
  */
 public final class VoteThreshold {
   private static final int VERSION = 1;
   private static final int FILE_BYTES = 24;
 
   private final Path file;
-  private volatile TermIndex threshold = MemberState.NO_ENTRY;
+  private final Path minimumFile;
+  private volatile TermIndex threshold;
+  private TermIndex minimum;
 
   /**
    * Reads {@code file}. A missing or damaged one is no threshold, since the peers supply another.
    */
   public VoteThreshold(Path file) throws IOException {
     this.file = file;
+    minimumFile = file.resolveSibling(file.getFileName() + "-minimum");
+    threshold = readEntry(file);
+    minimum = readEntry(minimumFile);
+  }
+
+  private static TermIndex readEntry(Path file) throws IOException {
     if (Files.exists(file) && Files.size(file) == FILE_BYTES) {
       ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
       TermIndex stored = TermIndex.valueOf(content.getLong(4), content.getLong(12));
       if (content.equals(ByteBuffer.wrap(encodeThreshold(stored)))) {
-        threshold = stored;
+        return stored;
       }
     }
+    return MemberState.NO_ENTRY;
   }
 
   TermIndex getEntry() {
@@ -59,11 +72,47 @@ public final class VoteThreshold {
 
   public void raiseDurably(TermIndex entry) throws IOException {
     if (entry.compareTo(threshold) > 0) {
-      replaceDurably(entry);
+      writeThreshold(entry);
     }
   }
 
+  /**
+   * Raises the threshold and its minimum, because this member has lost entries up to {@code entry}.
+   */
+  public void raiseMinimumDurably(TermIndex entry) throws IOException {
+    if (entry.compareTo(minimum) > 0) {
+      writeMinimum(entry);
+    }
+    raiseDurably(entry);
+  }
+
+  /**
+   * Lowers the threshold to the greater of {@code entry} and the minimum, and returns whether it
+   * changed.
+   */
+  public boolean lowerDurably(TermIndex entry) throws IOException {
+    TermIndex target = entry.compareTo(minimum) > 0 ? entry : minimum;
+    if (admitsCandidate(target)) {
+      return false;
+    }
+    writeThreshold(target);
+    return true;
+  }
+
+  /** Sets the threshold to {@code entry}, even if that is below the minimum. */
   public void replaceDurably(TermIndex entry) throws IOException {
+    if (entry.compareTo(minimum) < 0) {
+      writeMinimum(entry);
+    }
+    writeThreshold(entry);
+  }
+
+  private void writeMinimum(TermIndex entry) throws IOException {
+    DurableFiles.writeAtomically(minimumFile, encodeThreshold(entry));
+    minimum = entry;
+  }
+
+  private void writeThreshold(TermIndex entry) throws IOException {
     DurableFiles.writeAtomically(file, encodeThreshold(entry));
     threshold = entry;
   }

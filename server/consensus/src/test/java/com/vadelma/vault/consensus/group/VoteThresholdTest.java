@@ -6,8 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.group.TestCluster.Node;
+import com.vadelma.vault.consensus.ratis.RatisMember;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -128,6 +134,97 @@ class VoteThresholdTest {
 
       assertThat(cluster.findLostValues()).isEmpty();
     }
+  }
+
+  @Test
+  void thresholdFromAnUncommittedEntryIsLoweredOnceNoLogHasIt() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      Node leader = cluster.nodes.get(0);
+      List<Node> followers = cluster.nodes.subList(1, 3);
+      cluster.startAll();
+      waitUntil("g0 leads", () -> leader.isLeading(0));
+      assertThat(cluster.findLostValues()).isEmpty();
+      RatisMember member = leader.server.getGroup(0).getRunningMember();
+      leader.blockedPeers.addAll(followers);
+      followers.forEach(Node::stop);
+      // Appends to the log directly, because g0 may have stepped down already.
+      TermIndex lastEntry = member.getState().getLastEntry();
+      LogEntryProto committed = member.getLog().get(lastEntry.getIndex());
+      member
+          .getLog()
+          .appendEntry(committed.toBuilder().setIndex(lastEntry.getIndex() + 1).build())
+          .join();
+      followers.getFirst().start();
+      startAndWait(followers.getLast());
+      waitUntil("g1 runs", () -> followers.getFirst().getStatus().role() != Role.WAITING);
+      leader.stop();
+      DurableFiles.deleteRecursively(leader.directory);
+      leader.blockedPeers.clear();
+
+      leader.start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void memberThatReopensWithATruncatedLogElectsNoStaleLeader() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      reopenWithTruncatedLog(cluster);
+
+      cluster.nodes.get(0).start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void memberStopsIfAnOverrideReplacesEntriesThatItHasApplied() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      reopenWithTruncatedLog(cluster);
+
+      ConsensusServer.overrideVoteThreshold(cluster.nodes.get(1).directory);
+
+      waitUntil("g1 reports a fatal error", () -> !cluster.fatalErrors.isEmpty());
+      assertThat(cluster.fatalErrors.removeFirst()).hasMessageContaining("entry that is applied");
+    }
+  }
+
+  /** Commits entries on g0 and g1 only, stops g0, and lets g1 reopen its log without them. */
+  private static void reopenWithTruncatedLog(TestCluster cluster) throws Exception {
+    cluster.checkpointIntervalBytes = 4 << 20;
+    Node holder = cluster.nodes.get(0);
+    Node damaged = cluster.nodes.get(1);
+    Node stale = cluster.nodes.get(2);
+    cluster.startAll();
+    waitUntil("g0 leads", () -> holder.isLeading(0));
+    assertThat(cluster.findLostValues()).isEmpty();
+    holder.blockedPeers.add(stale);
+    damaged.blockedPeers.add(stale);
+    stale.stop();
+    startAndWait(stale);
+    cluster.appendValues(5);
+    waitUntil("g1 applies the entries", () -> damaged.replicas.get(0).getValues().size() > 5);
+    RatisMember member = damaged.server.getGroup(0).getRunningMember();
+    try (var segment = new RandomAccessFile(damaged.listSegments().getLast().toFile(), "rw")) {
+      segment.seek(500);
+      int value = segment.read();
+      segment.seek(500);
+      segment.write(value ^ 1);
+    }
+    holder.stop();
+    holder.blockedPeers.clear();
+
+    member.getStateMachine().notifyLogFailed(new IOException("No space left on device"), null);
+
+    waitUntil("Ratis closes", () -> !member.getLog().isOpened() && !damaged.isLeading(0));
+    damaged.blockedPeers.clear();
+    waitUntil(
+        "g1 waits for g0, or opens Ratis",
+        () ->
+            damaged.getStatus().detail().contains("[g0]")
+                || damaged.getStatus().role() != Role.WAITING);
+    assertThat(damaged.getStatus().role()).isEqualTo(Role.WAITING);
   }
 
   /**
