@@ -346,6 +346,17 @@ paths:
         4XX: {$ref: "#/components/responses/Rejected"}
         5XX: {$ref: "#/components/responses/AdminFailed"}
   /v1/admin/shards:
+    get:
+      operationId: getShardMap
+      summary: Fetch the shard map, for a recovery copy
+      responses:
+        "200":
+          description: The newest map that a majority of the gateways has.
+          content:
+            application/json:
+              schema: {type: object}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
     put:
       operationId: splitShards
       summary: Start to split shards until there are shard_count

@@ -74,6 +74,7 @@ class OpenApiTest {
         ApiRequest.of("PUT", "/v1/admin/shards")
             .withBody(Json.toBytes(Map.of("shard_count", shardCount))));
 
+    assertResponse(200, ApiRequest.of("GET", "/v1/admin/shards"));
     byte[] revocations =
         assertResponse(200, ApiRequest.of("GET", "/v1/admin/revocations")).getBody();
     ApiRequest publish = ApiRequest.of("PUT", "/v1/admin/revocations");
