@@ -2,9 +2,14 @@ package com.vadelma.vault.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.http.HttpTimers;
+import com.vadelma.vault.gateway.routing.MemoryBudget;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +53,39 @@ class ClientLimitsTest extends FakeClusterTestBase {
       streams.writeHeaders(3, createGet("/livez"), true);
       assertThat(streams.readOutcome()).contains("live");
     }
+  }
+
+  @Test
+  void largeBatchReplyLeavesTheMemoryOfSmallBodies() throws IOException {
+    cluster.send(cluster.createPut(0, "r", createBody(8000)));
+    try (var streams = new Http2Socket(cluster.openSocket(2), 0)) {
+      streams.writeHeaders(1, createGet("/v1/batch/get").method("POST"), false);
+      streams.writeData(1, Json.toBytes(Map.of("ids", Collections.nCopies(1000, "r"))), true);
+      streams.flush();
+      FakeCluster.waitUntil(() -> cluster.getReservedBytes(2) > 10_000_000);
+
+      MemoryBudget budget = cluster.getBudget(2);
+      int bodyCount = 0;
+      while (budget.tryReserve(60_000)) {
+        bodyCount++;
+      }
+      IntStream.range(0, bodyCount).forEach(_ -> budget.releaseBytes(60_000));
+      assertThat(bodyCount * 60_000).isGreaterThan(budget.getSmallPoolBytes() / 10 * 9);
+    }
+  }
+
+  @Test
+  void pollsOfTheRoutingTableTakeNothingFromTheRateLimit() throws IOException {
+    String authorization =
+        "Bearer " + issueToken("{'name':'idle','rights':['READ'],'requests_per_second':1}");
+    for (int count = 0; count < 20; count++) {
+      var request =
+          cluster.createRequest(1, "/v1/routing").setHeader("Authorization", authorization);
+      assertThat(cluster.send(request).statusCode()).isEqualTo(200);
+    }
+    var fetch =
+        cluster.createRequest(1, "/v1/records/absent").setHeader("Authorization", authorization);
+    assertProblem(cluster.send(fetch), 404, "record_not_found");
   }
 
   private Http2Headers createGet(String path) {

@@ -69,6 +69,8 @@ final class Exchange {
   private @Nullable BodyDigests digests;
   private int reservedBytes = NOT_RESERVED;
   private List<Integer> additionalReservations = List.of();
+  private int partBytes;
+  private int reservedPartBytes;
   private int ageSeconds;
   private int idleSeconds;
   private boolean writePending;
@@ -176,9 +178,18 @@ final class Exchange {
     return true;
   }
 
-  /** Adds a reservation for one part of the response, which lasts until the response is sent. */
+  /**
+   * Adds a reservation for one part of the response, which lasts until the response is sent. Parts
+   * beyond the size of a small body share reservations in the pool of large ones.
+   */
   boolean tryReserveMore(int bytes) {
-    int chargedBytes = quota.tryReserve(bytes);
+    if (partBytes + bytes <= reservedPartBytes) {
+      partBytes += bytes;
+      return true;
+    }
+    int chargedBytes =
+        quota.tryReserve(
+            partBytes + bytes <= CHUNK_BYTES ? bytes : Math.max(bytes, CHUNK_BYTES + 1));
     if (chargedBytes == ConnectionQuota.REFUSED) {
       return false;
     }
@@ -186,6 +197,8 @@ final class Exchange {
       additionalReservations = new ArrayList<>();
     }
     additionalReservations.add(chargedBytes);
+    partBytes += bytes;
+    reservedPartBytes += chargedBytes;
     return true;
   }
 

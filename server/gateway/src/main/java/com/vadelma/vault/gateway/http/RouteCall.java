@@ -62,15 +62,18 @@ final class RouteCall extends ApiCall {
   /** Ends an export, which can wait for minutes for its rate limit. */
   @Override
   void handleDisconnect() {
-    if (handlerThread != null && !isRateLimited()) {
+    if (handlerThread != null && Objects.requireNonNull(route).action() == Action.EXPORT) {
       handlerThread.interrupt();
     }
   }
 
-  /** An export waits for the rate limit instead, so that its streams do not lock each other out. */
+  /**
+   * An export waits for the rate limit instead, so that its streams do not lock each other out. A
+   * route that needs no right is exempt, because idle clients poll it.
+   */
   @Override
   boolean isRateLimited() {
-    return route == null || route.action() != Action.EXPORT;
+    return route == null || (route.action() != Action.EXPORT && route.right() != null);
   }
 
   private Route findRoute() {
