@@ -2,10 +2,13 @@ package com.vadelma.vault.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ca.uhn.fhir.context.FhirContext;
 import ca.uhn.fhir.parser.StrictErrorHandler;
+import ca.uhn.fhir.rest.api.MethodOutcome;
+import ca.uhn.fhir.rest.api.PreferReturnEnum;
 import ca.uhn.fhir.rest.client.api.IGenericClient;
 import ca.uhn.fhir.rest.client.interceptor.BearerTokenAuthInterceptor;
 import ca.uhn.fhir.rest.server.exceptions.ForbiddenOperationException;
@@ -17,6 +20,7 @@ import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.deployment.Polling;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +28,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.http.impl.client.DefaultServiceUnavailableRetryStrategy;
 import org.apache.http.impl.client.HttpClients;
 import org.hl7.fhir.instance.model.api.IIdType;
+import org.hl7.fhir.r4.model.Binary;
 import org.hl7.fhir.r4.model.Bundle;
 import org.hl7.fhir.r4.model.CapabilityStatement;
 import org.hl7.fhir.r4.model.Observation;
@@ -100,6 +105,33 @@ class FhirClientTest {
             cluster.runCli("audit", "search", "--writes", id.getValue()).assertSuccess().getText())
         .containsSubsequence(
             "\"status\":201", "\"status\":200", "\"status\":200", "\"status\":204");
+  }
+
+  @Test
+  void writeThatPrefersTheRepresentationGetsIt() {
+    MethodOutcome created =
+        client
+            .create()
+            .resource(new Patient().setActive(true))
+            .prefer(PreferReturnEnum.REPRESENTATION)
+            .execute();
+    assertThat(created.getResource().getMeta().getVersionId())
+        .isEqualTo(created.getId().getVersionIdPart());
+
+    Patient changed = ((Patient) created.getResource()).setActive(false);
+    MethodOutcome updated =
+        client.update().resource(changed).prefer(PreferReturnEnum.REPRESENTATION).execute();
+    assertThat(((Patient) updated.getResource()).getActive()).isFalse();
+    assertThat(updated.getResource().getMeta().getVersionId())
+        .isEqualTo(
+            readPatient(created.getId().toUnqualifiedVersionless()).getMeta().getVersionId());
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-binary", message = "not a FHIR resource in JSON")
+  void binaryIsCreatedFromItsRawContent() {
+    var binary = new Binary().setContentType("application/pdf").setData(new byte[] {1, 2, 3});
+    assertThatCode(() -> client.create().resource(binary).execute()).doesNotThrowAnyException();
   }
 
   @Test

@@ -19,6 +19,7 @@ enum CheckedHeader {
   IF("If"),
   IF_NONE_EXIST("If-None-Exist"),
   EXPECT("Expect"),
+  PREFER("Prefer"),
   METHOD(ApiHeaders.METHOD),
   REQUEST_ID(ApiHeaders.REQUEST_ID),
   START_TIME(ApiHeaders.START_TIME),
@@ -83,6 +84,7 @@ enum CheckedHeader {
           throw createFailure("applies only to a write with an Idempotency-Key. Remove it.");
         }
       }
+      case PREFER -> {}
       case EXPECT -> throw createFailure("supports only 100-continue. Remove it.");
       case X_HTTP_METHOD_OVERRIDE, X_HTTP_METHOD, X_METHOD_OVERRIDE ->
           throw createFailure("is not supported. Send the request with that method.");

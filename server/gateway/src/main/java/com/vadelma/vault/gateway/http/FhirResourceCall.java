@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A FHIR read, create, update or delete, which is a request for the record {@code Type/id}. */
 final class FhirResourceCall extends RecordCall {
@@ -21,6 +22,9 @@ final class FhirResourceCall extends RecordCall {
 
   private final FhirTarget target;
   private final String resourceId;
+
+  /** The resource of a write whose response must contain it. */
+  private volatile @Nullable FhirResource representation;
 
   FhirResourceCall(LoopContext context, RequestHead head, FhirTarget target) {
     super(context, head, selectRecordMethod(head.method, target));
@@ -102,6 +106,11 @@ final class FhirResourceCall extends RecordCall {
           Problem.INVALID_ARGUMENT,
           "The resourceType or id of the body differs from the URL's. Make them equal.");
     }
+    if (head.checkedHeaders
+        .getOrDefault(CheckedHeader.PREFER, "")
+        .contains("return=representation")) {
+      representation = resource;
+    }
     return target.id() == null ? resource.encodeWith(resourceId, 0) : body;
   }
 
@@ -122,6 +131,11 @@ final class FhirResourceCall extends RecordCall {
         && target.version() != null
         && !target.version().equals(formatVersion(reply))) {
       return FhirOutcomes.convertProblem(OLD_VERSION);
+    }
+    FhirResource written = representation;
+    if (written != null && reply.version() != 0) {
+      return reply.withContent(
+          FhirResource.MEDIA_TYPE, written.encodeWith(resourceId, reply.version()));
     }
     if (reply.status() != 200 || !head.isRead()) {
       return FhirOutcomes.convertProblem(reply);
