@@ -23,6 +23,9 @@ truncation took a partition without count rows for empty.
   loads the shares before the counts.
 - docs/storage.md has the SQL that merges the two sets of tables which the bug leaves.
 
+One gap remains: no listing shows an extent that has lost its count rows, because only those name its owner. Its shares can
+keep their partition from being erased until the operator deletes them, as docs/storage.md describes.
+
 ## Test
 
 `PostgresqlIdentityTest`: `newSchemaInTheSearchPathChangesNothing`, `tablesOutsideTheSearchPathNeedAnIdentity`,

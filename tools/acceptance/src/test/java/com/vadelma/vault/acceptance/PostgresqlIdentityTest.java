@@ -8,6 +8,7 @@ import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.testing.ExpectedFailure;
 import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,6 +111,27 @@ class PostgresqlIdentityTest {
       newGateway.storeShare(2);
     }
     client.assertPutIsRefused("no tables with database_id");
+  }
+
+  @Test
+  @ExpectedFailure(issue = "L4", message = "a put into the wrong database")
+  void gatewayWithEmptyDataDirectoryRefusesAnEmptyDatabase() throws IOException, SQLException {
+    server.executeSql("CREATE DATABASE wrong");
+    try (var newGateway =
+        new PostgresqlClient(directory, "cluster", "p0-pg", describeConnection("/wrong?"))) {
+      assertThat(newGateway.sendRequest(storedPut))
+          .as("a put into the wrong database")
+          .isInstanceOf(Response.Unreachable.class);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(issue = "L5", message = "extents that a leader can find and erase")
+  void extentWithoutCountsIsListed() throws SQLException {
+    server.executeSql("TRUNCATE vadelma_v1_extents");
+    assertThat(listExtents(storedPut.owner()))
+        .as("extents that a leader can find and erase")
+        .hasSize(1);
   }
 
   @Test

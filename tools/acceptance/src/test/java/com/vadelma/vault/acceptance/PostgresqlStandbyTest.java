@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +66,21 @@ class PostgresqlStandbyTest {
     try (var _ = primary.startStandby("b")) {
       client.waitForProbe("standby b has 2 connections");
       client.assertPutIsRefused("standby b has 2 connections");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(issue = "L6", message = "a put that a standby named b lacks")
+  void disconnectedStandbyWithADuplicateNameIsDetected() throws IOException, SQLException {
+    try (var duplicate = primary.startStandby("b")) {
+      client.waitForProbe("standby b has 2 connections");
+      duplicate.killProcesses();
+      primary.executeSql(
+          "DO $$ BEGIN WHILE (SELECT count(*) FROM pg_stat_replication) > 1 LOOP"
+              + " PERFORM pg_sleep(0.01); END LOOP; END $$");
+      assertThat(client.sendRequest(StorageClient.createPut(new Random(3), 1)))
+          .as("a put that a standby named b lacks")
+          .isInstanceOf(Response.Unreachable.class);
     }
   }
 
