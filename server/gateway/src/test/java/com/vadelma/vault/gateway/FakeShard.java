@@ -141,7 +141,8 @@ final class FakeShard implements Shard {
             0,
             0,
             List.of(),
-            ShardStatus.WriteFaults.NONE);
+            ShardStatus.WriteFaults.NONE,
+            null);
     return CompletableFuture.completedFuture(
         new ShardStatus(
             0,

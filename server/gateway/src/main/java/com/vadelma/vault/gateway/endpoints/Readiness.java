@@ -96,11 +96,16 @@ public record Readiness(
             streamStatuses()
                 .flatMap(status -> status.relayedGateways().stream())
                 .distinct()
-                .map(gateway -> "it reaches gateway " + gateway + " only through another one"))
+                .map(Readiness::describeBrokenLink))
         .toList();
   }
 
-  private List<String> listGatewayProblems() {
+  /** Returns the network fault of a gateway that has no direct link to {@code peer}. */
+  public static String describeBrokenLink(String peer) {
+    return "it reaches gateway " + peer + " only through another one";
+  }
+
+  List<String> listGatewayProblems() {
     var problems = new ArrayList<String>();
     if (draining.getAsBoolean()) {
       problems.add("the gateway is shutting down");

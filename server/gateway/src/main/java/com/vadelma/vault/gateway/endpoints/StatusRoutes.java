@@ -73,6 +73,7 @@ public record StatusRoutes(
         shards.getGatewayName(),
         Release.VERSION,
         readiness.listProblems(),
+        readiness.listGatewayProblems(),
         readiness.listNetworkFaults(),
         documents.listKeyWarnings(),
         tls.getCertificateExpiry().toString(),

@@ -48,6 +48,7 @@ public record ClusterReport(
    *
    * @param version its release; null if it is unreachable
    * @param drained whether it is draining and no shard needs it any more
+   * @param faults why it admits no requests, and its broken links; null from release 0.3.0
    */
   public record GatewayReport(
       String name,
@@ -57,7 +58,8 @@ public record ClusterReport(
       boolean drained,
       int replicaCount,
       int leaderCount,
-      @Nullable String certificateExpiry) {}
+      @Nullable String certificateExpiry,
+      @Nullable List<String> faults) {}
 
   /**
    * A shard. The counts are its leader's, and zero without one.
@@ -65,6 +67,7 @@ public record ClusterReport(
    * @param currentMembers the members that follow the leader closely, and the leader
    * @param balanced whether the members and the leader are those that the membership prescribes
    * @param oldExtents those of an earlier release, which the sweep has yet to convert
+   * @param minSpareRatio as in the status of its leader; null if that is unknown
    */
   public record ShardReport(
       int shard,
@@ -80,7 +83,8 @@ public record ClusterReport(
       long sweepBacklogPages,
       int quarantinedPages,
       long oldExtents,
-      long stripedExtents) {}
+      long stripedExtents,
+      @Nullable Double minSpareRatio) {}
 
   /**
    * A provider.

@@ -164,7 +164,21 @@ final class ClusterSnapshot {
     Leader leader = leadersByShard.get(shard).orElse(null);
     if (leader == null) {
       return new ShardReport(
-          shard, null, RefusalCause.NOT_LEADER, desired, List.of(), false, 0, 0, 0, 0, 0, 0, 0, 0);
+          shard,
+          null,
+          RefusalCause.NOT_LEADER,
+          desired,
+          List.of(),
+          false,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          null);
     }
     List<String> members = leader.group().members().stream().sorted().toList();
     return new ShardReport(
@@ -182,7 +196,8 @@ final class ClusterSnapshot {
         leader.status().sweepBacklogPages(),
         leader.shard().quarantinedPages(),
         leader.shard().extents().old(),
-        leader.shard().extents().striped());
+        leader.shard().extents().striped(),
+        leader.status().minSpareRatio());
   }
 
   private boolean isCurrent(String member, GroupStatus leader) {
@@ -208,7 +223,8 @@ final class ClusterSnapshot {
         member.draining() && hostedCount == 0 && areAllLeadersCurrent() && areSuccessorsCurrent,
         hostedCount,
         (int) shards.stream().filter(shard -> name.equals(shard.leader())).count(),
-        status == null ? null : status.certificateExpiry());
+        status == null ? null : status.certificateExpiry(),
+        status == null ? List.of() : status.listFaults());
   }
 
   private ProviderReport describeProvider(int provider) {

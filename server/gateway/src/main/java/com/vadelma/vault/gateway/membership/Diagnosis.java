@@ -142,9 +142,7 @@ final class Diagnosis {
       addRedundancyProblem(subject + " has " + shard.repairBacklogExtents() + " extents to copy");
     }
     if (shard.backupBacklogExtents() > 0) {
-      addRedundancyProblem(
-          "%s has %d backup extents that lack a copy"
-              .formatted(subject, shard.backupBacklogExtents()));
+      addRedundancyProblem(describeBackupBacklog(shard));
     }
     if (shard.oldExtents() > 0) {
       warnings.add(
@@ -154,6 +152,11 @@ final class Diagnosis {
     if (shard.quarantinedPages() > 0) {
       addRedundancyProblem(subject + " has " + shard.quarantinedPages() + " unreadable pages");
     }
+  }
+
+  static String describeBackupBacklog(ShardReport shard) {
+    return "shard %d has %d backup extents that lack a copy"
+        .formatted(shard.shard(), shard.backupBacklogExtents());
   }
 
   Health getHealth() {

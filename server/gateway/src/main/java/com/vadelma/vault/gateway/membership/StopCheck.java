@@ -2,14 +2,20 @@ package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.NodeSpace;
+import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.gateway.endpoints.Readiness;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Decides whether a node or a provider's machine can stop, and start again, without a refused
@@ -25,7 +31,7 @@ public final class StopCheck {
     return report
         .findGateway(name)
         .map(gateway -> checkGateway(report, gateway))
-        .or(() -> report.findNode(name).map(node -> checkNode(report, node)))
+        .or(() -> report.findNode(name).map(node -> checkNode(report, node, List.of(node))))
         .or(() -> checkMachine(report, name))
         .orElseThrow(
             () ->
@@ -37,7 +43,8 @@ public final class StopCheck {
 
   /**
    * Requires a majority of the gateways and of each group without {@code gateway}. Its replicas
-   * need such a majority to establish their vote thresholds after the restart.
+   * need such a majority to establish their vote thresholds after the restart. The other gateways
+   * must admit requests, and need no relay between them.
    */
   private static List<String> checkGateway(ClusterReport report, GatewayReport gateway) {
     var obstacles = new ArrayList<String>();
@@ -48,6 +55,13 @@ public final class StopCheck {
     if (2 * otherCount <= report.gateways().size()) {
       obstacles.add(
           "only %d of %d gateways would remain".formatted(otherCount, report.gateways().size()));
+    }
+    for (GatewayReport other : report.gateways()) {
+      if (!other.equals(gateway) && !other.drained() && other.faults() != null) {
+        other.faults().stream()
+            .filter(fault -> !fault.equals(Readiness.describeBrokenLink(gateway.name())))
+            .forEach(fault -> obstacles.add("gateway " + other.name() + ": " + fault));
+      }
     }
     for (ShardReport shard : report.shards()) {
       long remainingCount =
@@ -78,11 +92,12 @@ public final class StopCheck {
             .toList();
     var obstacles = new LinkedHashSet<String>();
     for (NodeReport node : nodes) {
-      obstacles.addAll(checkNode(report, node));
       List<StorageMember> activeNodes = report.membership().listActiveNodes(node.provider());
       if (Redundancy.sharesMachines(activeNodes)
           && nodes.stream().filter(other -> other.provider() == node.provider()).count() > 1) {
         obstacles.add("provider " + node.provider() + " has fewer machines than copies");
+      } else {
+        obstacles.addAll(checkNode(report, node, nodes));
       }
     }
     report.membership().gateways().stream()
@@ -97,7 +112,9 @@ public final class StopCheck {
     return Optional.of(List.copyOf(obstacles));
   }
 
-  private static List<String> checkNode(ClusterReport report, NodeReport node) {
+  /** {@code stoppingNodes} includes {@code node}. */
+  private static List<String> checkNode(
+      ClusterReport report, NodeReport node, List<NodeReport> stoppingNodes) {
     if (node.drained()) {
       return List.of();
     }
@@ -113,6 +130,13 @@ public final class StopCheck {
         obstacles.add("node " + peer.name() + " of the same provider is not in service");
       }
     }
+    // Allows the stop if stores are refused anyway, since a larger capacity needs a restart.
+    if (obstacles.isEmpty()
+        && admitsStores(report, node.provider(), List.of())
+        && !admitsStores(report, node.provider(), stoppingNodes)) {
+      obstacles.add(
+          "provider " + node.provider() + " would keep too few nodes with space for stores");
+    }
     for (ShardReport shard : report.shards()) {
       if (shard.leader() == null) {
         obstacles.add("shard " + shard.shard() + " has no leader");
@@ -120,8 +144,38 @@ public final class StopCheck {
         obstacles.add(
             "shard %d has %d extents to copy"
                 .formatted(shard.shard(), shard.repairBacklogExtents()));
+      } else if (shard.backupBacklogExtents() > 0) {
+        obstacles.add(Diagnosis.describeBackupBacklog(shard));
       }
     }
     return obstacles;
+  }
+
+  /** Applies the leaders' conditions for a store to the nodes other than {@code stoppingNodes}. */
+  private static boolean admitsStores(
+      ClusterReport report, int provider, List<NodeReport> stoppingNodes) {
+    List<StorageMember> activeNodes = report.membership().listActiveNodes(provider);
+    Function<StorageMember, Optional<NodeReport>> findRemainingNode =
+        member ->
+            report
+                .findNode(member.name())
+                .filter(node -> node.inService() && !stoppingNodes.contains(node));
+    List<NodeSpace> spaces =
+        PeerGroup.listEligibleNodes(activeNodes).stream()
+            .flatMap(member -> findRemainingNode.apply(member).stream())
+            .map(
+                node ->
+                    new NodeSpace(
+                        Objects.requireNonNullElse(node.usedBytes(), 0L),
+                        Objects.requireNonNullElse(node.spareBytes(), 0L)))
+            .toList();
+    double spareRatio =
+        NodeSpace.computeSpareRatio(spaces, Redundancy.forStripes(activeNodes).getWriteQuorum());
+    Predicate<StorageMember> hasSpace =
+        member -> findRemainingNode.apply(member).filter(node -> !node.lowSpace()).isPresent();
+    return !PeerGroup.listGroupsWithQuorum(activeNodes, hasSpace).isEmpty()
+        && report.shards().stream()
+            .allMatch(
+                shard -> shard.minSpareRatio() == null || spareRatio >= shard.minSpareRatio());
   }
 }

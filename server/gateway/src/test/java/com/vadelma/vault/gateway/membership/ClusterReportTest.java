@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Release;
+import com.vadelma.vault.gateway.endpoints.Readiness;
 import com.vadelma.vault.gateway.membership.ClusterReport.Health;
 import com.vadelma.vault.shard.api.ShardStatus;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterReportTest {
   private final TestCluster cluster = new TestCluster();
@@ -95,11 +98,45 @@ class ClusterReportTest {
   }
 
   @Test
-  void backupBacklogIsAProblemAndBlocksNoStop() {
+  void backupBacklogIsAProblemAndBlocksTheStopOfANode() {
     cluster.backupBacklogExtents = 2;
     ClusterReport report = cluster.createReport();
     assertThat(report.problems()).containsExactly("shard 0 has 2 backup extents that lack a copy");
-    assertThat(StopCheck.listObstacles(report, "p0-n0")).isEmpty();
+    assertThat(StopCheck.listObstacles(report, "p0-n0")).isEqualTo(report.problems());
+  }
+
+  /** The peer is below its reserve in the first row, and only near it in the second. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "100, 0.5"})
+  void nodeOrMachineMayNotStopIfItsPeersLackSpace(long spareBytes, double minSpareRatio) {
+    cluster.setMachine("p0-n2", "rack1");
+    cluster.spareBytesByNode.put("p0-n0", spareBytes);
+    cluster.minSpareRatio = minSpareRatio;
+    for (String name : List.of("p0-n1", "rack1")) {
+      assertThat(StopCheck.listObstacles(cluster.createReport(), name))
+          .containsExactly("provider 0 would keep too few nodes with space for stores");
+    }
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "p0-n0")).isEmpty();
+
+    cluster.nodes.add(TestCluster.createNode(0, 3, false));
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "p0-n1")).isEmpty();
+  }
+
+  @Test
+  void gatewayThatRelaysBetweenTheOthersMayNotStop() {
+    cluster.networkFaults.put("g1", List.of(Readiness.describeBrokenLink("g2")));
+    cluster.networkFaults.put("g2", List.of(Readiness.describeBrokenLink("g1")));
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "g0"))
+        .contains("gateway g1: it reaches gateway g2 only through another one");
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "g1")).isEmpty();
+  }
+
+  @Test
+  void onlyTheGatewayThatAdmitsNoRequestsMayStop() {
+    cluster.admissionProblems.put("g1", List.of("the audit log is not writable"));
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "g0"))
+        .containsExactly("gateway g1: the audit log is not writable");
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "g1")).isEmpty();
   }
 
   @Test

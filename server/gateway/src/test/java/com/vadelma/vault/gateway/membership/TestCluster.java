@@ -23,12 +23,17 @@ import java.util.Set;
 /** The state of a one-shard cluster that g0 leads, from which reports are derived. */
 final class TestCluster {
   static final String EXPIRY = "2030-01-01T00:00:00Z";
+  static final long USED_BYTES = 1000;
 
   final List<GatewayMember> gateways = new ArrayList<>();
   final List<StorageMember> nodes = new ArrayList<>();
   final Set<String> stoppedNames = new HashSet<>();
   final Set<String> emptyNodeNames = new HashSet<>();
   final Map<String, String> nodeVersions = new HashMap<>();
+  final Map<String, Long> spareBytesByNode = new HashMap<>();
+  final Map<String, List<String>> networkFaults = new HashMap<>();
+  final Map<String, List<String>> admissionProblems = new HashMap<>();
+  double minSpareRatio;
   List<String> raftMembers = List.of("g0", "g1", "g2");
   long followerCommitIndex = 10_000;
   long leaderMembershipVersion = 1;
@@ -95,12 +100,20 @@ final class TestCluster {
                     true,
                     EXPIRY,
                     new NodeState(
-                        0, false, 0, 0, nodeVersions.getOrDefault(node.name(), Release.VERSION)),
+                        0,
+                        false,
+                        USED_BYTES,
+                        getSpareBytes(node.name()),
+                        nodeVersions.getOrDefault(node.name(), Release.VERSION)),
                     null)));
     statuses.keySet().removeAll(stoppedNames);
     probes.keySet().removeAll(stoppedNames);
     return new ClusterSnapshot(getMembership(), 1, 3, statuses, probes)
         .createReport(now, null, List.of());
+  }
+
+  private long getSpareBytes(String name) {
+    return spareBytesByNode.getOrDefault(name, USED_BYTES);
   }
 
   private GatewayStatus createStatus(String name) {
@@ -113,7 +126,7 @@ final class TestCluster {
                     new NodeStatus(
                         node,
                         !stoppedNames.contains(node),
-                        false,
+                        getSpareBytes(node) == 0,
                         emptyNodeNames.contains(node) ? 0 : 5))
             .toList();
     var leader =
@@ -126,14 +139,16 @@ final class TestCluster {
             repairBacklogExtents,
             backupBacklogExtents,
             views,
-            writeFaults);
+            writeFaults,
+            minSpareRatio);
     long index = isLeader ? 10_000 : followerCommitIndex;
     Role role = isLeader ? Role.LEADER : Role.FOLLOWER;
     return new GatewayStatus(
         name,
         Release.VERSION,
         List.of(),
-        List.of(),
+        admissionProblems.getOrDefault(name, List.of()),
+        networkFaults.getOrDefault(name, List.of()),
         List.of(),
         EXPIRY,
         1,

@@ -59,6 +59,8 @@ public record ShardStatus(
    * @param sweepBacklogPages the pages beyond the space factor
    * @param repairBacklogExtents the data extents that lack a copy
    * @param backupBacklogExtents the extents of the directory backup that lack a copy
+   * @param minSpareRatio the spare bytes per used byte that each provider needs for stores to be
+   *     admitted; null from release 0.3.0
    */
   public record LeaderStatus(
       Outcome.@Nullable RefusalCause refusalCause,
@@ -69,7 +71,8 @@ public record ShardStatus(
       int repairBacklogExtents,
       int backupBacklogExtents,
       List<NodeStatus> nodes,
-      WriteFaults writeFaults) {
+      WriteFaults writeFaults,
+      @Nullable Double minSpareRatio) {
     /** A gateway of release 0.2.0 reports no {@code writeFaults}. */
     public LeaderStatus {
       writeFaults = Objects.requireNonNullElse(writeFaults, WriteFaults.NONE);

@@ -1,6 +1,7 @@
 package com.vadelma.vault.shard.store.nodes;
 
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -20,7 +21,6 @@ public final class StorageNode {
   /** All nodes of the provider, this one included. */
   List<StorageNode> providerNodes = List.of();
 
-  /** Whether the node's {@link com.vadelma.vault.common.PeerGroup} may take new extents. */
   boolean isEligible = true;
 
   boolean isInUse = true;
@@ -89,6 +89,11 @@ public final class StorageNode {
    */
   public boolean isInUse() {
     return isInUse;
+  }
+
+  /** Returns whether the node's {@link PeerGroup} may take new extents. */
+  public boolean isEligible() {
+    return isEligible;
   }
 
   public long getLastReplyNanos() {

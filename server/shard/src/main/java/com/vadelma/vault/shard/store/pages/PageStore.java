@@ -305,6 +305,7 @@ public final class PageStore {
         inventory.countBacklog(),
         backup.countBacklog(),
         nodeStatuses,
-        nodes.findWriteFaults());
+        nodes.findWriteFaults(),
+        sweeper.getMinSpareRatio());
   }
 }

@@ -1,11 +1,10 @@
 package com.vadelma.vault.shard.store.pages;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.NodeSpace;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.RequestSizes;
-import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -43,6 +42,7 @@ final class SpaceBudget {
   private final LeaderContext context;
   private final StorageNodes nodes;
   private double diskSlotLimit = Double.POSITIVE_INFINITY;
+  private double minSpareRatio;
   private long lowSpaceSlotLimit = Long.MAX_VALUE;
 
   SpaceBudget(LeaderContext context, StorageNodes nodes) {
@@ -53,6 +53,11 @@ final class SpaceBudget {
   /** Returns whether stores must be refused, to leave the remaining space to relocation. */
   boolean isSpaceLow() {
     return nodes.isSpaceLow() || getMinSlots() > diskSlotLimit;
+  }
+
+  /** Returns the {@link NodeSpace#computeSpareRatio ratio} below which space is low. */
+  double getMinSpareRatio() {
+    return minSpareRatio;
   }
 
   long getAllowedSlots() {
@@ -87,6 +92,7 @@ final class SpaceBudget {
     double slotsBehind = Math.max(expectedSlotsBehind, (double) (storedSlots - slotsAhead));
     double storedPerAllowedSlot = 1 + slotsBehind / allowedSlots;
     diskSlotLimit = Math.max(1, storedSlots) * (1 + computeGrowthLimit()) / storedPerAllowedSlot;
+    minSpareRatio = getMinSlots() * storedPerAllowedSlot / Math.max(1, storedSlots) - 1;
     if (!isSpaceLow()) {
       lowSpaceSlotLimit = Long.MAX_VALUE;
     } else if (lowSpaceSlotLimit == Long.MAX_VALUE) {
@@ -102,21 +108,13 @@ final class SpaceBudget {
   private double computeGrowthLimit() {
     double limit = Double.POSITIVE_INFINITY;
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      List<StorageNode> members =
+      List<NodeSpace> spaces =
           nodes.getNodes(provider).stream()
-              .filter(
-                  node -> node.isReachable() && node.isVerified() && !node.getMember().draining())
-              .sorted(Comparator.comparingLong(StorageNode::getSpareBytes))
+              .filter(node -> node.isReachable() && node.isVerified() && node.isEligible())
+              .map(node -> new NodeSpace(node.getUsedBytes(), node.getSpareBytes()))
               .toList();
-      double usedBytes = members.stream().mapToDouble(StorageNode::getUsedBytes).sum();
       int quorum = nodes.getRedundancy(provider).getWriteQuorum();
-      if (usedBytes > 0 && members.size() >= quorum) {
-        // Caps each node at the least spare space of the emptiest quorum, which a batch needs.
-        long usableBytes = members.get(members.size() - quorum).getSpareBytes();
-        double spareBytes =
-            members.stream().mapToDouble(node -> Math.min(usableBytes, node.getSpareBytes())).sum();
-        limit = Math.min(limit, spareBytes / usedBytes);
-      }
+      limit = Math.min(limit, NodeSpace.computeSpareRatio(spaces, quorum));
     }
     return limit;
   }

@@ -151,6 +151,10 @@ public final class Sweeper {
     return budget.isSpaceLow();
   }
 
+  double getMinSpareRatio() {
+    return budget.getMinSpareRatio();
+  }
+
   void updateBudget(boolean hasRecentRequest) {
     long storedSlots = context.pages.getTotals().getWrittenSlotCount();
     if (hasRecentRequest || idleSlotLimit == Long.MAX_VALUE) {
