@@ -67,6 +67,7 @@ public final class DataDirectory implements AutoCloseable {
       Release.checkNoDowngrade(path);
       opened.claimDirectory(new Identity(FORMAT_VERSION, clusterId, nodeName));
       Release.recordVersionDurably(path);
+      PageCache.evictFiles(path, path.resolve(LOCK_FILE));
       opened.ownerFiles.add(FileIdentity.readFrom(path.resolve(LOCK_FILE)));
       opened.ownerFiles.add(FileIdentity.readFrom(path.resolve(IDENTITY_FILE)));
       return opened;

@@ -16,9 +16,7 @@ public final class NodeExit {
   private static final int LOST_FILE = 72;
 
   /**
-   * The code after which systemd does not restart the node. After a failed fsync, the page cache
-   * can hold bytes that the disk lacks, and a new process would read and sync them without an
-   * error.
+   * The code after which systemd does not restart the node. An operator must check its disk first.
    */
   private static final int DISK_ERROR = 74;
 

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.vadelma.vault.common.Libc;
 import com.vadelma.vault.protocol.WireFormat;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -27,7 +28,6 @@ final class PageCacheReader implements AutoCloseable {
 
   private static final Linker LINKER = Linker.nativeLinker();
   private static final boolean IS_SUPPORTED = LINKER.defaultLookup().find("preadv2").isPresent();
-  private static final int O_RDONLY = 0;
   private static final int RWF_NOWAIT = 8;
 
   /** A {@code struct iovec}, of an address and a length. */
@@ -44,22 +44,11 @@ final class PageCacheReader implements AutoCloseable {
   private boolean isClosed;
 
   /** Linked on first use. */
-  private static final class Libc {
-    static final MethodHandle OPEN =
-        linkFunction(
-            "open",
-            FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
-            Linker.Option.firstVariadicArg(2));
-    static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
-    static final MethodHandle PREADV2 =
-        linkFunction(
+  private static final class Preadv2 {
+    static final MethodHandle HANDLE =
+        Libc.linkFunction(
             "preadv2",
             FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
-
-    private static MethodHandle linkFunction(
-        String name, FunctionDescriptor signature, Linker.Option... options) {
-      return LINKER.downcallHandle(LINKER.defaultLookup().findOrThrow(name), signature, options);
-    }
   }
 
   /** {@code isTmpfs} names a file system that is the page cache, and refuses {@code RWF_NOWAIT}. */
@@ -78,7 +67,7 @@ final class PageCacheReader implements AutoCloseable {
     buffer.set(JAVA_LONG, Long.BYTES, share.length);
     try {
       if (!ensureOpen()
-          || (long) Libc.PREADV2.invokeExact(descriptor, buffer, 1, position, readFlags)
+          || (long) Preadv2.HANDLE.invokeExact(descriptor, buffer, 1, position, readFlags)
               != share.length) {
         return false;
       }
@@ -106,7 +95,8 @@ final class PageCacheReader implements AutoCloseable {
   private boolean ensureOpen() throws Throwable {
     if (descriptor < 0 && DESCRIPTOR_PERMITS.tryAcquire()) {
       try (var arena = Arena.ofConfined()) {
-        descriptor = (int) Libc.OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
+        descriptor =
+            (int) Libc.OPEN.invokeExact(arena.allocateFrom(path.toString()), Libc.O_RDONLY);
       }
       if (descriptor < 0) {
         DESCRIPTOR_PERMITS.release();
