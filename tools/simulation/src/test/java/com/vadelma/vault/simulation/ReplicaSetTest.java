@@ -9,8 +9,11 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +57,41 @@ class ReplicaSetTest {
     cluster.events.runFor(TIMEOUT_NANOS);
     listNodes(2).forEach(SimulatedStorageNode::crash);
     checkAllRecords();
+  }
+
+  @Test
+  void repairFromOneHonestSourceRestoresRedundancy() {
+    checkRepairFromOneSource(_ -> {});
+  }
+
+  @Test
+  @ExpectedFailure(issue = "L27", message = "the repaired copy is authentic")
+  void repairDoesNotCopyAForgedShareFromItsOnlySource() {
+    checkRepairFromOneSource(SimulatedStorageNode::startForgingToPeers);
+  }
+
+  /** Repairs a copy while one peer is down, and later leaves it as the only one that can serve. */
+  private void checkRepairFromOneSource(Consumer<SimulatedStorageNode> sourceConfigurer) {
+    loadRecords(3);
+    // Closes the extents, and gives each its three copies.
+    replaceDisks(1);
+    cluster.events.runFor(TIMEOUT_NANOS);
+    SimulatedStorageNode forgingNode = listNodes(0).getFirst();
+    SimulatedStorageNode honestNode = listNodes(2).getFirst();
+    forgingNode.setForgingShares(true);
+    sourceConfigurer.accept(forgingNode);
+    honestNode.crash();
+    RepairFixture.replaceDisk(listNodes(1).getFirst());
+    cluster.events.runFor(SECONDS.toNanos(3));
+
+    honestNode.start();
+    new RedundancyChecker(cluster).waitForRedundancy();
+    honestNode.crash();
+    cluster.gateways.forEach(SimulatedGateway::crash);
+    cluster.gateways.forEach(SimulatedGateway::start);
+    assertThat(clients.fetchAllRecords(TIMEOUT_NANOS))
+        .as("the repaired copy is authentic")
+        .isTrue();
   }
 
   private void loadRecords(int nodeCount) {
