@@ -31,6 +31,9 @@ final class AuditChain {
   static final int HEADER_BYTES = 16 + MAC_BYTES;
   static final int MAX_EVENT_BYTES = 16 << 20;
 
+  /** Adds room for zlib's framing and the cipher's counter. */
+  static final int MAX_SEALED_EVENT_BYTES = MAX_EVENT_BYTES + (64 << 10);
+
   private static final int NUMBER_OFFSET = 8;
   private static final int PREVIOUS_MAC_OFFSET = 16;
 
@@ -91,8 +94,12 @@ final class AuditChain {
     return new Block(content, computeMac(content));
   }
 
+  /**
+   * Writes zlib's stored blocks. With compression, a block's size would show whether an id that one
+   * caller guesses matches an id that another requests.
+   */
   private static byte[] compressEvents(ByteBuffer events) {
-    try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
+    try (var deflater = new Deflater(Deflater.NO_COMPRESSION)) {
       // Exceeds zlib's bound for input that does not compress.
       byte[] output = new byte[events.remaining() + events.remaining() / 4 + 64];
       deflater.setInput(events);

@@ -7,6 +7,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class AuditFiles {
   private static final Pattern NAME_PATTERN = Pattern.compile("audit-[0-9]{12}\\.log");
   private static final int SEARCH_WINDOW_BYTES = 1 << 16;
+  static final int SECTOR_BYTES = 512;
 
   /**
    * What a file holds besides its authentic blocks.
@@ -84,6 +86,7 @@ final class AuditFiles {
         return new Scan(blockCount, damageOffset, -1);
       }
       return isPartialBlock(channel, lastBlockEnd, fileBytes)
+              || isTornBlock(channel, lastBlockEnd, fileBytes)
           ? new Scan(blockCount, damageOffset, lastBlockEnd)
           : new Scan(blockCount, damageOffset < 0 ? lastBlockEnd : damageOffset, -1);
     }
@@ -110,6 +113,32 @@ final class AuditFiles {
         || (contentLength >= 0 && offset + contentLength + AuditChain.MAC_BYTES > end);
   }
 
+  /**
+   * Returns whether the bytes from {@code offset} to {@code end} can be one append of which a power
+   * loss kept the size and lost a sector, which reads as zeros. Such a tail hides no more than a
+   * truncation at {@code offset}.
+   */
+  private static boolean isTornBlock(FileChannel channel, long offset, long end)
+      throws IOException {
+    long contentLength = end - offset - AuditChain.MAC_BYTES;
+    if (contentLength > AuditChain.HEADER_BYTES + AuditChain.MAX_SEALED_EVENT_BYTES) {
+      return false;
+    }
+    for (long start = offset; start < end; ) {
+      long sectorEnd = Math.min(end, (start / SECTOR_BYTES + 1) * SECTOR_BYTES);
+      byte[] bytes = readBytes(channel, start, (int) (sectorEnd - start));
+      // The first three bytes of an intact header are zero too.
+      if (sectorEnd - offset >= Integer.BYTES && Arrays.equals(bytes, new byte[bytes.length])) {
+        boolean isLengthFieldLost = start - offset < 2 * Integer.BYTES;
+        return isLengthFieldLost
+            || getContentLength(readBytes(channel, offset, AuditChain.HEADER_BYTES))
+                == contentLength;
+      }
+      start = sectorEnd;
+    }
+    return false;
+  }
+
   private static @Nullable Block readBlock(FileChannel channel, long offset, long end)
       throws IOException {
     int contentLength = getContentLength(readBytes(channel, offset, AuditChain.HEADER_BYTES));
@@ -133,7 +162,7 @@ final class AuditFiles {
     var fields = ByteBuffer.wrap(header);
     boolean knownFormat = AuditChain.isKnownFormat(fields.getInt());
     int eventBytes = fields.getInt();
-    return knownFormat && eventBytes >= 0 && eventBytes <= AuditChain.MAX_EVENT_BYTES
+    return knownFormat && eventBytes >= 0 && eventBytes <= AuditChain.MAX_SEALED_EVENT_BYTES
         ? header.length + eventBytes
         : -1;
   }

@@ -6,6 +6,7 @@ import com.vadelma.vault.gateway.audit.AuditChain.Head;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -49,12 +50,19 @@ final class AuditWriter {
       // log continues at the next number, with a visible break in the chain. That keeps the damaged
       // file, and reuses no number of an archived one. An empty file is otherwise skipped.
       if (scan.damageOffset() >= 0
+          || !canBeFirstAppend(files, files.indexOf(candidate))
           || (candidate.equals(files.getFirst()) && firstBlockNumber > 0)) {
 
         head = new Head(firstBlockNumber + 1, Head.EMPTY.mac());
         return;
       }
     }
+  }
+
+  /** The first block after a start fits in a sector, so a larger one must follow a rotation. */
+  private boolean canBeFirstAppend(List<Path> files, int index) throws IOException {
+    return Files.size(files.get(index)) <= AuditFiles.SECTOR_BYTES
+        || (index > 0 && Files.size(files.get(index - 1)) >= rotationBytes);
   }
 
   Head getHead() {

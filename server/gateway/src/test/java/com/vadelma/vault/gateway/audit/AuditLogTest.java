@@ -27,6 +27,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditLogTest {
@@ -266,6 +267,75 @@ class AuditLogTest {
 
     assertThat(files.getFirst()).doesNotExist();
     assertThat(readLog(null).errors()).singleElement().asString().contains("does not continue");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void blockWithALostSectorIsReportedAsACrash(int sectorIndex, boolean startsFile)
+      throws IOException {
+    long rotationBytes = startsFile ? 1 : AuditLog.ROTATION_BYTES;
+    var writer = new AuditWriter(directory, new AuditChain(keyring, "g0"), rotationBytes);
+    writer.appendDurably(encodeFetches("synced"));
+    int syncedBytes = startsFile ? 0 : (int) Files.size(AuditFiles.getPath(directory, 0));
+    writer.appendDurably(
+        encodeFetches(random.longs(200).mapToObj(Long::toString).toArray(String[]::new)));
+    Path file = AuditFiles.listFiles(directory).getLast();
+    byte[] content = Files.readAllBytes(file);
+    Arrays.fill(
+        content, Math.max(syncedBytes, 512 * sectorIndex), 512 * (sectorIndex + 1), (byte) 0);
+    Files.write(file, content);
+    assertThat(readLog(null).errors()).isEmpty();
+
+    writeSession(rotationBytes);
+    assertThat(readLog(null).errors()).isEmpty();
+    assertThat(readLog(null).warnings()).anyMatch(warning -> warning.contains("crashed"));
+    assertThat(readLog(AuditLog.formatHead(writer.getHead())).errors()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageThatNoPowerLossCausesIsAnErrorWithoutAHead(boolean zeroesFile) throws IOException {
+    writeSession(AuditLog.ROTATION_BYTES);
+    try (AuditLog log = openLog(AuditLog.ROTATION_BYTES)) {
+      appendEvents(log, 100);
+    }
+    Path file = AuditFiles.listFiles(directory).getLast();
+    if (zeroesFile) {
+      Files.write(file, new byte[(int) Files.size(file)]);
+    } else {
+      byte[] content = Files.readAllBytes(file);
+      Arrays.fill(content, content.length - AuditChain.MAC_BYTES, content.length, (byte) 1);
+      Files.write(file, content);
+    }
+    writeSession(AuditLog.ROTATION_BYTES);
+    assertThat(readLog(null).errors()).isNotEmpty();
+  }
+
+  @Test
+  void blockSizeDoesNotShowWhetherTwoIdsAreEqual() {
+    var chain = new AuditChain(keyring, "g0");
+    String id = "Patient/7f3a9c21e5b8";
+    var equalIds = chain.sealBlock(AuditChain.Head.EMPTY, encodeFetches(id, id));
+    var distinctIds =
+        chain.sealBlock(AuditChain.Head.EMPTY, encodeFetches(id, "Patient/04d6b1f8a2c9"));
+    assertThat(equalIds.getLength()).isEqualTo(distinctIds.getLength());
+  }
+
+  @Test
+  void blockOfAFullBacklogIsReadable() throws IOException {
+    var chain = new AuditChain(keyring, "g0");
+    byte[] events = new byte[AuditChain.MAX_EVENT_BYTES];
+    random.nextBytes(events);
+    new AuditWriter(directory, chain, 1).appendDurably(ByteBuffer.wrap(events));
+    assertThat(AuditFiles.readFirstBlock(AuditFiles.getPath(directory, 0), chain)).isNotNull();
+  }
+
+  private static ByteBuffer encodeFetches(String... ids) {
+    var events = ByteBuffer.allocate(ids.length * AuditEvent.MAX_BYTES);
+    for (String id : ids) {
+      new AuditEvent(1, Action.FETCH, Actor.NONE, id, null, 1, 200).writeTo(events);
+    }
+    return events.flip();
   }
 
   @Test
