@@ -53,6 +53,10 @@ final class CopiedCertificate implements AutoCloseable {
         null);
   }
 
+  SSLContext getContext() {
+    return context;
+  }
+
   static void copyFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
     Files.createDirectories(targetDirectory);
     try (var files = Files.list(sourceDirectory)) {

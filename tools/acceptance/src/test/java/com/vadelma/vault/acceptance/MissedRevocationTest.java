@@ -2,6 +2,10 @@ package com.vadelma.vault.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
@@ -16,12 +20,15 @@ import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
 import com.vadelma.vault.provider.ProviderNode;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +70,18 @@ class MissedRevocationTest {
   }
 
   @Test
+  @ExpectedFailure(issue = "H10", message = "delete with a revoked certificate")
+  void providerNodeThatNoGatewayReachesRefusesTheDelete() throws Exception {
+    var config = ProviderConfig.load(nodes.getNode("p0-n0").bundleDirectory());
+    try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
+        var _ = ProviderNode.start(config)) {
+      assertThat(revoked.isDeleteAnswered("p0-n0"))
+          .as("delete with a revoked certificate")
+          .isFalse();
+    }
+  }
+
+  @Test
   void gatewayFetchesTheListBeforeItOpensItsRaftPort() throws Exception {
     Membership membership = MembershipFile.read(loadConfig("g1").membershipFile());
     // g1 has a wrong port for g2, and so cannot send it the list.
@@ -76,6 +95,35 @@ class MissedRevocationTest {
       assertThat(revoked.isServedByRaftPort("g2")).isFalse();
       assertThat(member.isServedByRaftPort("g2")).isTrue();
     }
+  }
+
+  @Test
+  @ExpectedFailure(issue = "H10", message = "token sent to a revoked certificate")
+  void clientSendsNoTokenToARevokedCertificate() throws Exception {
+    var hasReceivedToken = new AtomicBoolean();
+    HttpsServer server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    var url = URI.create("https://127.0.0.1:" + server.getAddress().getPort());
+    ClientConfig files = ClientConfig.readClusterFile(nodes.getClusterFile());
+    try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"))) {
+      server.setHttpsConfigurator(new HttpsConfigurator(revoked.getContext()));
+      server.createContext(
+          "/",
+          exchange -> {
+            if (exchange.getRequestHeaders().containsKey("Authorization")) {
+              hasReceivedToken.set(true);
+            }
+            exchange.sendResponseHeaders(204, -1);
+            exchange.close();
+          });
+      server.start();
+      try (var client =
+          new VaultClient(new ClientConfig(List.of(url), files.getCaFile(), files.getToken()))) {
+        client.deleteAsync("Patient/1").exceptionally(_ -> null).join();
+      }
+    } finally {
+      server.stop(0);
+    }
+    assertThat(hasReceivedToken).as("token sent to a revoked certificate").isFalse();
   }
 
   private GatewayConfig loadConfig(String name) {

@@ -8,6 +8,7 @@ import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
@@ -106,6 +107,32 @@ class UnreachableExtentTest {
         .filteredOn(Answer::isFailure)
         .extracting(Answer::outcome)
         .containsOnly(new Outcome.Refused(Outcome.RefusalCause.PAGE_UNREADABLE));
+  }
+
+  /** Like the erasure deadline, a key rotation makes every existing extent due. */
+  @Test
+  @ExpectedFailure(issue = "H11", message = "due extents that have a running replica")
+  void quarantinedPagesPinNoReachableExtent() {
+    int[] crashedIds = Arrays.stream(unreachableExtent.getReplicas(0)).sorted().toArray();
+    List<Extent> reachableExtents =
+        pages.getDataExtents().stream()
+            .filter(
+                extent ->
+                    Arrays.stream(extent.getReplicas(0))
+                        .anyMatch(id -> Arrays.binarySearch(crashedIds, id) < 0))
+            .toList();
+    cluster.events.runFor(SECONDS.toNanos(6));
+    cluster.rotateKey();
+
+    cluster.events.runFor(SECONDS.toNanos(30));
+
+    assertThat(pages.getQuarantinedPageCount()).isPositive();
+    assertThat(
+            reachableExtents.stream()
+                .filter(extent -> extent.getState() != Extent.State.RELEASED)
+                .count())
+        .as("due extents that have a running replica, of %d", reachableExtents.size())
+        .isZero();
   }
 
   private boolean hasUnusedPads() {
