@@ -180,7 +180,8 @@ final class FrontEnd {
             splitter,
             routerList.getFirst(),
             tls,
-            probeTransport);
+            probeTransport,
+            documents.getKeyring());
     resources.add(membershipRoutes.startMonitor(metrics));
     routes.addAll(membershipRoutes.getRoutes());
     routes.addAll(

@@ -133,6 +133,10 @@ final class Session {
               executeQuery(Session::readLabel, Statements.LIST_LABELS, toUuid(list.extent()));
           yield new Response.Labels(state, labels);
         }
+        case Request.ListErasureTokens _ -> {
+          List<Label> tokens = executeQuery(Session::readLabel, Statements.LIST_ERASURE_TOKENS);
+          yield new Response.Labels(state, tokens);
+        }
         case Request.Repair _, Request.RepairStripes _ ->
             new Response.Rejected(state, "a PostgreSQL server replicates by itself");
       };

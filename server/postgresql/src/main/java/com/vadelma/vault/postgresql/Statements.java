@@ -166,6 +166,20 @@ final class Statements {
 
   static final String LIST_LABELS = "SELECT label FROM vadelma_v1_shares WHERE extent = ?";
 
+  /**
+   * Selects two tokens for each partition whose file is not empty. {@link
+   * #TRUNCATE_EMPTY_PARTITION} changes both. The file number alone also changes with VACUUM FULL or
+   * a restored dump, which copy the shares; the comment alone, with an administrator's edit.
+   */
+  static final String LIST_ERASURE_TOKENS =
+      """
+      SELECT left(encode(sha256(convert_to(relname || marker, 'UTF8')), 'hex'), 32)::uuid
+      FROM pg_inherits JOIN pg_class ON pg_class.oid = inhrelid,
+        unnest(ARRAY['/' || relfilenode, concat(':', obj_description(inhrelid, 'pg_class'))])
+          AS marker
+      WHERE inhparent = 'vadelma_v1_shares'::regclass AND pg_relation_size(inhrelid) > 0
+      """;
+
   static final String SUM_SHARE_BYTES =
       "SELECT coalesce(sum(share_bytes), 0) FROM vadelma_v1_extents";
 
@@ -200,6 +214,11 @@ final class Statements {
             EXECUTE share_query INTO live_extent;
             IF live_extent IS NULL THEN
               EXECUTE 'TRUNCATE vadelma_v1_shares_' || i;
+              BEGIN
+                EXECUTE 'COMMENT ON TABLE vadelma_v1_shares_' || i || ' IS '
+                  || quote_literal(gen_random_uuid());
+              EXCEPTION WHEN insufficient_privilege THEN NULL;
+              END;
             END IF;
             RETURN;
           END IF;

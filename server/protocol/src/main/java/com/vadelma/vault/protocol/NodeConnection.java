@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,10 @@ final class NodeConnection {
   private static final String OUTDATED_NODE_REASON =
       "the node runs release %s, which cannot store the data of release %s; upgrade the node"
           .formatted(Release.FIRST_VERSION, Release.VERSION);
+
+  /** These releases close the connection on {@link Request.ListErasureTokens}. */
+  private static final Set<String> RELEASES_WITHOUT_ERASURE_TOKENS =
+      Set.of(Release.FIRST_VERSION, "0.2.0", "0.3.0");
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -154,14 +159,12 @@ final class NodeConnection {
 
   private void writeRequest(long requestId, Request request) {
     int frameBytes = RequestCodec.estimateFrameBytes(request);
-    if (isNodeOutdated()
-        && (request instanceof Request.Put
-            || request instanceof Request.Repair
-            || request instanceof Request.RepairStripes)) {
+    String incompatibility = findIncompatibility(request);
+    if (incompatibility != null) {
       unsentBytes -= frameBytes;
       completeCall(
           Objects.requireNonNull(calls.remove(requestId)),
-          new Response.Rejected(Objects.requireNonNull(nodeState), OUTDATED_NODE_REASON));
+          new Response.Rejected(Objects.requireNonNull(nodeState), incompatibility));
       return;
     }
     writeNewRevocations();
@@ -173,6 +176,20 @@ final class NodeConnection {
               unsentBytes -= frameBytes;
               failOnError(write);
             });
+  }
+
+  /** Returns why the node's release cannot serve {@code request}, or null if it can. */
+  private @Nullable String findIncompatibility(Request request) {
+    String release = Objects.requireNonNull(nodeState).release();
+    return switch (request) {
+      case Request.Put _, Request.Repair _, Request.RepairStripes _ ->
+          isNodeOutdated() ? OUTDATED_NODE_REASON : null;
+      case Request.ListErasureTokens _ ->
+          RELEASES_WITHOUT_ERASURE_TOKENS.contains(release)
+              ? "release " + release + " cannot confirm erasure; upgrade the node"
+              : null;
+      default -> null;
+    };
   }
 
   private boolean isNodeOutdated() {

@@ -88,7 +88,7 @@ public final class ReplyCodec {
     return switch (request) {
       case Request.Get _ -> SHARES;
       case Request.ListExtents _ -> EXTENTS;
-      case Request.ListLabels _ -> LABELS;
+      case Request.ListLabels _, Request.ListErasureTokens _ -> LABELS;
       case Request.Put _,
           Request.Probe _,
           Request.Delete _,

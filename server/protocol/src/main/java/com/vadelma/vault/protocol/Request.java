@@ -81,6 +81,14 @@ public sealed interface Request {
   record ListLabels(Label extent) implements Request {}
 
   /**
+   * Lists opaque tokens for the files that may hold deleted shares. Answered with {@link
+   * Response.Labels}. Once a later reply has none of these tokens, all shares that were deleted
+   * before this request are erased. A node's tokens are valid within one incarnation. A PostgreSQL
+   * server's survive restarts, and also cover its live shares.
+   */
+  record ListErasureTokens() implements Request {}
+
+  /**
    * Makes the node copy the shares of {@code extent} that it lacks from other nodes of its
    * provider. Answered with {@link Response.Done} once the copies are durable.
    *

@@ -24,6 +24,7 @@ import java.util.List;
  * 7 Repair:      owner (8) | extent (16) | list of peers | data pieces (1) | row (1)
  * 8 RepairStripes: owner (8) | extent (16) | column (1) | list of [column (1) | peer]
  *                  | list of batches
+ * 9 ListErasureTokens: empty
  * peer:          name | host | port (2)
  * batch:         width (1) | list of share labels (16) | list of parity labels (16)
  *                | length (4) | digest
@@ -38,6 +39,7 @@ public final class RequestCodec {
   private static final int LIST_LABELS = 6;
   private static final int REPAIR = 7;
   private static final int REPAIR_STRIPES = 8;
+  private static final int LIST_ERASURE_TOKENS = 9;
 
   private static final int MAX_FIXED_BYTES = WireFormat.HEADER_BYTES + 36;
   private static final int MIN_SOURCE_BYTES = 4;
@@ -57,7 +59,11 @@ public final class RequestCodec {
           case Request.RepairStripes repair ->
               repair.sources().size() * (1 + MAX_SOURCE_BYTES)
                   + repair.batches().stream().mapToInt(RequestCodec::countBatchBytes).sum();
-          case Request.Probe _, Request.ListExtents _, Request.ListLabels _ -> 0;
+          case Request.Probe _,
+              Request.ListExtents _,
+              Request.ListLabels _,
+              Request.ListErasureTokens _ ->
+              0;
         };
   }
 
@@ -77,6 +83,7 @@ public final class RequestCodec {
         frame.writeByte(get.mode().ordinal());
       }
       case Request.Probe _ -> frame.writeByte(PROBE);
+      case Request.ListErasureTokens _ -> frame.writeByte(LIST_ERASURE_TOKENS);
       case Request.Delete delete -> writeLabels(frame.writeByte(DELETE), delete.extents());
       case Request.ListExtents list -> frame.writeByte(LIST_EXTENTS).writeLong(list.owner());
       case Request.ListLabels list -> writeLabel(frame.writeByte(LIST_LABELS), list.extent());
@@ -107,6 +114,7 @@ public final class RequestCodec {
           case DELETE -> new Request.Delete(readLabels(frame));
           case LIST_EXTENTS -> new Request.ListExtents(frame.readLong());
           case LIST_LABELS -> new Request.ListLabels(readLabel(frame));
+          case LIST_ERASURE_TOKENS -> new Request.ListErasureTokens();
           case REPAIR -> readRepair(frame);
           case REPAIR_STRIPES -> readRepairStripes(frame);
           default -> throw new CorruptedFrameException("unknown request type " + type);

@@ -186,6 +186,7 @@ class CodecTest {
             new Request.Get(labels, Request.Get.Mode.REPAIR_DIGESTS),
             new Response.Shares(STATE, Arrays.asList(shares))),
         Map.entry(new Request.Probe(), done),
+        Map.entry(new Request.ListErasureTokens(), new Response.Labels(STATE, labels)),
         Map.entry(createStripeRepair(source), done),
         Map.entry(new Request.Delete(labels), new Response.Rejected(STATE, "full")),
         Map.entry(new Request.ListExtents(owner), new Response.Extents(STATE, List.of(summary))),

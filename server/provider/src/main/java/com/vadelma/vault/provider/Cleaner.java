@@ -8,7 +8,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,7 @@ final class Cleaner {
 
   private static final long IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int COMPACTION_STEP_BYTES = 1 << 20;
   private static final double MAX_COMPACTED_UTILIZATION = 0.75;
   private static final int TOLERATED_DEAD_SEGMENTS = 4;
@@ -59,6 +62,10 @@ final class Cleaner {
   private final StreamWriters writers;
   private final List<SurplusSegments> surpluses;
   private final int segmentBytes;
+
+  /** The earliest time of the next attempt, for each segment whose last erasure failed. */
+  private final Map<Segment, Long> retryNanosBySegment = new HashMap<>();
+
   private boolean hasCompactionFailed;
 
   Cleaner(
@@ -83,6 +90,7 @@ final class Cleaner {
     // Seals one call early, because each stream's thread does it asynchronously.
     writers.sealIfGarbageBefore(freeCutoff + IDLE_DELAY_NANOS);
     pool.refreshSpace();
+    retryNanosBySegment.values().removeIf(retryNanos -> retryNanos - writer.nanoTime() <= 0);
     // The lock keeps the streams from recycling a segment between its selection and its job.
     synchronized (pool) {
       selectJob(sealedCutoff, freeCutoff);
@@ -119,7 +127,10 @@ final class Cleaner {
   }
 
   private Optional<Segment> findSegment(Segment.State state, Predicate<Segment> condition) {
-    return pool.listSegments(state).stream().filter(condition).findFirst();
+    return pool.listSegments(state).stream()
+        .filter(segment -> !retryNanosBySegment.containsKey(segment))
+        .filter(condition)
+        .findFirst();
   }
 
   private Optional<Segment> claimSurplusSegment() {
@@ -170,7 +181,7 @@ final class Cleaner {
 
   private void eraseGarbage(Segment segment, boolean unlinksFile) {
     segment.state = Segment.State.BUSY;
-    Segment.Garbage garbage = segment.takeGarbage();
+    Segment.Garbage garbage = segment.beginErasure();
     segment.removeDeadChunks();
     List<Chunk> liveChunks = segment.listChunks();
     environment
@@ -179,6 +190,7 @@ final class Cleaner {
             () -> {
               try {
                 SegmentSummary.eraseRangesDurably(segment, garbage.ranges(), liveChunks);
+                segment.endErasure(true);
                 if (unlinksFile) {
                   environment.disk().deleteFile(segment.fileNumber);
                   segment.file.close();
@@ -190,9 +202,10 @@ final class Cleaner {
                 writer.schedule(
                     IDLE_DELAY_NANOS,
                     () -> {
-                      for (Segment.Range range : garbage.ranges()) {
-                        segment.addGarbage(range.start(), range.end(), garbage.sinceNanos());
-                      }
+                      segment.endErasure(false);
+                      // Grows with the failing segments, so their retries leave time for others.
+                      long delayNanos = RETRY_DELAY_NANOS * (retryNanosBySegment.size() + 1);
+                      retryNanosBySegment.put(segment, writer.nanoTime() + delayNanos);
                       finishJob(segment);
                     });
               }

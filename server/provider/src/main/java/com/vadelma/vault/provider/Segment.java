@@ -1,8 +1,10 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request.Put.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file, which one stream fills from start to end. Thread-safe.
@@ -60,6 +62,10 @@ final class Segment {
 
   private final List<Range> garbage = new ArrayList<>();
   private long garbageSinceNanos;
+
+  /** The garbage that the {@link Cleaner} is overwriting. */
+  private @Nullable Garbage garbageUnderErasure;
+
   private int liveBytes;
   private int unreadableShareCount;
 
@@ -158,6 +164,39 @@ final class Segment {
     var taken = new Garbage(List.copyOf(garbage), garbageSinceNanos);
     garbage.clear();
     return taken;
+  }
+
+  /** Like {@link #takeGarbage}, but the garbage counts as unerased until {@link #endErasure}. */
+  synchronized Garbage beginErasure() {
+    garbageUnderErasure = takeGarbage();
+    return garbageUnderErasure;
+  }
+
+  synchronized void endErasure(boolean hasSucceeded) {
+    if (garbageUnderErasure != null && !hasSucceeded) {
+      for (Range range : garbageUnderErasure.ranges()) {
+        addGarbage(range.start(), range.end(), garbageUnderErasure.sinceNanos());
+      }
+    }
+    garbageUnderErasure = null;
+  }
+
+  /**
+   * Returns a token for each set of dead bytes that is overwritten as a whole. Merged sets keep the
+   * token of the oldest, so some returned token stays listed until all of these bytes are erased.
+   */
+  synchronized List<Label> listErasureTokens() {
+    var tokens = new ArrayList<Label>();
+    if (hasGarbage()) {
+      tokens.add(new Label(fileNumber, garbageSinceNanos));
+    }
+    if (state == State.ACTIVE && writeOffset < fileBytes) {
+      tokens.add(new Label(fileNumber, staleSinceNanos));
+    }
+    if (garbageUnderErasure != null) {
+      tokens.add(new Label(fileNumber, garbageUnderErasure.sinceNanos()));
+    }
+    return tokens;
   }
 
   synchronized boolean hasGarbage() {

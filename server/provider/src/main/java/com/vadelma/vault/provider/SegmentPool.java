@@ -1,5 +1,6 @@
 package com.vadelma.vault.provider;
 
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request.Put.Stream;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -94,6 +95,10 @@ final class SegmentPool implements Closeable {
 
   synchronized List<Segment> listSegments(Segment.State state) {
     return segments.stream().filter(segment -> segment.state == state).toList();
+  }
+
+  synchronized List<Label> listErasureTokens() {
+    return segments.stream().flatMap(segment -> segment.listErasureTokens().stream()).toList();
   }
 
   /** Returns the segments in {@code state} that can be reused as files of {@code fileBytes}. */

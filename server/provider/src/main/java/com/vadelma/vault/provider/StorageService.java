@@ -76,6 +76,11 @@ public final class StorageService implements Closeable {
       case Request.ListLabels list ->
           replyAfterAppends(
               reply, () -> new Response.Labels(getState(), catalog.listLabels(list.extent())));
+      case Request.ListErasureTokens _ -> {
+        // Replies after the pending appends, which sync the overwritten bytes of recycled files.
+        List<Label> tokens = pool.listErasureTokens();
+        replyAfterAppends(reply, () -> new Response.Labels(getState(), tokens));
+      }
       case Request.Repair repair ->
           writers.executeAfterAppends(() -> copier.repairExtent(repair, complete));
       case Request.RepairStripes repair ->

@@ -12,6 +12,7 @@ import com.vadelma.vault.protocol.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -176,5 +177,61 @@ class SpaceReclamationTest {
         .isInstanceOf(Response.Done.class)
         .matches(reply -> !reply.state().lowSpace());
     assertThat(node.countServedShares(first) + node.countServedShares(second)).isEqualTo(16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 50, 90, 100})
+  void erasureTokensStayListedUntilTheBytesAreErased(int deletedPercent) throws IOException {
+    var node = new TestNode(TestNode.SETTINGS);
+    List<Request.Put> deleted =
+        storeExtents(node).stream().filter(_ -> random.nextInt(100) < deletedPercent).toList();
+    deleted.forEach(put -> node.deleteExtent(put.extent()));
+    List<Label> tokens = listErasureTokens(node);
+    // Recycles a free file, if there is one, whose remainder keeps deleted shares.
+    node.call(createPut(random, createLabel(random), 70));
+
+    int elapsedSeconds = 0;
+    while (!Collections.disjoint(tokens, listErasureTokens(node))) {
+      assertThat(elapsedSeconds++).isLessThan((int) ERASURE_TIMEOUT.toSeconds());
+      node.advanceTime(Duration.ofSeconds(1));
+    }
+    node.disk.losePower(random);
+    for (Request.Put put : deleted) {
+      assertThat(node.hasBytesOnDisk(put)).isFalse();
+    }
+  }
+
+  @Test
+  void unwritableSegmentKeepsItsTokenAndBlocksNoOtherErasure() throws IOException {
+    var node = new TestNode(TestNode.SETTINGS);
+    List<Request.Put> puts = storeExtents(node);
+    long fileNumber = node.disk.listFiles().getFirst();
+    node.disk.setWriteFailure(fileNumber, true);
+    puts.forEach(put -> node.deleteExtent(put.extent()));
+    Label token = listErasureTokens(node).getFirst();
+
+    for (int step = 0; step < 600; step++) {
+      node.advanceTime(ERASURE_TIMEOUT.dividedBy(600));
+      assertThat(listErasureTokens(node)).contains(token);
+    }
+    assertThat(node.disk.listFiles()).containsExactly(fileNumber);
+
+    node.disk.setWriteFailure(fileNumber, false);
+    node.advanceTime(Duration.ofSeconds(5));
+    assertThat(listErasureTokens(node)).isEmpty();
+    assertThat(node.hasBytesOnDisk(puts.getFirst())).isFalse();
+  }
+
+  private List<Request.Put> storeExtents(TestNode node) {
+    var puts = new ArrayList<Request.Put>();
+    while (puts.size() < 60) {
+      puts.add(createPut(random, createLabel(random), 10));
+      node.call(puts.getLast());
+    }
+    return puts;
+  }
+
+  private static List<Label> listErasureTokens(TestNode node) {
+    return ((Response.Labels) node.call(new Request.ListErasureTokens())).labels();
   }
 }

@@ -70,7 +70,10 @@ public final class MemoryProviders implements StorageTransport {
               List.copyOf(extents.getOrDefault(list.extent(), new StoredExtent()).labels));
         }
         // A new leader asks for repairs where it finds uncommitted shares, but none is missing.
-        case Request.Probe _, Request.Repair _, Request.RepairStripes _ -> {}
+        case Request.Probe _,
+            Request.Repair _,
+            Request.RepairStripes _,
+            Request.ListErasureTokens _ -> {}
       }
       return new Response.Done(NODE_STATE);
     }

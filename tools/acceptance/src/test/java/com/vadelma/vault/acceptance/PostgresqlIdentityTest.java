@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.PostgresqlConnection;
+import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -205,6 +207,34 @@ class PostgresqlIdentityTest {
     server.startProcess();
     server.waitUntilReady();
     client.assertShare(storedPut);
+  }
+
+  @Test
+  void erasureTokenStaysListedUntilItsPartitionIsTruncated() throws Exception {
+    List<Label> tokens = listErasureTokens();
+    server.executeSql("VACUUM FULL vadelma_v1_shares", "TRUNCATE vadelma_v1_extents");
+    assertThat(listErasureTokens()).as("shares without counts").containsAnyElementsOf(tokens);
+
+    try (var dump = server.openConnection()) {
+      dump.setAutoCommit(false);
+      dump.createStatement().execute("LOCK vadelma_v1_shares IN ACCESS SHARE MODE");
+      client.sendRequest(new Request.Delete(List.of(storedPut.extent())));
+      assertThat(listErasureTokens()).as("during a dump").containsAnyElementsOf(tokens);
+      dump.rollback();
+    }
+    assertThat(Polling.waitUntil(Duration.ofSeconds(30), () -> listErasureTokens().isEmpty()))
+        .isTrue();
+    client.storeShare(2);
+    assertThat(listErasureTokens()).isNotEmpty().doesNotContainAnyElementsOf(tokens);
+  }
+
+  /** First attempts a truncation, which a new transport does with its first listing. */
+  private List<Label> listErasureTokens() throws IOException {
+    client.restartTransport();
+    listExtents(storedPut.owner());
+    Response response = client.sendRequest(new Request.ListErasureTokens());
+    assertThat(response).isInstanceOf(Response.Labels.class);
+    return ((Response.Labels) response).labels();
   }
 
   private List<Response.ExtentSummary> listExtents(long owner) {

@@ -195,6 +195,8 @@ class ProviderNodeTest {
 
       assertThat(probeReply.state().release()).isEqualTo("0.1.0");
       assertThat(putReply.reason()).contains("release 0.1.0", "upgrade the node");
+      assertThat(gateway.call(name, new Request.ListErasureTokens()))
+          .isInstanceOf(Response.Rejected.class);
     } finally {
       loops.shutdownGracefully();
     }

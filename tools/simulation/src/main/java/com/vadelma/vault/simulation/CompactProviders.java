@@ -159,7 +159,7 @@ final class CompactProviders implements StorageTransport {
             .flatMap(batch -> batch.labels().listLabels(repair.column()).stream())
             .forEach(label -> addPiece(copy, label, decodeLabel(provider, label)));
       }
-      case Request.Probe _ -> {}
+      case Request.Probe _, Request.ListErasureTokens _ -> {}
     }
     return new Response.Done(state);
   }

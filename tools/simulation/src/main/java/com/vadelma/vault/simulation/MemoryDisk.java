@@ -47,6 +47,11 @@ public final class MemoryDisk implements Disk {
     Objects.requireNonNull(files.get(fileNumber)).badSectors.set(position / SECTOR_BYTES);
   }
 
+  /** Makes all writes to one existing file fail. */
+  public void setWriteFailure(long fileNumber, boolean enabled) {
+    Objects.requireNonNull(files.get(fileNumber)).failsWrites = enabled;
+  }
+
   public long getUsedBytes() {
     return files.values().stream().mapToLong(file -> file.size).sum();
   }
@@ -147,6 +152,7 @@ public final class MemoryDisk implements Disk {
     private byte[] durable = new byte[0];
     private int size;
     private int durableSize;
+    private boolean failsWrites;
 
     @Override
     public long getSize() {
@@ -185,6 +191,9 @@ public final class MemoryDisk implements Disk {
     public void write(ByteBuffer buffer, long position) throws IOException {
       int start = Math.toIntExact(position);
       int end = start + buffer.remaining();
+      if (failsWrites) {
+        throw new IOException("Input/output error");
+      }
       if (end - size > getUsableBytes()) {
         throw new IOException("No space left on device");
       }

@@ -32,6 +32,7 @@ final class ClusterInspector {
   private final NodeProbe probe;
   private final ErasureTracker erasureTracker;
   private volatile @Nullable ClusterReport lastReport;
+  private volatile Optional<ErasureTracker.Observation> lastObservation = Optional.empty();
   private final Map<String, String> expiriesByNode = new ConcurrentHashMap<>();
 
   // The last result of inspectCluster, and when that inspection started.
@@ -43,7 +44,8 @@ final class ClusterInspector {
       Supplier<Membership> membership,
       ShardSplitter splitter,
       PeerCaller caller,
-      NodeProbe probe) {
+      NodeProbe probe,
+      ErasureProbe erasureProbe) {
     this.config = config;
     this.membershipSource = membership;
     this.splitter = splitter;
@@ -52,7 +54,9 @@ final class ClusterInspector {
     erasureTracker =
         new ErasureTracker(
             config.dataDirectory().resolve("erasure.json"),
-            config.shardSettings().erasureDeadlineSeconds());
+            config.shardSettings().erasureDeadlineSeconds(),
+            erasureProbe,
+            System.currentTimeMillis());
   }
 
   Optional<ClusterReport> getLastReport() {
@@ -88,6 +92,14 @@ final class ClusterInspector {
               }
               return awaitAnswers(calls);
             });
+  }
+
+  /**
+   * Asks the storage members what they have erased. Only the monitor's thread calls it, without the
+   * lock, so that no report waits for a listing.
+   */
+  void advanceErasureTime() {
+    lastObservation.ifPresentOrElse(erasureTracker::addObservation, erasureTracker::onOutage);
   }
 
   /**
@@ -162,11 +174,10 @@ final class ClusterInspector {
     var snapshot =
         new ClusterSnapshot(membership, shardCount, config.replicaCount(), statuses, probes);
     Instant end = Instant.now();
-    snapshot
-        .createObservation(start, end)
-        // During a split, a deleted record may still have a live copy in another shard.
-        .filter(_ -> shardCount == map.settledShardCount())
-        .ifPresentOrElse(erasureTracker::addObservation, erasureTracker::onOutage);
+    // During a split, a deleted record may still have a live copy in another shard.
+    lastObservation =
+        snapshot.createObservation(start).filter(_ -> shardCount == map.settledShardCount());
+    erasureTracker.describeLateErasure(end).ifPresent(snapshot::addWarning);
     return snapshot.createReport(end, erasureTracker.getErasedBefore(), splitSteps);
   }
 

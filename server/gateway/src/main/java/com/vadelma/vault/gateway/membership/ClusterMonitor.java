@@ -69,6 +69,7 @@ public final class ClusterMonitor implements AutoCloseable {
           Thread.sleep(interval);
         }
         inspector.refreshLastReport();
+        inspector.advanceErasureTime();
       } catch (InterruptedException e) {
         return;
       } catch (RuntimeException e) {

@@ -18,8 +18,8 @@ import com.vadelma.vault.shard.api.ShardStatus;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
 import com.vadelma.vault.shard.api.ShardStatus.NodeStatus;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +40,7 @@ final class ClusterSnapshot {
   private final Map<String, GatewayStatus> statuses;
   private final Map<String, NodeProbe.Result> probes;
   private final List<Optional<Leader>> leadersByShard;
+  private final List<String> addedWarnings = new ArrayList<>();
 
   private record Leader(
       GatewayStatus gateway, GroupStatus group, ShardStatus shard, LeaderStatus status) {}
@@ -81,7 +82,7 @@ final class ClusterSnapshot {
         diagnosis.getHealth(),
         diagnosis.isRedundancyComplete(),
         diagnosis.getProblems(),
-        diagnosis.getWarnings(),
+        Stream.concat(diagnosis.getWarnings().stream(), addedWarnings.stream()).toList(),
         erasedBefore == null ? null : erasedBefore.toString(),
         gateways,
         shards,
@@ -91,31 +92,22 @@ final class ClusterSnapshot {
         splitSteps);
   }
 
-  /** Returns empty unless every shard serves and every node that is not drained is in service. */
-  Optional<ErasureTracker.Observation> createObservation(Instant start, Instant end) {
+  /** Adds a warning that no member's status gives to the report. */
+  void addWarning(String warning) {
+    addedWarnings.add(warning);
+  }
+
+  /** Returns empty unless every shard serves. */
+  Optional<ErasureTracker.Observation> createObservation(Instant start) {
     var ranges =
         streamLeaders()
             .filter(leader -> leader.status().servesFetches())
             .flatMap(leader -> Stream.ofNullable(leader.shard().extentRange()))
             .toList();
-    var incarnations = new HashMap<String, Long>();
-    for (StorageMember member : membership.nodes()) {
-      NodeReport node = describeNode(member);
-      NodeState state = getProbe(member.name()).state();
-      if (node.inService() && state != null) {
-        incarnations.put(member.name(), state.incarnation());
-      } else if (!node.drained()) {
-        return Optional.empty();
-      }
-    }
-    boolean hasPostgresql =
-        membership.nodes().stream()
-            .anyMatch(node -> node.kind() == Membership.StorageKind.POSTGRESQL);
     return ranges.size() < leadersByShard.size()
         ? Optional.empty()
         : Optional.of(
-            new ErasureTracker.Observation(
-                start.toEpochMilli(), end.toEpochMilli(), ranges, incarnations, hasPostgresql));
+            new ErasureTracker.Observation(start.toEpochMilli(), ranges, membership.nodes()));
   }
 
   private Optional<Leader> findLeader(int shard) {

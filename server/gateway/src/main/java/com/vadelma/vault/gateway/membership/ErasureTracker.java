@@ -3,15 +3,24 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.ConfigFiles;
 import com.vadelma.vault.common.Json;
-import com.vadelma.vault.common.ProviderConfig;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.ShardStatus.ExtentRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,89 +28,130 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the time before which every deleted or replaced record has left all providers. Not
- * thread-safe.
+ * Finds the time before which every deleted or replaced record has left all providers. One thread
+ * adds observations, and any thread may read the results.
  *
  * <p>Data that is dead at some time lies only in extents that exist at that time. So the tracker
- * samples each shard's next extent number, and waits until all lower ones are released. It then
- * waits for the nodes' erasure timeout, during which every node must be in service without a
- * restart. The directory's own clock does not serve, because it stands still while a shard has no
- * leader.
+ * samples each shard's next extent number. A sample's time is confirmed once:
+ *
+ * <ol>
+ *   <li>every shard has released all extents with lower numbers;
+ *   <li>every PostgreSQL server has truncated the partitions that had rows at the sample;
+ *   <li>every node lists none of those extents, and then, without a restart, has overwritten all
+ *       dead bytes that it had after that listing.
+ * </ol>
  */
 final class ErasureTracker {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureTracker.class);
-  private static final int FORMAT_VERSION = 1;
+
+  /** No member confirmed the time in a file of format 1, so such a file is ignored. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int SAMPLES_PER_DEADLINE = 64;
   private static final int MAX_SAMPLE_COUNT = 2 * SAMPLES_PER_DEADLINE;
 
-  /**
-   * One inspection at which every shard served and every node was in service.
-   *
-   * @param incarnations by node name
-   */
-  record Observation(
-      long startMillis,
-      long endMillis,
-      List<ExtentRange> rangesByShard,
-      Map<String, Long> incarnations,
-      boolean hasPostgresql) {}
+  /** Covers the inspections that confirm an erasure, which a short deadline leaves no time for. */
+  private static final long CONFIRMATION_MARGIN_SECONDS = 30;
 
-  private record Sample(long timeMillis, List<Long> nextExtentNumbers) {
-    boolean isReleased(List<ExtentRange> ranges) {
-      // A shard that was created after the sample holds nothing that was dead at its time.
-      return ranges.size() >= nextExtentNumbers.size()
-          && IntStream.range(0, nextExtentNumbers.size())
-              .allMatch(shard -> ranges.get(shard).oldestNumber() >= nextExtentNumbers.get(shard));
+  /** One inspection at which every shard served. */
+  record Observation(
+      long startMillis, List<ExtentRange> rangesByShard, List<StorageMember> nodes) {}
+
+  /** {@code partitionTokens} holds the erasure tokens of each PostgreSQL member, by name. */
+  private record Sample(
+      long timeMillis, List<Long> nextExtentNumbers, Map<String, List<Label>> partitionTokens) {
+    /** A shard that was created after the sample holds nothing that was dead at its time. */
+    List<Integer> listUnreleasedShards(List<ExtentRange> ranges) {
+      return IntStream.range(0, nextExtentNumbers.size())
+          .filter(
+              shard ->
+                  shard >= ranges.size()
+                      || ranges.get(shard).oldestNumber() < nextExtentNumbers.get(shard))
+          .boxed()
+          .toList();
     }
   }
 
   private record Content(int formatVersion, long erasedBeforeMillis, List<Sample> samples) {}
 
-  /** A released sample whose extents the nodes are still overwriting. */
-  private record Candidate(long timeMillis, Observation release) {}
+  /**
+   * A sample that only the nodes have yet to confirm.
+   *
+   * @param tokensAfterDeletion by the name of each node that lists none of the sample's extents
+   */
+  private record Candidate(Sample sample, Map<String, Response.Labels> tokensAfterDeletion) {}
 
   private final Path file;
   private final long deadlineSeconds;
+  private final ErasureProbe probe;
+  private final long trackedSinceMillis;
   private final List<Sample> samples = new ArrayList<>();
-  private long erasedBeforeMillis;
+  private long previousStartMillis;
   private @Nullable Candidate candidate;
+  private volatile long erasedBeforeMillis;
+  private volatile String obstacle = "this gateway has not asked the providers yet";
 
   /** Continues from {@code file}. Without a readable one, the time is unknown at first. */
-  ErasureTracker(Path file, long deadlineSeconds) {
+  ErasureTracker(Path file, long deadlineSeconds, ErasureProbe probe, long nowMillis) {
     this.file = file;
     this.deadlineSeconds = deadlineSeconds;
+    this.probe = probe;
     try {
       if (Files.exists(file)) {
         Content content = Json.readFile(file, Content.class);
         ConfigFiles.checkFormatVersion(file, content.formatVersion(), FORMAT_VERSION);
-        erasedBeforeMillis = content.erasedBeforeMillis();
-        samples.addAll(content.samples());
+        if (content.formatVersion() == FORMAT_VERSION) {
+          erasedBeforeMillis = content.erasedBeforeMillis();
+          samples.addAll(content.samples());
+        }
       }
     } catch (ConfigException e) {
       LOG.warn("Ignoring the saved erasure time: {}", e.getMessage());
     }
+    previousStartMillis = nowMillis;
+    trackedSinceMillis = samples.isEmpty() ? nowMillis : samples.getFirst().timeMillis();
   }
 
   @Nullable Instant getErasedBefore() {
     return erasedBeforeMillis == 0 ? null : Instant.ofEpochMilli(erasedBeforeMillis);
   }
 
-  /** Restarts the wait for the nodes, because one may have missed a deletion. */
-  void onOutage() {
-    candidate = null;
+  /** Returns a warning if a deletion may be past the deadline at {@code now}, and unconfirmed. */
+  Optional<String> describeLateErasure(Instant now) {
+    var since =
+        Instant.ofEpochMilli(erasedBeforeMillis == 0 ? trackedSinceMillis : erasedBeforeMillis);
+    return now.isAfter(since.plusSeconds(deadlineSeconds + CONFIRMATION_MARGIN_SECONDS))
+        ? Optional.of("erasure is late for records deleted since %s: %s".formatted(since, obstacle))
+        : Optional.empty();
   }
 
+  /** Records that an inspection gave no {@link Observation}. */
+  void onOutage() {
+    obstacle = "a shard is out of service or being split";
+  }
+
+  /** Blocks while it queries the storage members. */
   void addObservation(Observation observation) {
+    var tokensByNode = new HashMap<String, Response.Labels>();
+    var partitionTokens = new TreeMap<String, List<Label>>();
+    for (StorageMember node : observation.nodes()) {
+      Response.Labels tokens = probe.fetchTokens(node).orElse(null);
+      if (tokens == null) {
+        obstacle =
+            "node %s does not report erasures; start, upgrade or remove it".formatted(node.name());
+        return;
+      }
+      tokensByNode.put(node.name(), tokens);
+      if (node.kind() == StorageKind.POSTGRESQL) {
+        partitionTokens.put(node.name(), tokens.labels());
+      }
+    }
     var previous = new Content(FORMAT_VERSION, erasedBeforeMillis, List.copyOf(samples));
-    advanceCandidate(observation);
-    long intervalMillis = TimeUnit.SECONDS.toMillis(deadlineSeconds) / SAMPLES_PER_DEADLINE;
-    if (samples.isEmpty()
-        || (samples.size() < MAX_SAMPLE_COUNT
-            && observation.startMillis() - samples.getLast().timeMillis() >= intervalMillis)) {
-      samples.add(
-          new Sample(
-              observation.startMillis(),
-              observation.rangesByShard().stream().map(ExtentRange::nextNumber).toList()));
+    addSampleIfDue(observation, partitionTokens);
+    advanceCandidate(observation, tokensByNode);
+    if (candidate == null) {
+      selectCandidate(observation, tokensByNode);
+      advanceCandidate(observation, tokensByNode);
     }
     var content = new Content(FORMAT_VERSION, erasedBeforeMillis, samples);
     try {
@@ -113,31 +163,88 @@ final class ErasureTracker {
     }
   }
 
-  private void advanceCandidate(Observation observation) {
-    if (candidate != null
-        && candidate.release().incarnations().equals(observation.incarnations())) {
-      if (observation.startMillis() - candidate.release().endMillis()
-          < computeWaitMillis(observation)) {
-        return;
-      }
-      erasedBeforeMillis = candidate.timeMillis();
-      samples.removeIf(sample -> sample.timeMillis() <= erasedBeforeMillis);
+  /** Dates the sample at the previous observation, so that it covers the puts in flight then. */
+  private void addSampleIfDue(Observation observation, Map<String, List<Label>> partitionTokens) {
+    long timeMillis = Math.min(previousStartMillis, observation.startMillis());
+    previousStartMillis = observation.startMillis();
+    long intervalMillis = TimeUnit.SECONDS.toMillis(deadlineSeconds) / SAMPLES_PER_DEADLINE;
+    if (samples.isEmpty()
+        || (samples.size() < MAX_SAMPLE_COUNT
+            && timeMillis - samples.getLast().timeMillis() >= intervalMillis)) {
+      samples.add(
+          new Sample(
+              timeMillis,
+              observation.rangesByShard().stream().map(ExtentRange::nextNumber).toList(),
+              partitionTokens));
     }
-    candidate =
-        samples.reversed().stream()
-            .filter(sample -> sample.isReleased(observation.rangesByShard()))
-            .findFirst()
-            .map(sample -> new Candidate(sample.timeMillis(), observation))
-            .orElse(null);
   }
 
-  /**
-   * Doubles a node's timeout, since the deletion first waits for the backup. A PostgreSQL partition
-   * is truncated only with its last extent, up to an eighth of the deadline after its first.
-   */
-  private long computeWaitMillis(Observation observation) {
-    long nodeSeconds = ProviderConfig.computeErasureTimeoutSeconds(deadlineSeconds);
-    return TimeUnit.SECONDS.toMillis(
-        Math.max(2 * nodeSeconds, observation.hasPostgresql() ? deadlineSeconds / 4 : 0));
+  /** Selects the newest sample whose extents are released and whose partitions are truncated. */
+  private void selectCandidate(Observation observation, Map<String, Response.Labels> tokensByNode) {
+    for (Sample sample : samples.reversed()) {
+      List<Integer> shards = sample.listUnreleasedShards(observation.rangesByShard());
+      List<String> servers =
+          sample.partitionTokens().entrySet().stream()
+              .filter(entry -> containsAnyToken(tokensByNode.get(entry.getKey()), entry.getValue()))
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!shards.isEmpty()) {
+        obstacle =
+            "shards %s still use older extents; check their quarantined pages and sweep backlog"
+                .formatted(shards);
+      } else if (!servers.isEmpty()) {
+        obstacle =
+            "PostgreSQL servers %s have not truncated a partition; check for long transactions and shares without counts"
+                .formatted(servers);
+      } else {
+        candidate = new Candidate(sample, new HashMap<>());
+        return;
+      }
+    }
+  }
+
+  private void advanceCandidate(
+      Observation observation, Map<String, Response.Labels> tokensByNode) {
+    if (candidate == null) {
+      return;
+    }
+    var pendingNames = new ArrayList<String>();
+    for (StorageMember node : observation.nodes()) {
+      if (node.kind() == StorageKind.NATIVE
+          && !confirmErasure(
+              candidate, node, Objects.requireNonNull(tokensByNode.get(node.name())))) {
+        pendingNames.add(node.name());
+      }
+    }
+    if (pendingNames.isEmpty()) {
+      erasedBeforeMillis = candidate.sample().timeMillis();
+      samples.removeIf(sample -> sample.timeMillis() <= erasedBeforeMillis);
+      candidate = null;
+    } else {
+      obstacle =
+          "nodes %s still hold deleted shares; check their logs and erasure_timeout_seconds"
+              .formatted(pendingNames);
+    }
+  }
+
+  private boolean confirmErasure(Candidate pending, StorageMember node, Response.Labels tokens) {
+    long incarnation = tokens.state().incarnation();
+    Response.Labels baseline = pending.tokensAfterDeletion().get(node.name());
+    if (baseline != null && baseline.state().incarnation() == incarnation) {
+      return !containsAnyToken(tokens, baseline.labels());
+    }
+    if (probe.hasDeletedExtents(node, incarnation, pending.sample().nextExtentNumbers())) {
+      // Fetches again, because a deletion may have arrived between the two requests.
+      probe
+          .fetchTokens(node)
+          .filter(reply -> reply.state().incarnation() == incarnation)
+          .ifPresent(reply -> pending.tokensAfterDeletion().put(node.name(), reply));
+    }
+    return false;
+  }
+
+  /** {@code reply} is null for a member that has been removed. */
+  private static boolean containsAnyToken(Response.@Nullable Labels reply, List<Label> tokens) {
+    return reply != null && !Collections.disjoint(new HashSet<>(tokens), reply.labels());
   }
 }

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.documents.ReplicatedDocument;
 import com.vadelma.vault.gateway.http.Problem;
@@ -14,6 +15,7 @@ import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Reports on the whole cluster, and changes its membership. */
 public final class MembershipRoutes {
@@ -30,13 +32,21 @@ public final class MembershipRoutes {
       ShardSplitter splitter,
       PeerCaller caller,
       NodeTls tls,
-      StorageTransport transport) {
+      StorageTransport transport,
+      Supplier<Keyring> keyringSource) {
     this.membership = membership;
     replicaCount = config.replicaCount();
     erasureDeadlineSeconds = config.shardSettings().erasureDeadlineSeconds();
     probe = new NodeProbe(tls, transport);
     this.splitter = splitter;
-    inspector = new ClusterInspector(config, membership, splitter, caller, probe);
+    inspector =
+        new ClusterInspector(
+            config,
+            membership,
+            splitter,
+            caller,
+            probe,
+            new ErasureProbe(transport, keyringSource));
   }
 
   /** Starts periodic inspections, whose results appear in {@code metrics}. */

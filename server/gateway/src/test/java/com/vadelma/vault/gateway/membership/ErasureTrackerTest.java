@@ -2,71 +2,170 @@ package com.vadelma.vault.gateway.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.crypto.ItemId;
+import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.ShardStatus.ExtentRange;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasureTrackerTest {
   private static final long DEADLINE_SECONDS = 86_400;
+  private static final Instant START = Instant.ofEpochSecond(60);
+  private static final List<Label> OLD_TOKENS = List.of(new Label(1, 1));
+  private static final List<Label> NEW_TOKENS = List.of(new Label(1, 2));
+  private static final List<StorageMember> MEMBERS =
+      List.of(
+          new StorageMember(1, "node", 0, "", StorageKind.NATIVE, "", "a", 1, false),
+          new StorageMember(2, "database", 1, "", StorageKind.POSTGRESQL, "", "b", 1, false));
 
   @TempDir Path directory;
+  private final Keyring keyring = Keyring.generate(new SecureRandom());
+  private final ShardKeys secondShardKeys = new ShardKeys(1, () -> keyring);
+  private ErasureTracker tracker;
+  private Instant now = START;
+  private long nextNumber = 100;
+  private long secondOldestNumber;
+  private long listedNumber = 100;
+  private long incarnation;
+  private boolean rejectsRequests;
+  private List<Label> nodeTokens = List.of();
+  private List<Label> databaseTokens = OLD_TOKENS;
+
+  /** Takes a sample at START, whose extents are then released, deleted and erased. */
+  @BeforeEach
+  void takeFirstSample() {
+    openTracker();
+    observeHourly(1);
+    secondOldestNumber = 100;
+    databaseTokens = NEW_TOKENS;
+  }
 
   @Test
-  void timeAdvancesOnceAllShardsHaveReleasedAndTheNodesHaveErased() {
-    addObservation(openTracker(), 1, 0, 0, 1);
-    ErasureTracker tracker = openTracker();
-    addObservation(tracker, 600, 101, 100, 1);
-    addObservation(tracker, 700, 101, 101, 1);
-    addObservation(tracker, 719, 101, 101, 1);
+  void timeWaitsForEveryShardsRelease() {
+    secondOldestNumber = 99;
+    assertErasureIsLate("shards [1]");
+    secondOldestNumber = 100;
+    assertTimeAdvances();
+  }
+
+  @Test
+  void timeWaitsForTruncationAcrossARestartOfTheGateway() {
+    databaseTokens = OLD_TOKENS;
+    openTracker();
+    assertErasureIsLate("servers [database]");
+    databaseTokens = NEW_TOKENS;
+    assertTimeAdvances();
+  }
+
+  @Test
+  void timeWaitsForANodesDeletionAndThenForItsErasure() {
+    listedNumber = 99;
+    assertErasureIsLate("nodes [node]");
+    listedNumber = 100;
+    nodeTokens = OLD_TOKENS;
+    assertErasureIsLate("nodes [node]");
+    nodeTokens = NEW_TOKENS;
+    assertTimeAdvances();
+  }
+
+  @Test
+  void tokensOfAnotherIncarnationConfirmNothing() {
+    nodeTokens = OLD_TOKENS;
+    observeHourly(1);
+    incarnation++;
+    nodeTokens = NEW_TOKENS;
+    assertErasureIsLate("nodes [node]");
+    nodeTokens = List.of();
+    assertTimeAdvances();
+  }
+
+  @Test
+  void memberThatRejectsTheRequestConfirmsNothing() {
+    rejectsRequests = true;
+    assertErasureIsLate("does not report erasures");
+    rejectsRequests = false;
+    assertTimeAdvances();
+  }
+
+  @Test
+  void erasureIsNotLateWithinTheDeadline() {
+    assertThat(tracker.describeLateErasure(START.plusSeconds(DEADLINE_SECONDS))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{", "{\"format_version\":1,\"erased_before_millis\":5,\"samples\":[]}"})
+  void damagedOrUnconfirmedFileMeansAnUnknownTime(String content) throws IOException {
+    Files.writeString(directory.resolve("erasure.json"), content);
+    openTracker();
     assertThat(tracker.getErasedBefore()).isNull();
-    addObservation(tracker, 720, 101, 101, 1);
-    assertThat(tracker.getErasedBefore()).isEqualTo(Instant.ofEpochSecond(60));
-    assertThat(openTracker().getErasedBefore()).isEqualTo(Instant.ofEpochSecond(60));
   }
 
-  @Test
-  void outageOrRestartOfANodeRestartsTheWait() {
-    ErasureTracker tracker = openTracker();
-    addObservation(tracker, 1, 0, 0, 1);
-    addObservation(tracker, 700, 101, 101, 1);
-    tracker.onOutage();
-    addObservation(tracker, 720, 101, 101, 1);
-    addObservation(tracker, 740, 101, 101, 2);
+  private void assertErasureIsLate(String expectedCause) {
+    observeHourly(25);
     assertThat(tracker.getErasedBefore()).isNull();
-    addObservation(tracker, 760, 101, 101, 2);
-    assertThat(tracker.getErasedBefore()).isEqualTo(Instant.ofEpochSecond(60));
+    assertThat(tracker.describeLateErasure(now).orElseThrow()).contains(expectedCause);
   }
 
-  @Test
-  void damagedFileMeansAnUnknownTime() throws IOException {
-    Files.writeString(directory.resolve("erasure.json"), "{");
-    assertThat(openTracker().getErasedBefore()).isNull();
+  private void assertTimeAdvances() {
+    observeHourly(2);
+    assertThat(tracker.getErasedBefore()).isEqualTo(START);
+    openTracker();
+    assertThat(tracker.getErasedBefore()).isEqualTo(START);
   }
 
-  private ErasureTracker openTracker() {
-    return new ErasureTracker(directory.resolve("erasure.json"), DEADLINE_SECONDS);
+  private void openTracker() {
+    var probe =
+        new ErasureProbe(
+            (node, request, _, callback) -> callback.accept(answerRequest(node, request)),
+            () -> keyring);
+    tracker =
+        new ErasureTracker(
+            directory.resolve("erasure.json"), DEADLINE_SECONDS, probe, now.toEpochMilli());
   }
 
-  /** Both shards start with 100 extents and open one a minute. */
-  private static void addObservation(
-      ErasureTracker tracker,
-      long minute,
-      long firstOldestNumber,
-      long secondOldestNumber,
-      long incarnation) {
-    long millis = TimeUnit.MINUTES.toMillis(minute);
-    var ranges =
-        List.of(
-            new ExtentRange(firstOldestNumber, 100 + minute),
-            new ExtentRange(secondOldestNumber, 100 + minute));
-    tracker.addObservation(
-        new ErasureTracker.Observation(millis, millis, ranges, Map.of("n", incarnation), false));
+  private Response answerRequest(StorageMember node, Request request) {
+    var state = new Response.NodeState(incarnation, false);
+    if (rejectsRequests) {
+      return new Response.Rejected(state, "unsupported");
+    }
+    if (request instanceof Request.ListExtents list) {
+      Label extent =
+          secondShardKeys.computeExtentLabel(0, new ItemId(ItemId.KIND_DATA, 1, 0, listedNumber));
+      return new Response.Extents(
+          state,
+          list.owner() == secondShardKeys.getOwner(0)
+              ? List.of(new Response.ExtentSummary(extent, 1, 0))
+              : List.of());
+    }
+    return new Response.Labels(
+        state, node.kind() == StorageKind.NATIVE ? nodeTokens : databaseTokens);
+  }
+
+  /** Both shards open one extent an hour. */
+  private void observeHourly(int hourCount) {
+    for (int hour = 0; hour < hourCount; hour++) {
+      var ranges =
+          List.of(
+              new ExtentRange(100, nextNumber), new ExtentRange(secondOldestNumber, nextNumber));
+      tracker.addObservation(new ErasureTracker.Observation(now.toEpochMilli(), ranges, MEMBERS));
+      now = now.plus(Duration.ofHours(1));
+      nextNumber++;
+    }
   }
 }
