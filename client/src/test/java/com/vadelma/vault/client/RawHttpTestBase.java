@@ -1,7 +1,8 @@
 package com.vadelma.vault.client;
 
-import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -24,10 +25,10 @@ abstract class RawHttpTestBase {
   }
 
   @AfterEach
-  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void stopServer() throws IOException {
+  void stopServer() throws Exception {
     server.close();
     retryingClient.close();
-    client.close();
+    // Bounds the wait, because close() ignores the interrupt of a test timeout.
+    CompletableFuture.runAsync(client::close, Thread::startVirtualThread).get(30, TimeUnit.SECONDS);
   }
 }
