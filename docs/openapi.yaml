@@ -589,7 +589,10 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
+      required: true
       description: >-
+        A new random value, such as a UUID, for each write. Gateways accept a write without one, but
+        the HTTP libraries of generated clients send a request again when its connection closes.
         A repeat within 5 minutes, at any gateway, applies at most once and returns the first
         result. The same key with a different request gets 422. A request that takes over 4 minutes
         gets 408.

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 import org.openapitools.client.ApiClient;
 import org.openapitools.client.ApiException;
 import org.openapitools.client.ApiResponse;
@@ -55,16 +56,17 @@ public final class Driver {
 
   private static ApiResponse<?> callOperation(DefaultApi api, Command command) throws Exception {
     String id = command.id();
+    String idempotencyKey = UUID.randomUUID().toString();
     String ifMatch = command.if_match();
     String ifNoneMatch = command.if_none_match();
     return switch (command.operation()) {
       case "storeRecord" -> {
         var envelope = new Envelope().bodyBase64(command.body()).mediaType(command.media_type());
-        yield api.storeRecordWithHttpInfo(id, envelope, null, ifMatch, ifNoneMatch);
+        yield api.storeRecordWithHttpInfo(id, idempotencyKey, envelope, ifMatch, ifNoneMatch);
       }
       case "fetchRecord" -> api.fetchRecordWithHttpInfo(id, ifMatch, ifNoneMatch);
       case "fetchRecordMetadata" -> api.fetchRecordMetadataWithHttpInfo(id, ifMatch, ifNoneMatch);
-      case "deleteRecord" -> api.deleteRecordWithHttpInfo(id, null, ifMatch, ifNoneMatch);
+      case "deleteRecord" -> api.deleteRecordWithHttpInfo(id, idempotencyKey, ifMatch, ifNoneMatch);
       case "exportPartition" -> api.exportPartitionWithHttpInfo(command.partition());
       default ->
           (ApiResponse<?>)

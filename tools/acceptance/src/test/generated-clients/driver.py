@@ -8,6 +8,7 @@ import base64
 import json
 import re
 import sys
+import uuid
 from pathlib import Path
 
 import openapi_client
@@ -16,6 +17,8 @@ import openapi_client
 def execute_command(api, command):
     arguments = {key: value for key, value in command.items() if value is not None}
     operation = re.sub("(?=[A-Z])", "_", arguments.pop("operation")).lower()
+    if operation in ("store_record", "delete_record"):
+        arguments["idempotency_key"] = str(uuid.uuid4())
     if "body" in arguments:
         arguments["envelope"] = openapi_client.Envelope(
             body_base64=arguments.pop("body"), media_type=arguments.pop("media_type", None)

@@ -9,6 +9,7 @@ import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.gateway.routing.ClusterClock;
 import com.vadelma.vault.gateway.routing.ClusterTime;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest;
@@ -114,6 +115,18 @@ class RequestIdentityTest extends FakeClusterTestBase {
     }
 
     assertThat(cluster.send(request).statusCode()).isEqualTo(201);
+  }
+
+  /** Sends what nginx sends by default if the first gateway fails before its response. */
+  @Test
+  @ExpectedFailure(issue = "L17", message = "the status of an applied store")
+  void plainPutThatAProxyRepeatsIsNotReportedAsRefused() throws IOException {
+    assertThat(cluster.send(cluster.createPut(1, "repeated", BODY)).statusCode()).isEqualTo(201);
+    cluster.electLeader(-1);
+
+    assertThat(cluster.send(cluster.createPut(2, "repeated", BODY)).statusCode())
+        .as("the status of an applied store")
+        .isNotEqualTo(503);
   }
 
   @Test

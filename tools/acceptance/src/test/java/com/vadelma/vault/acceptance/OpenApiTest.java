@@ -160,6 +160,24 @@ class OpenApiTest {
             Stream.of(Problem.values()).map(Problem::getCode).toList());
   }
 
+  /** The HTTP libraries of generated clients resend a write whose connection closes. */
+  @Test
+  void generatedClientsMustSendAnIdempotencyKey() {
+    for (String pointer :
+        List.of("/paths/~1v1~1envelopes~1{id}/put", "/paths/~1v1~1records~1{id}/delete")) {
+      assertThat(
+              document
+                  .at(pointer)
+                  .path("parameters")
+                  .valueStream()
+                  .map(this::resolveReference)
+                  .filter(parameter -> parameter.path("required").asBoolean())
+                  .map(parameter -> parameter.path("name").asText()))
+          .as(pointer)
+          .contains("Idempotency-Key");
+    }
+  }
+
   @Test
   void checkFailsWhenTheDocumentIsWrong() {
     ((ObjectNode) document.at("/components/responses/Healthy/content/application~1json/schema"))
