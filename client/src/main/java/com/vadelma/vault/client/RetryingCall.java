@@ -116,12 +116,12 @@ final class RetryingCall {
               if (response != null) {
                 transport.clusterTime.recordResponse(response);
               }
-              if (response == null
-                  ? tryRedirect(exchange, isTimeRequest)
-                  : tryContinueAttempt(exchange, isTimeRequest, response)) {
-                return;
-              }
               try {
+                if (response == null
+                    ? tryRedirect(exchange, isTimeRequest)
+                    : tryContinueAttempt(exchange, isTimeRequest, response)) {
+                  return;
+                }
                 handleAttempt(
                     response == null ? null : attempts.interpretResponse(response), failure);
               } catch (RuntimeException e) {
