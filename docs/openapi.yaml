@@ -1,4 +1,5 @@
 # Objects state additionalProperties, because generated Java clients otherwise reject unlisted keys.
+# Writes repeat the Id parameter, because generators otherwise put Idempotency-Key before it.
 openapi: 3.1.0
 info:
   title: Vadelma Vault
@@ -72,6 +73,7 @@ paths:
         gets 400. One with a Content-Encoding gets 415. Content-Type is stored with the record. It
         must be one media type of at most 512 printable ASCII characters, or the store gets 400.
       parameters:
+        - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         description: 0 bytes to 16 MiB, sent as they are. An empty body stores an empty record.
@@ -100,6 +102,7 @@ paths:
       operationId: deleteRecord
       summary: Delete a record
       parameters:
+        - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "204": {description: "Deleted, or already absent."}
@@ -117,6 +120,7 @@ paths:
       summary: Create or replace a record from a JSON envelope
       description: The same as PUT /v1/records/{id} with the decoded bytes and the media type.
       parameters:
+        - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
