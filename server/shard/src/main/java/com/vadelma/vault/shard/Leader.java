@@ -80,6 +80,7 @@ final class Leader {
   private final RoundScheduler rounds;
   private final SplitService splits;
   private final Runnable onFailure;
+  private final long startTerm;
   private final ArrayDeque<PendingOperation> earlyOperations = new ArrayDeque<>();
   private Phase phase = Phase.BEGINNING;
 
@@ -94,6 +95,7 @@ final class Leader {
       long term,
       Runnable onFailure) {
     this.onFailure = onFailure;
+    startTerm = log.getStartTerm();
     Mechanisms mechanisms = environment.mechanisms();
     context = environment.createLeaderContext(directory);
     proposer = new Proposer(context, log, term, onFailure);
@@ -214,7 +216,7 @@ final class Leader {
   }
 
   private void startPendingWork() {
-    if (phase == Phase.CHECKING && store.checkProviders()) {
+    if (phase == Phase.CHECKING && store.checkProviders(startTerm)) {
       beginServing();
     }
     if (isServing()) {

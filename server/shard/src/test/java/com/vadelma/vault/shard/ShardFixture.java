@@ -8,6 +8,7 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import com.vadelma.vault.consensus.ReplicatedLog;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Precondition;
@@ -93,6 +94,9 @@ public final class ShardFixture implements Scheduler {
   /** The provider at which every put times out, or -1. */
   public int hangingProvider = -1;
 
+  /** The value of {@link ReplicatedLog#getStartTerm}. */
+  public long startTerm = -1;
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
@@ -122,8 +126,17 @@ public final class ShardFixture implements Scheduler {
     }
     replica = started;
     started.startLeading(
-        (entryTerm, entry, _) ->
-            schedule(LATENCY_NANOS, () -> started.applyLogEntry(entryTerm, entry)),
+        new ReplicatedLog() {
+          @Override
+          public void propose(long entryTerm, byte[] entry, Runnable onFailure) {
+            schedule(LATENCY_NANOS, () -> started.applyLogEntry(entryTerm, entry));
+          }
+
+          @Override
+          public long getStartTerm() {
+            return startTerm;
+          }
+        },
         ++term);
   }
 

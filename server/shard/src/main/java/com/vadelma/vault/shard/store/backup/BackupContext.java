@@ -25,4 +25,13 @@ public record BackupContext(
     Executor backgroundExecutor,
     Executor workerExecutor,
     SecureRandom secureRandom,
-    BackupPadPool.Factory padPools) {}
+    BackupPadPool.Factory padPools) {
+  /** Runs {@code task} on the worker, and then {@code onComplete} on the shard thread. */
+  void runOnWorker(Runnable task, Runnable onComplete) {
+    workerExecutor.execute(
+        () -> {
+          task.run();
+          leader.execute(onComplete);
+        });
+  }
+}

@@ -81,6 +81,10 @@ final class BackupFormat {
     return batchIndex << PAGE_INDEX_BITS | pageIndex;
   }
 
+  static long toBatchIndex(long pageId) {
+    return pageId >>> PAGE_INDEX_BITS;
+  }
+
   static byte[] encodeLogBatch(List<byte[]> entries) {
     var batch =
         ByteBuffer.allocate(entries.stream().mapToInt(entry -> Integer.BYTES + entry.length).sum());
@@ -100,6 +104,10 @@ final class BackupFormat {
   Label computeLabel(int provider, long pageId) {
     var id = new ItemId(ItemId.KIND_BACKUP, name.shard(), name.epoch(), pageId);
     return Label.fromBytes(labelCiphers.get(provider).computeLabel(id));
+  }
+
+  ItemId decodeLabel(int provider, Label label) {
+    return labelCiphers.get(provider).decodeLabel(label.toBytes());
   }
 
   /** Returns the secret pseudorandom value that chooses a page's closing provider and pads. */

@@ -72,7 +72,7 @@ public final class BackupTail {
   }
 
   private Snapshot createSnapshot() {
-    List<byte[]> frozenLogEntries = List.copyOf(logEntries);
+    List<byte[]> frozenLogEntries = copyLogEntries();
     long frozenPosition = position;
     long frozenConfirmedPosition = confirmedPosition;
     int frozenGeneration = keyGeneration;
@@ -107,6 +107,10 @@ public final class BackupTail {
   /** Returns the oldest key generation that the backup needs, or the maximum if it has none. */
   public int getKeyGeneration() {
     return keyGeneration;
+  }
+
+  List<byte[]> copyLogEntries() {
+    return List.copyOf(logEntries);
   }
 
   /** Returns whether every log entry after {@code afterPosition} is still here. */

@@ -1,6 +1,5 @@
 package com.vadelma.vault.shard.store.extents;
 
-import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Extent;
@@ -57,6 +56,7 @@ public final class Inventory {
   private final RollbackDetector rollbackDetector;
   private final StripeIndex stripeIndex;
   private final ListingChecker listingChecker;
+  private final ListingCoverage coverage;
   private final NodeLister lister;
   private final NodeRateLimit logPadDropLimit;
   private final List<BiConsumer<StorageNode, Listing>> listeners = new ArrayList<>();
@@ -95,6 +95,7 @@ public final class Inventory {
     listingChecker =
         new ListingChecker(
             context, nodes, keys, index, stripeIndex, rollbackDetector, new ListingListener());
+    coverage = new ListingCoverage(nodes, index, listingChecker, rollbackDetector);
     lister = new NodeLister(context, nodes, index, listingChecker::checkNode);
     logPadDropLimit = new NodeRateLimit(context, LOG_PAD_DROP_BURST, LOG_PAD_DROP_PERIOD);
     writableSinceNanos = context.nanoTime();
@@ -146,6 +147,7 @@ public final class Inventory {
   /** Call it once {@link #hasCheckedProviders} is true. */
   public void startPeriodicChecks() {
     listingChecker.screen.onServingStarted();
+    rollbackDetector.onServingStarted();
     redundancy.estimateInheritedOutages();
     context.runPeriodically(TICK_NANOS, this::runTick);
   }
@@ -173,24 +175,18 @@ public final class Inventory {
 
   /** Returns whether enough nodes were listed to notice an empty or old directory. */
   public boolean hasCheckedProviders() {
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      List<StorageNode> members = nodes.getNodes(provider);
-      long verifiedCount = members.stream().filter(this::isChecked).count();
-      boolean allAnswered = members.stream().allMatch(node -> isChecked(node) || isSilent(node));
-      if (verifiedCount * 2 <= members.size() && (verifiedCount == 0 || !allAnswered)) {
-        return false;
-      }
-    }
-    return !hasFoundUnknownExtent();
+    return coverage.isSufficient() && !hasFoundUnknownExtent();
   }
 
-  /** A node with a hung write queue answers probes, but no listing. */
-  private boolean isSilent(StorageNode node) {
-    return !node.isReachable() || listingChecker.hasUnansweredListing(node);
+  public ListingCoverage getCoverage() {
+    return coverage;
   }
 
-  private boolean isChecked(StorageNode node) {
-    return node.isVerified() && !rollbackDetector.isAwaitingProof(node);
+  /**
+   * Stops the leader, because {@code holder} has a backed-up log entry that the directory lacks.
+   */
+  public void onNewerBackupFound(StorageNode holder) {
+    rollbackDetector.onExtentProven(holder);
   }
 
   /** Returns the number of extents that lack a copy at some provider. */

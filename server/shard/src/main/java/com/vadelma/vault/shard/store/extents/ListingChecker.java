@@ -183,6 +183,7 @@ final class ListingChecker {
         unknownExtents.add(id);
       } else if (id.kind() == ItemId.KIND_BACKUP) {
         backupShareCounts.put(id, summary.shareCount());
+        rollbackDetector.recordBackupHolder(id, node);
       } else {
         ExtentPart part = index.findPart(id.sequence(), node.getProvider());
         if (part == null || part.findCopy(node.getId()) == null) {

@@ -86,9 +86,15 @@ final class ListingScreen {
       return true;
     }
     ItemId id = keys.decodeExtentLabel(node.getProvider(), summary.extent());
-    return id.isExtentOf(context.shard)
-        && !rollbackDetector.isUnknownExtent(id)
-        && knownLabels.add(label);
+    if (!id.isExtentOf(context.shard) || rollbackDetector.isUnknownExtent(id)) {
+      return false;
+    }
+    if (id.kind() == ItemId.KIND_BACKUP) {
+      rollbackDetector.recordBackupHolder(id, node);
+    } else {
+      knownLabels.add(label);
+    }
+    return true;
   }
 
   /** Returns the delay of the next slice of the check of {@code node}. */

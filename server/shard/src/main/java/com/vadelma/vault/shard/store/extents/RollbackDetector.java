@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +39,8 @@ final class RollbackDetector {
   private final Map<StorageNode, Set<ItemId>> unknownExtentsByNode = new HashMap<>();
 
   private final Set<StorageNode> nodesAskedForProof = new HashSet<>();
+  private final Map<ItemId, Set<StorageNode>> backupHolders = new LinkedHashMap<>();
+  private boolean isServing;
   private boolean foundUnknownExtent;
   private boolean recoveryRequired;
 
@@ -74,6 +78,22 @@ final class RollbackDetector {
         || (extent != null && extent.getEpoch() != id.epoch());
   }
 
+  /** Records that {@code node} lists the known backup extent {@code id}. */
+  void recordBackupHolder(ItemId id, StorageNode node) {
+    if (!isServing) {
+      backupHolders.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(node);
+    }
+  }
+
+  Map<ItemId, Set<StorageNode>> getBackupHolders() {
+    return backupHolders;
+  }
+
+  void onServingStarted() {
+    isServing = true;
+    backupHolders.clear();
+  }
+
   /** Seeks a proof for one of the {@code unknownExtents} that {@code node} has just listed. */
   void checkUnknownExtents(StorageNode node, Set<ItemId> unknownExtents) {
     if (unknownExtents.isEmpty() || foundUnknownExtent) {
@@ -109,7 +129,7 @@ final class RollbackDetector {
         });
   }
 
-  private void onExtentProven(StorageNode node) {
+  void onExtentProven(StorageNode node) {
     foundUnknownExtent = true;
     context.barrier.addCommitWaiter(
         () -> {

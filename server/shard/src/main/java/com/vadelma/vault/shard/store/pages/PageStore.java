@@ -12,6 +12,7 @@ import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.Proposer;
 import com.vadelma.vault.shard.core.ProviderHealth;
 import com.vadelma.vault.shard.store.backup.BackupContext;
+import com.vadelma.vault.shard.store.backup.BackupEndChecker;
 import com.vadelma.vault.shard.store.backup.BackupPadPool;
 import com.vadelma.vault.shard.store.backup.BackupTail;
 import com.vadelma.vault.shard.store.backup.BackupWriter;
@@ -57,6 +58,7 @@ public final class PageStore {
   private final ShardKeys keys;
   private final Inventory inventory;
   private final BackupWriter backup;
+  private final BackupEndChecker backupEndChecker;
   private final PadPool padPool;
 
   private final BatchSender sender;
@@ -90,20 +92,19 @@ public final class PageStore {
             context, environment.shardCount(), environment.membership(), environment.transport());
     keys = new ShardKeys(context.shard, environment.keyring());
     inventory = new Inventory(context, nodes, keys, proposer, backupTail::isBeyondPosition);
-    backup =
-        new BackupWriter(
-            new BackupContext(
-                context,
-                nodes,
-                keys,
-                backupTail,
-                snapshots,
-                environment.backgroundExecutor(),
-                worker,
-                environment.secureRandom(),
-                factory),
-            inventory,
-            proposer);
+    var backupContext =
+        new BackupContext(
+            context,
+            nodes,
+            keys,
+            backupTail,
+            snapshots,
+            environment.backgroundExecutor(),
+            worker,
+            environment.secureRandom(),
+            factory);
+    backup = new BackupWriter(backupContext, inventory, proposer);
+    backupEndChecker = new BackupEndChecker(backupContext, inventory);
     padPool = factory.createPadPool(context, inventory);
     var allocator =
         new ExtentAllocator(context, nodes, keys, inventory, proposer, environment.secureRandom());
@@ -164,10 +165,16 @@ public final class PageStore {
     return sweeper;
   }
 
-  /** Lists the unchecked nodes, and returns whether the leader may begin to serve. */
-  public boolean checkProviders() {
+  /**
+   * Lists the unchecked nodes, and returns whether the leader may begin to serve.
+   *
+   * @param startTerm the term in which this member opened its Raft log
+   */
+  public boolean checkProviders(long startTerm) {
     inventory.listUnverifiedNodes();
-    return inventory.hasCheckedProviders() && keys.canOpenAll(context.pages.getExtents());
+    return inventory.hasCheckedProviders()
+        && keys.canOpenAll(context.pages.getExtents())
+        && backupEndChecker.checkBackup(startTerm);
   }
 
   /** Returns whether a node holds an extent that is newer than the directory. */

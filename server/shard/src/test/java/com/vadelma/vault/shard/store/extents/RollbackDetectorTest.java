@@ -2,15 +2,19 @@ package com.vadelma.vault.shard.store.extents;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.shard.ShardFixture;
+import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import java.time.Duration;
+import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Each test leaves only one of the {@link ExtentProofs} available. */
+/** A leader starts on an empty or old directory. */
 class RollbackDetectorTest {
   private ShardFixture shard;
   private Checkpoint oldDirectory;
@@ -40,6 +44,96 @@ class RollbackDetectorTest {
     shard.keyring = oldKeyring;
 
     assertOldDirectoryIsRefused();
+  }
+
+  @Test
+  void segmentThatContinuesPastTheDirectoryProvesTheRollback() throws Exception {
+    deleteAfterCapture();
+
+    assertOldDirectoryIsRefused();
+
+    shard.runFor(Duration.ofSeconds(10));
+    shard.startReplica(shard.restoreShard().checkpoint());
+    assertThat(shard.fetchRecord(0)).isNull();
+  }
+
+  @Test
+  void oldDirectoryIsStillRefusedAfterItsPositionHasPassedTheBackup() throws Exception {
+    deleteAfterCapture();
+    shard.startReplica(oldDirectory);
+    shard.runFor(Duration.ofSeconds(100));
+    oldDirectory = shard.replica.captureCheckpoint();
+
+    assertOldDirectoryIsRefused();
+  }
+
+  @Test
+  void fallbackBatchProvesTheRollbackAfterAStart() throws Exception {
+    shard.runFor(Duration.ofSeconds(10));
+    shard.hangingProvider = 0;
+    oldDirectory = shard.replica.captureCheckpoint();
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+    shard.hangingProvider = -1;
+    shard.stoppedNodes.addAll(shard.members);
+    restartOnOldDirectory();
+    shard.runFor(Duration.ofSeconds(100));
+
+    assertRefusalOnceAllNodesRun();
+  }
+
+  @Test
+  void firstLeaderAfterAStartWaitsForNodesThatMayHoldTheLastBatch() throws Exception {
+    shard.runFor(Duration.ofSeconds(10));
+    oldDirectory = shard.replica.captureCheckpoint();
+    // The first node of each provider misses the batch, and is later the only one that runs.
+    shard.members.stream().filter(node -> node.id() % 3 == 1).forEach(shard.stoppedNodes::add);
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+    shard.stoppedNodes.clear();
+    shard.members.stream().filter(node -> node.id() % 3 != 1).forEach(shard.stoppedNodes::add);
+    restartOnOldDirectory();
+
+    assertRefusalOnceAllNodesRun();
+  }
+
+  @Test
+  void emptyDirectoryWaitsForNodesThatMayHoldTheShard() throws Exception {
+    for (StorageMember node : shard.members) {
+      if (node.id() % 3 == 1) {
+        shard.disks.get(node).clear();
+      } else {
+        shard.stoppedNodes.add(node);
+      }
+    }
+    shard.startReplica(null);
+
+    assertRefusalOnceAllNodesRun();
+  }
+
+  private void deleteAfterCapture() {
+    shard.runFor(Duration.ofSeconds(10));
+    oldDirectory = shard.replica.captureCheckpoint();
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+  }
+
+  private void restartOnOldDirectory() throws Exception {
+    shard.startTerm = Long.MAX_VALUE;
+    shard.startReplica(oldDirectory);
+  }
+
+  private void assertRefusalOnceAllNodesRun() {
+    var outcomes = new ArrayList<Outcome>();
+    var fetch = new Operation.Fetch(shard.toTag(1), Precondition.NONE, false);
+    shard.replica.submit(fetch, outcomes::add);
+    shard.runFor(Duration.ofSeconds(5));
+    shard.stoppedNodes.clear();
+    shard.runFor(Duration.ofSeconds(5));
+    shard.replica.submit(fetch, outcomes::add);
+    shard.runFor(Duration.ofSeconds(5));
+
+    assertThat(outcomes)
+        .containsExactly(
+            new Outcome.Refused(Outcome.RefusalCause.PROVIDER_UNAVAILABLE),
+            new Outcome.Refused(Outcome.RefusalCause.RECOVERY_REQUIRED));
   }
 
   private void storeUnderNewLeader() throws Exception {

@@ -1,0 +1,30 @@
+# An empty directory served before the shard's nodes had started
+
+## Found by
+
+A model that wrote none of the code, testing the operator's procedures.
+
+## Symptom
+
+Gateways with lost disks answered 404 for all records, and wrote a backup of their own, after which `recover` failed.
+
+## Cause
+
+A leader served once one node of each provider had listed nothing unknown and the others were silent, or once any majority had. None of those nodes need hold the shard.
+
+## Fix
+
+`ListingCoverage` also requires two providers whose unlisted nodes cannot be a write quorum. If the directory names a listed node as a replica, only the listings that are still
+expected count as missing. That also covers the twins: quick empty listings that beat the long ones, and drained nodes without extents.
+
+## Test
+
+`RollbackDetectorTest.emptyDirectoryWaitsForNodesThatMayHoldTheShard`.
+
+## Cost
+
+A new cluster or child shard does not start while three providers each have two machines down.
+
+## Attempts that failed
+
+None.
