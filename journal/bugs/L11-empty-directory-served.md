@@ -17,9 +17,12 @@ A leader served once one node of each provider had listed nothing unknown and th
 `ListingCoverage` also requires two providers whose unlisted nodes cannot be a write quorum. If the directory names a listed node as a replica, only the listings that are still
 expected count as missing. That also covers the twins: quick empty listings that beat the long ones, and drained nodes without extents.
 
+For backups that the bug has damaged, `recover` notices the second history, replays from each full backup, and restores the result with the most records. It reports that as damage, since
+writes of the other history are lost. The other history's data extents do not stop the recovered shard. A second history that has overtaken the first in both positions and extent numbers is not noticed.
+
 ## Test
 
-`RollbackDetectorTest.emptyDirectoryWaitsForNodesThatMayHoldTheShard`.
+`RollbackDetectorTest.emptyDirectoryWaitsForNodesThatMayHoldTheShard` and `BackupTest.secondHistoryOfAnEmptyDirectoryIsReportedAndSkipped`.
 
 ## Cost
 

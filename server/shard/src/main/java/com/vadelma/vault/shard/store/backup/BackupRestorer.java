@@ -1,6 +1,8 @@
 package com.vadelma.vault.shard.store.backup;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.crypto.ItemId;
@@ -16,6 +18,7 @@ import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.store.backup.BackupName.Kind;
 import com.vadelma.vault.shard.store.backup.BackupReader.Batch;
 import com.vadelma.vault.shard.store.backup.BackupReader.Contents;
+import com.vadelma.vault.shard.store.extents.ExtentProofs;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -25,11 +28,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class BackupRestorer {
   /**
    * The log positions that a recovered shard skips: more than the old cluster can have used without
-   * leaving a trace at the providers. The next constant does the same for extent numbers.
+   * leaving a trace at the providers.
    */
   private static final long POSITION_MARGIN = 1L << 32;
-
-  private static final long EXTENT_NUMBER_MARGIN = 1024;
 
   /**
    * A rebuilt shard.
@@ -89,6 +93,15 @@ public final class BackupRestorer {
   /** The extents in which no generation of the keyring finds a page. */
   private final Set<BackupName> unknownKeyExtents = new LinkedHashSet<>();
 
+  /** By provider, the nodes that did not answer the listing. */
+  private final List<List<StorageMember>> unlistedNodes = new ArrayList<>();
+
+  /** The last readable position of each log segment. */
+  private final Map<BackupName, Long> segmentEndPositions = new HashMap<>();
+
+  /** Whether a log entry did not continue the directory, so that its extent was skipped. */
+  private boolean hasSkippedExtent;
+
   private Directory directory;
   private long fullBackupPosition;
   private long confirmedPosition;
@@ -118,11 +131,90 @@ public final class BackupRestorer {
       throws IOException {
     var restorer = new BackupRestorer(shard, settings, keyring, transport);
     restorer.listExtents(membership);
-    restorer.loadFullBackup();
+    restorer.loadFullBackup(restorer.extents.descendingSet());
     restorer.replayLog();
+    restorer =
+        restorer.selectHistory(
+            () -> new BackupRestorer(shard, settings, keyring, transport), membership);
+    restorer.reportUnlistedNodes();
     restorer.reportUnknownKeys();
     restorer.checkNodeIds(membership);
     return restorer.prepareShard();
+  }
+
+  /**
+   * Returns this restorer, unless the providers hold a second history, which a leader of release
+   * 0.3.0 could write from an empty or old directory. Then it returns the one with the most
+   * records.
+   */
+  private BackupRestorer selectHistory(Supplier<BackupRestorer> factory, Membership membership)
+      throws IOException {
+    boolean hasSecondHistory = hasConflict();
+    long nextExtentNumber = directory.getPages().getNextExtentNumber();
+    if (!hasSecondHistory && lastDataExtent < nextExtentNumber) {
+      return this;
+    }
+    BackupRestorer selected = this;
+    for (BackupName name : extents) {
+      if (name.isFullBackup() && (hasSecondHistory || name.position() < fullBackupPosition)) {
+        BackupRestorer candidate = factory.get();
+        candidate.listExtents(membership);
+        candidate.loadFullBackup(Set.of(name));
+        candidate.replayLog();
+        // Extent numbers only rise within one history.
+        hasSecondHistory |= candidate.directory.getPages().getNextExtentNumber() > nextExtentNumber;
+        if (candidate.directory.getRecordCount() > selected.directory.getRecordCount()) {
+          selected = candidate;
+        }
+      }
+    }
+    if (!hasSecondHistory) {
+      return this;
+    }
+    selected.damage.add(
+        "gateways with an empty or old directory have written a second history, and only the"
+            + " history with the most records can be restored");
+    return selected;
+  }
+
+  private boolean hasConflict() {
+    return hasSkippedExtent
+        || source.getListedExtents(ItemId.KIND_DATA).stream()
+            .anyMatch(
+                id ->
+                    ExtentProofs.conflictsWithDirectory(id, directory.getPages())
+                        && ExtentProofs.isListedByTwoProviders(source.getHolders(id)));
+  }
+
+  /**
+   * Reports each provider whose silent nodes may hide a part of the backup. A node on which the
+   * directory places no extent, as after its repair, is not counted if the last log segments have a
+   * quorum without it. Other providers would show any later segment.
+   */
+  private void reportUnlistedNodes() {
+    for (List<StorageMember> silentNodes : unlistedNodes) {
+      List<StorageMember> needed = silentNodes.stream().filter(this::isNodeNeeded).toList();
+      if (needed.stream()
+          .anyMatch(node -> needed.size() >= Redundancy.forCopies(node.kind()).getWriteQuorum())) {
+        damage.add(
+            "nodes "
+                + needed.stream().map(StorageMember::name).toList()
+                + " do not answer, and may hold the only copies of the latest backup");
+      }
+    }
+  }
+
+  private boolean isNodeNeeded(StorageMember node) {
+    return backupTime == null
+        || segmentEndPositions.entrySet().stream()
+            .anyMatch(
+                end ->
+                    end.getValue() >= position
+                        && !source.hasAnsweringQuorum(end.getKey(), node.provider()))
+        || directory.getPages().getExtents().stream()
+            .filter(extent -> extent.getState() != Extent.State.RELEASED)
+            .flatMapToInt(extent -> IntStream.of(extent.getReplicas(node.provider())))
+            .anyMatch(id -> id == node.id());
   }
 
   /** Throws if the directory names a node that joined after {@code membership}. Ids only rise. */
@@ -142,10 +234,7 @@ public final class BackupRestorer {
 
   private void listExtents(Membership membership) throws IOException {
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      String listingDamage = source.listProvider(provider, membership);
-      if (listingDamage != null) {
-        damage.add(listingDamage);
-      }
+      unlistedNodes.add(source.listProvider(provider, membership));
     }
     for (ItemId id : source.getListedExtents(ItemId.KIND_BACKUP)) {
       (source.isAuthentic(id) ? extents : unprovenExtents).add(BackupName.fromItemId(id));
@@ -157,9 +246,9 @@ public final class BackupRestorer {
     }
   }
 
-  /** Loads the newest complete full backup. Without one, the log must begin at position 1. */
-  private void loadFullBackup() throws IOException {
-    for (BackupName name : extents.descendingSet()) {
+  /** Loads the first complete full backup. Without one, the log must begin at position 1. */
+  private void loadFullBackup(Set<BackupName> candidates) throws IOException {
+    for (BackupName name : candidates) {
       List<Batch> batches = name.isFullBackup() ? readExtent(name).batches() : List.of();
       if (!batches.isEmpty() && batches.getLast().data().length == 0) {
         var streams =
@@ -196,17 +285,22 @@ public final class BackupRestorer {
       }
       Contents contents = readExtent(name);
       long logPosition = name.position();
+      boolean continuesDirectory = true;
       for (Batch batch : contents.batches()) {
         for (byte[] bytes : BackupFormat.decodeLogBatch(batch.data())) {
-          if (logPosition++ > position) {
+          if (continuesDirectory && logPosition++ > position) {
             LogEntry logEntry = LogEntryCodec.decodeLogEntry(bytes);
             if (!checkKeysOf(logEntry)) {
               return;
             }
-            applyLogEntry(logEntry);
-            backupTime = Instant.ofEpochMilli(batch.timeMillis());
+            continuesDirectory = applyLogEntry(logEntry);
+            backupTime = continuesDirectory ? Instant.ofEpochMilli(batch.timeMillis()) : backupTime;
           }
         }
+      }
+      hasSkippedExtent |= !continuesDirectory;
+      if (name.kind() == Kind.SEGMENT) {
+        segmentEndPositions.put(name, logPosition - 1);
       }
       damagedPosition =
           contents.isDamaged() ? Math.max(damagedPosition, logPosition - 1) : damagedPosition;
@@ -260,16 +354,11 @@ public final class BackupRestorer {
     }
   }
 
-  private void applyLogEntry(LogEntry logEntry) throws IOException {
-    if (directory.applyLogEntry(logEntry.term(), logEntry) == null) {
-      throw new IOException(
-          "log entry "
-              + (position + 1)
-              + " of the backup of shard "
-              + shard
-              + " does not continue its full backup");
-    }
-    position++;
+  /** Returns false, and changes nothing, if {@code logEntry} does not continue the directory. */
+  private boolean applyLogEntry(LogEntry logEntry) {
+    boolean isApplied = directory.applyLogEntry(logEntry.term(), logEntry) != null;
+    position += isApplied ? 1 : 0;
+    return isApplied;
   }
 
   /** Makes the directory safe against whatever the old cluster did after its last backup. */
@@ -283,7 +372,7 @@ public final class BackupRestorer {
     }
     // Uses a negative epoch, which differs from that of every leader.
     applyLogEntry(new LogEntry(0, -1 - position, 0, 0, commands));
-    directory.getPages().skipExtentNumbersBelow(lastDataExtent + EXTENT_NUMBER_MARGIN);
+    directory.getPages().skipExtentNumbersBelow(lastDataExtent + ExtentProofs.EXTENT_NUMBER_MARGIN);
     var tail =
         new BackupTail(
             Math.max(position, extents.isEmpty() ? 0 : extents.getLast().position())

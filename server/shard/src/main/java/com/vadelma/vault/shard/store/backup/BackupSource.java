@@ -2,6 +2,7 @@ package com.vadelma.vault.shard.store.backup;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
@@ -21,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The storage nodes as a recovery sees them: the extents of one shard that they list, and their
@@ -48,8 +48,8 @@ final class BackupSource {
     this.transport = transport;
   }
 
-  /** Lists the nodes of {@code provider}, and returns the damage if too few answer, or null. */
-  @Nullable String listProvider(int provider, Membership membership) throws IOException {
+  /** Lists the nodes of {@code provider}, and returns those that do not answer. */
+  List<StorageMember> listProvider(int provider, Membership membership) throws IOException {
     List<StorageMember> nodes =
         membership.nodes().stream().filter(node -> node.provider() == provider).toList();
     var request = new Request.ListExtents(keys.getOwner(provider));
@@ -71,9 +71,17 @@ final class BackupSource {
               + names
               + " and run the recovery again");
     }
-    return silent.stream().allMatch(this::isRedundant)
-        ? null
-        : "nodes " + names + " do not answer, and may hold the only copies of the latest backup";
+    return silent;
+  }
+
+  /** Returns whether a write quorum of the copies of {@code name} at {@code provider} answers. */
+  boolean hasAnsweringQuorum(BackupName name, int provider) {
+    List<StorageMember> holders =
+        getHolders(name.toItemId()).stream()
+            .filter(node -> node.provider() == provider && !silentNodes.contains(node))
+            .toList();
+    return holders.stream()
+        .anyMatch(node -> holders.size() >= Redundancy.forCopies(node.kind()).getWriteQuorum());
   }
 
   private void addListing(StorageMember node, Response.Extents listing) {

@@ -4,6 +4,8 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.LabelCipher;
+import com.vadelma.vault.directory.Extent;
+import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.protocol.Response;
 import java.util.Collection;
 
@@ -15,7 +17,24 @@ import java.util.Collection;
  * epoch. A guess matches those 80 bits with probability 2^-79 at most.
  */
 public final class ExtentProofs {
+  /**
+   * The extent numbers that a recovered shard skips after the last listed one: more than the old
+   * cluster can have used without leaving a trace at the providers.
+   */
+  public static final long EXTENT_NUMBER_MARGIN = 1024;
+
   private ExtentProofs() {}
+
+  /**
+   * Returns whether {@code pages} has another extent with the number of the data extent {@code id}.
+   * Only numbers within the margin count, so that a recovery ends the conflict.
+   */
+  public static boolean conflictsWithDirectory(ItemId id, PageTable pages) {
+    Extent extent = pages.findExtent(id.sequence());
+    return extent != null
+        && extent.getEpoch() != id.epoch()
+        && id.sequence() + EXTENT_NUMBER_MARGIN > pages.getNextExtentNumber();
+  }
 
   /**
    * Returns whether the {@code holders} of one extent belong to two providers. This proof needs no

@@ -186,7 +186,9 @@ final class ListingChecker {
         rollbackDetector.recordBackupHolder(id, node);
       } else {
         ExtentPart part = index.findPart(id.sequence(), node.getProvider());
-        if (part == null || part.findCopy(node.getId()) == null) {
+        if (part == null
+            || part.findCopy(node.getId()) == null
+            || part.extent.getEpoch() != id.epoch()) {
           surplusExtents.add(id);
         } else {
           contents.put(id.sequence(), new Content(summary.shareCount(), summary.labelDigest()));

@@ -1,7 +1,6 @@
 package com.vadelma.vault.shard.store.extents;
 
 import com.vadelma.vault.crypto.ItemId;
-import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
@@ -73,9 +72,8 @@ final class RollbackDetector {
     if (id.kind() == ItemId.KIND_BACKUP) {
       return isUnknownBackup.test(id);
     }
-    Extent extent = context.pages.findExtent(id.sequence());
     return id.sequence() >= context.pages.getNextExtentNumber()
-        || (extent != null && extent.getEpoch() != id.epoch());
+        || ExtentProofs.conflictsWithDirectory(id, context.pages);
   }
 
   /** Records that {@code node} lists the known backup extent {@code id}. */
