@@ -5,6 +5,9 @@ public interface DirectoryBackup {
   /** Runs {@code action} once everything applied so far would survive the loss of all gateways. */
   void awaitBackup(Runnable action);
 
+  /** Like {@link #awaitBackup}, until a recovery would also notice a rollback of one provider. */
+  void awaitProvenBackup(Runnable action);
+
   /** Runs {@code action} at once, unless the backup has fallen behind by the loss window. */
   void awaitRecentBackup(Runnable action);
 

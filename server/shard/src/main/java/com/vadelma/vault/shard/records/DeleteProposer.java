@@ -57,6 +57,6 @@ final class DeleteProposer {
       fetches.onRecordChanged(delete.tag(), null);
     }
     pending.trace.enterStage(Stage.BACKUP, context.nanoTime());
-    backup.awaitBackup(() -> tracker.finishOperation(pending, result));
+    backup.awaitProvenBackup(() -> tracker.finishOperation(pending, result));
   }
 }

@@ -28,6 +28,7 @@ import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -61,6 +62,7 @@ final class BackupExtent {
 
   private final List<QuorumWrite> latestWrites = new ArrayList<>();
   private final long creationNanos;
+  private IntConsumer progressListener = _ -> {};
   private long nextBatchIndex;
   private int sentPageCount;
   private int durablePageCount;
@@ -185,6 +187,15 @@ final class BackupExtent {
         splitter::createPads, split -> onComplete.accept(hasFailed ? List.of() : split.padSlots));
   }
 
+  /**
+   * Writes one random share to each provider. After each provider's result, {@code onProgress}
+   * receives the number of providers that have made it durable.
+   */
+  void writeMarker(IntConsumer onProgress, Runnable onComplete) {
+    progressListener = onProgress;
+    writeShares(splitter::createMarker, _ -> onComplete.run());
+  }
+
   /** Runs {@code splitting} on the worker thread. All providers lack the batch meanwhile. */
   private void writeShares(Supplier<SplitBatch> splitting, Consumer<SplitBatch> onComplete) {
     long batchIndex = nextBatchIndex++;
@@ -223,6 +234,7 @@ final class BackupExtent {
               isDurable -> {
                 hasFailed |= !isDurable;
                 missingProviders.set(provider, !isDurable);
+                progressListener.accept(Membership.PROVIDER_COUNT - missingProviders.cardinality());
                 if (--pendingProviderCount == 0) {
                   durablePageCount += hasFailed ? 0 : pageCount;
                   onComplete.run();

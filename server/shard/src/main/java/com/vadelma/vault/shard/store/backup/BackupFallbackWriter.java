@@ -41,6 +41,7 @@ final class BackupFallbackWriter {
   private static final long MIN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final BackupContext backup;
+  private final BackupEvidence evidence;
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final List<PadExtent> padExtents = new ArrayList<>();
@@ -64,7 +65,8 @@ final class BackupFallbackWriter {
     }
   }
 
-  BackupFallbackWriter(BackupContext backup) {
+  BackupFallbackWriter(BackupContext backup, BackupEvidence evidence) {
+    this.evidence = evidence;
     this.backup = backup;
     context = backup.leader();
     nodes = backup.nodes();
@@ -135,13 +137,13 @@ final class BackupFallbackWriter {
   }
 
   /**
-   * Writes as many of {@code logEntries} as there are pads for.
+   * Writes as many of {@code logEntries} as there are pads for, and returns false if that is none.
    *
    * @param afterPosition the position before the first log entry; it must be backed up
    * @param onDurable receives the position of the last log entry written, unless the fallback batch
    *     fails
    */
-  void writeFallbackBatch(
+  boolean writeFallbackBatch(
       long afterPosition,
       List<byte[]> logEntries,
       IntPredicate isProviderLate,
@@ -149,11 +151,12 @@ final class BackupFallbackWriter {
     byte[] batch = BackupFormat.encodeLogBatch(logEntries);
     int pageCount = countPages(batch.length);
     if (pageCount > countUnusedPads()) {
-      if (logEntries.size() > 1) {
-        writeFallbackBatch(
-            afterPosition, logEntries.subList(0, logEntries.size() / 2), isProviderLate, onDurable);
-      }
-      return;
+      return logEntries.size() > 1
+          && writeFallbackBatch(
+              afterPosition,
+              logEntries.subList(0, logEntries.size() / 2),
+              isProviderLate,
+              onDurable);
     }
     long lastPosition = afterPosition + logEntries.size();
     context.addCount(ShardMetrics.Counter.BACKUP_FALLBACK_BATCHES, 1);
@@ -166,9 +169,11 @@ final class BackupFallbackWriter {
             isDurable -> {
               if (isDurable) {
                 lastDurableProvider = provider;
+                evidence.recordFallbackBatch(provider, afterPosition);
                 onDurable.accept(lastPosition);
               }
             });
+    return true;
   }
 
   /**

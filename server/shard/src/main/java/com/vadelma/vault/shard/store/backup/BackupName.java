@@ -21,7 +21,10 @@ public record BackupName(int shard, long epoch, long position, Kind kind) {
     SEGMENT,
     FULL_BACKUP,
 
-    /** The closing shares of one batch of the log, all at one provider. */
+    /**
+     * The closing shares of one batch of the log, all at one provider; or a marker of {@link
+     * BackupEvidence}.
+     */
     FALLBACK_BATCH,
 
     /** The pads of fallback batches. */

@@ -84,6 +84,13 @@ final class BackupSplitter {
     return output;
   }
 
+  /** Returns a batch with random shares in the slot of the first page. */
+  SplitBatch createMarker() {
+    var output = new SplitBatch();
+    addSlot(BackupFormat.toPageId(0, 0), NO_PROVIDER, output);
+    return output;
+  }
+
   private List<byte[]> sealBatch(long batchIndex, byte[] batch) {
     // Stamps the batch with the wall clock, which only appears in the report of a recovery.
     return format.sealBatch(batchIndex, batch, System.currentTimeMillis(), random);

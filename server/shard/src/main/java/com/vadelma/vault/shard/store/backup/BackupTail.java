@@ -94,9 +94,13 @@ public final class BackupTail {
     return position;
   }
 
-  /** Returns whether the backup extent {@code id} starts after the last applied log entry. */
+  /**
+   * Returns whether the name of the backup extent {@code id} shows a log entry after the last
+   * applied one. A marker has the name of a fallback batch at the next position.
+   */
   public boolean isBeyondPosition(ItemId id) {
-    return BackupName.fromItemId(id).position() > position;
+    BackupName name = BackupName.fromItemId(id);
+    return name.position() > position + (name.kind() == BackupName.Kind.FALLBACK_BATCH ? 1 : 0);
   }
 
   /** Returns a position up to which the backup is known to be complete. */

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * its timing does not show that a delete waits for it. A log segment is opened only when all
  * earlier positions are durable, so recovery can tell a damaged backup from the end of one. While a
  * batch is late or has failed, {@link BackupFallbackWriter} writes the log entries too, at the same
- * period.
+ * period. An empty batch or a marker follows the last batch; see {@link BackupEvidence}.
  *
  * <p>Backup extents are not repaired. A new full backup replaces them when a copy is incomplete, a
  * node drains or the key changes, and each leader begins with one, so it tracks only its own.
@@ -70,6 +70,7 @@ public final class BackupWriter implements DirectoryBackup {
   private final Proposer proposer;
   private final BackupTail tail;
   private final BackupFallbackWriter fallbackWriter;
+  private final BackupEvidence evidence;
   private final FullBackupPacer pacer;
   private final InheritedBackup inheritedBackup;
   private final LatencyThreshold lateThreshold = new LatencyThreshold();
@@ -90,6 +91,9 @@ public final class BackupWriter implements DirectoryBackup {
 
   /** The last position that a recovery would restore, fallback batches included. */
   private long recoverablePosition;
+
+  /** The last position of the latest durable batch of a log segment. */
+  private long segmentEndPosition = -1;
 
   private long batchNanos;
   private boolean isWritingBatch;
@@ -118,7 +122,8 @@ public final class BackupWriter implements DirectoryBackup {
     this.inventory = inventory;
     this.proposer = proposer;
     tail = backup.tail();
-    fallbackWriter = new BackupFallbackWriter(backup);
+    evidence = new BackupEvidence(backup);
+    fallbackWriter = new BackupFallbackWriter(backup, evidence);
     pacer = new FullBackupPacer(context.nanoTime(), () -> countBacklog() > 0);
     inheritedBackup = new InheritedBackup(tail.getConfirmedPosition());
     inventory.addListener(this::onNodeListed);
@@ -128,6 +133,7 @@ public final class BackupWriter implements DirectoryBackup {
   public void start() {
     durablePosition = tail.getConfirmedPosition();
     recoverablePosition = durablePosition;
+    evidence.recordProof(durablePosition);
     requiredPosition = tail.getPosition();
     completeNanos = context.nanoTime() - MAX_LAG_NANOS;
     confirmationNanos = context.nanoTime() - CONFIRMATION_PERIOD_NANOS;
@@ -149,6 +155,12 @@ public final class BackupWriter implements DirectoryBackup {
     } else {
       waiters.add(new Waiter(requiredPosition, action));
     }
+  }
+
+  @Override
+  public void awaitProvenBackup(Runnable action) {
+    requiredPosition = tail.getPosition();
+    evidence.awaitProof(requiredPosition, action);
   }
 
   @Override
@@ -212,14 +224,16 @@ public final class BackupWriter implements DirectoryBackup {
     if (IntStream.range(0, Membership.PROVIDER_COUNT).allMatch(this::hasRepliedRecently)) {
       contactPosition = requiredPosition;
     }
+    boolean hasSentFallbackBatch = false;
     if (requiredPosition <= recoverablePosition) {
       completeNanos = context.nanoTime();
     } else if (isFallbackBatchDue()) {
-      fallbackWriter.writeFallbackBatch(
-          recoverablePosition,
-          getLogEntriesAfter(recoverablePosition),
-          this::isProviderLate,
-          createBatchCallback());
+      hasSentFallbackBatch =
+          fallbackWriter.writeFallbackBatch(
+              recoverablePosition,
+              getLogEntriesAfter(recoverablePosition),
+              this::isProviderLate,
+              createBatchCallback());
     }
     fallbackWriter.renewPads(durablePosition);
     admitWaitingDeletes();
@@ -229,6 +243,9 @@ public final class BackupWriter implements DirectoryBackup {
       if (pacer.canStartFullBackup(context.nanoTime()) && isFullBackupDue()) {
         writeFullBackup();
       }
+    }
+    if (!hasSentFallbackBatch && (!isWritingBatch || (isSegmentLate() && !isGatewayLate()))) {
+      evidence.writeMarker(recoverablePosition);
     }
   }
 
@@ -301,15 +318,28 @@ public final class BackupWriter implements DirectoryBackup {
   }
 
   private void writeLogBatch() {
-    if (isWritingBatch || requiredPosition <= durablePosition || isInterrupted()) {
+    if (isWritingBatch || isInterrupted()) {
       return;
     }
-    BackupExtent extent = findOrOpenSegment();
-    List<byte[]> logEntries = getLogEntriesAfter(durablePosition);
+    BackupExtent current = segment;
+    if (requiredPosition > durablePosition) {
+      appendBatch(findOrOpenSegment(), getLogEntriesAfter(durablePosition));
+    } else if (!evidence.isProven(durablePosition)
+        && current != null
+        && !current.hasFailed()
+        && segmentEndPosition == durablePosition) {
+      appendBatch(current, List.of());
+    }
+  }
+
+  private void appendBatch(BackupExtent extent, List<byte[]> logEntries) {
+    long previousPosition = durablePosition;
     long batchPosition = durablePosition + logEntries.size();
-    boolean isWholeTail = batchPosition == tail.getPosition();
+    boolean isWholeTail = logEntries.isEmpty() || batchPosition == tail.getPosition();
     byte[] batch = BackupFormat.encodeLogBatch(logEntries);
-    fallbackWriter.recordBatchSize(batch.length);
+    if (!logEntries.isEmpty()) {
+      fallbackWriter.recordBatchSize(batch.length);
+    }
     LongConsumer onDurable = createBatchCallback();
     batchNanos = context.nanoTime();
     isWritingBatch = true;
@@ -323,6 +353,8 @@ public final class BackupWriter implements DirectoryBackup {
           if (isDurable) {
             lateThreshold.recordLatency(
                 Math.min(context.nanoTime() - batchNanos, lateThreshold.getNanos()));
+            segmentEndPosition = batchPosition;
+            evidence.recordProof(previousPosition);
             onDurable.accept(batchPosition);
             advanceDurablePosition(batchPosition);
             if (!isWholeTail && nodes.isWritable()) {

@@ -49,7 +49,7 @@ public final class IdleWriteBudget {
     onTrustedEvent();
   }
 
-  boolean isSpent() {
+  public boolean isSpent() {
     return isSpent;
   }
 

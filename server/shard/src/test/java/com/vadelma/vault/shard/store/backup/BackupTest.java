@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
@@ -161,6 +163,26 @@ class BackupTest {
     assertThat(shard.restoreShard().damage()).singleElement().asString().contains("unreadable");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, -1", "1, -1", "2, -1", "3, -1", "1, 0", "2, 0", "3, 0"})
+  void providerRollbackKeepsTheLastDeleteOrIsReported(int provider, int hangingProvider)
+      throws Exception {
+    ShardFixture shard = createLoadedShard();
+    Map<StorageMember, Map<Label, Map<Label, byte[]>>> oldDisks = new HashMap<>();
+    for (StorageMember node : shard.members.subList(3 * provider, 3 * provider + 3)) {
+      oldDisks.put(node, new HashMap<>(shard.disks.get(node)));
+      oldDisks.get(node).replaceAll((_, shares) -> new HashMap<>(shares));
+    }
+    shard.hangingProvider = hangingProvider;
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+    assertThat(shard.restoreShard().damage()).isEmpty();
+
+    shard.disks.putAll(oldDisks);
+
+    RestoredShard restored = shard.restoreShard();
+    assertThat(restored.damage().isEmpty()).isEqualTo(restored.recordCount() == RECORD_COUNT - 1);
+  }
+
   @Test
   void tornFallbackBatchIsNotDamageWhileAnotherNodeIsSilent() throws Exception {
     ShardFixture shard = createLoadedShard();
@@ -250,7 +272,8 @@ class BackupTest {
     List<Long> afterFetches =
         recordBackupPeriods(tag -> new Operation.Fetch(tag, Precondition.NONE, true));
 
-    assertThat(afterDeletes).hasSize(10).isEqualTo(afterFetches);
+    // Each operation causes a batch, and the empty batch that proves it.
+    assertThat(afterDeletes).hasSize(20).isEqualTo(afterFetches);
   }
 
   @Test
@@ -358,6 +381,52 @@ class BackupTest {
         .forEach(shares -> shares.values().forEach(share -> share[7] ^= 1));
 
     assertAllRecordsRecover(shard);
+  }
+
+  @Test
+  void lostAndRepairedNodeDoesNotCountAsDown() throws Exception {
+    ShardFixture shard = createLoadedShard();
+    var spare = new StorageMember(13, "n12", 0, "o0", StorageKind.NATIVE, "m12", "", 0, false);
+    shard.members.add(spare);
+    shard.disks.put(spare, new HashMap<>());
+    shard.stoppedNodes.add(shard.members.get(0));
+    shard.startReplica(shard.replica.captureCheckpoint());
+    shard.runFor(Duration.ofSeconds(5));
+    // The fixture's nodes cannot repair, so a key rotation moves the extents.
+    shard.keyring = shard.keyring.addGeneration(shard.random);
+    shard.runFor(Duration.ofSeconds(120));
+
+    shard.stoppedNodes.add(shard.members.get(1));
+
+    assertAllRecordsRecover(shard);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 30", "60, 400"})
+  void secondHistoryOfAnEmptyDirectoryIsReportedAndSkipped(int recordCount, int deleteCount)
+      throws Exception {
+    var shard = new ShardFixture(0);
+    for (int id = 0; id < recordCount; id++) {
+      shard.storeRecord(id, "body");
+    }
+    shard.runFor(Duration.ofSeconds(5));
+    var originalDisks = new HashMap<>(shard.disks);
+    shard.disks.replaceAll((_, _) -> new HashMap<>());
+    shard.startReplica(null);
+    for (int count = 0; count < deleteCount; count++) {
+      shard.deleteRecord(RECORD_COUNT);
+    }
+    originalDisks.forEach((node, extents) -> shard.disks.get(node).putAll(extents));
+
+    RestoredShard restored = shard.restoreShard();
+
+    assertThat(restored.damage()).anyMatch(damage -> damage.contains("second history"));
+    shard.startReplica(restored.checkpoint());
+    shard.runFor(Duration.ofSeconds(20));
+    recoverShard(shard);
+    for (int id = 0; id < recordCount; id++) {
+      assertThat(shard.fetchRecord(id)).isEqualTo("body");
+    }
   }
 
   @Test
