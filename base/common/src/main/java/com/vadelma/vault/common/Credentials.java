@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * @param version increases with each change
  */
 public record Credentials(long version, List<Credential> credentials) {
-  private static final int FORMAT_VERSION = 1;
   private static final int TOKEN_BYTES = 32;
 
   /** Looking a digest up takes longer than hashing a token, which each request does. */
@@ -87,16 +86,23 @@ public record Credentials(long version, List<Credential> credentials) {
     }
   }
 
-  private record Content(int formatVersion, long version, List<Credential> credentials) {}
+  private record Content(
+      int formatVersion,
+      @Nullable String clusterId,
+      @Nullable String sha256,
+      long version,
+      List<Credential> credentials) {}
 
   public static Credentials read(Path file) {
-    Content content = Json.readFile(file, Content.class);
-    ConfigFiles.checkFormatVersion(file, content.formatVersion(), FORMAT_VERSION);
+    Content content = ChecksummedFiles.readFile(file, Content.class);
     return new Credentials(content.version(), content.credentials());
   }
 
-  public void writeDurably(Path file) throws IOException {
-    Json.writeFileDurably(file, new Content(FORMAT_VERSION, version, credentials));
+  public void writeDurably(Path file, String clusterId) throws IOException {
+    ChecksummedFiles.writeFileDurably(
+        file,
+        new Content(ChecksummedFiles.FORMAT_VERSION, clusterId, null, version, credentials),
+        clusterId);
   }
 
   /** Returns a new bearer token. */
@@ -112,7 +118,7 @@ public record Credentials(long version, List<Credential> credentials) {
     return HexFormat.of().formatHex(TOKEN_DIGESTS.get().digest(bytes));
   }
 
-  private static MessageDigest createDigest() {
+  static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

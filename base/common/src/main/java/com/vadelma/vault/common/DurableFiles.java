@@ -19,15 +19,31 @@ public final class DurableFiles {
 
   /** Replaces {@code file}, with mode 0600. A crash leaves either the old or the new content. */
   public static void writeAtomically(Path file, byte[] content) throws IOException {
-    Path directory = getParent(file);
-    Path temporaryFile = Files.createTempFile(directory, ".", TEMPORARY_SUFFIX);
+    replaceFile(file, Files.createTempFile(getParent(file), ".", TEMPORARY_SUFFIX), content);
+  }
+
+  /**
+   * Like {@link #writeAtomically}, but also removes the temporary file of an interrupted call. The
+   * caller must hold a lock on {@code file}.
+   */
+  static void writeExclusively(Path file, byte[] content) throws IOException {
+    Path temporaryFile = file.resolveSibling("." + file.getFileName() + TEMPORARY_SUFFIX);
+    Files.deleteIfExists(temporaryFile);
+    Files.createFile(
+        temporaryFile,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    replaceFile(file, temporaryFile, content);
+  }
+
+  private static void replaceFile(Path file, Path temporaryFile, byte[] content)
+      throws IOException {
     try {
       Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
-    syncDirectory(directory);
+    syncDirectory(getParent(file));
   }
 
   /** Replaces {@code file} with {@code text} in UTF-8. */

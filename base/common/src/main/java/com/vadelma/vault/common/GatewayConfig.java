@@ -55,6 +55,9 @@ public record GatewayConfig(
   /** Follows the name of a replicated file, for the file with its Paxos state. */
   public static final String BALLOT_SUFFIX = ".ballot";
 
+  /** The file beside the keyring that holds the fingerprint of the cluster's keyrings. */
+  public static final String FINGERPRINT_FILE_NAME = "key-fingerprint";
+
   /** The name of the generated passphrase file, which release 0.1.0 put into each bundle. */
   public static final String PASSPHRASE_FILE_NAME = "keyring.passphrase";
 

@@ -1,6 +1,8 @@
 package com.vadelma.vault.common;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +27,12 @@ public record KeyWrapping(
     @Nullable List<String> unwrapCommand) {
   public static final String LOCK_SUFFIX = ".lock";
 
+  /** Separates a passphrase file's name from the number of an archived passphrase. */
+  public static final String ARCHIVE_INFIX = ".replaced-";
+
   private static final int COMMAND_TIMEOUT_SECONDS = 60;
   private static final int MAX_OUTPUT_BYTES = 1 << 20;
+  private static final int OUTPUT_POLL_MILLIS = 10;
 
   public KeyWrapping {
     boolean hasWrapCommand = wrapCommand != null && !wrapCommand.isEmpty();
@@ -41,12 +47,23 @@ public record KeyWrapping(
     return new KeyWrapping(passphraseFile, null, null);
   }
 
-  /** Returns the secret in {@code file}; throws ConfigException if it cannot be unwrapped. */
+  /**
+   * Returns the secret in {@code file}, also under an archived passphrase; throws ConfigException
+   * if it cannot be unwrapped.
+   */
   public byte[] readSecret(Path file) throws IOException {
     byte[] wrapped = Files.readAllBytes(file);
     try {
       return unwrapSecret(wrapped, file.toString());
     } catch (ConfigException | IOException e) {
+      if (passphraseFile != null && Files.exists(passphraseFile)) {
+        for (Path archivedFile : listArchivedFiles(passphraseFile)) {
+          Optional<byte[]> secret = PassphraseCipher.decrypt(readPassphrase(archivedFile), wrapped);
+          if (secret.isPresent()) {
+            return secret.get();
+          }
+        }
+      }
       throw new KeyUnwrapException(e);
     }
   }
@@ -54,20 +71,32 @@ public record KeyWrapping(
   /** Wraps {@code secret} and replaces {@code file} atomically. */
   public void writeSecretDurably(Path file, byte[] secret) throws IOException {
     try (var _ = lockFile(file)) {
-      DurableFiles.writeAtomically(file, wrapSecret(secret));
+      DurableFiles.writeExclusively(file, wrapSecret(secret));
     }
   }
 
   /** Wraps the secret in {@code file} again, without losing another process's concurrent write. */
   public void rewrapSecretDurably(Path file) throws IOException {
     try (var _ = lockFile(file)) {
-      DurableFiles.writeAtomically(file, wrapSecret(readSecret(file)));
+      DurableFiles.writeExclusively(file, wrapSecret(readSecret(file)));
     }
   }
 
   /** Returns the file that holds the old passphrase during a change. Both then open a secret. */
   public static Path getPreviousFile(Path passphraseFile) {
     return passphraseFile.resolveSibling(passphraseFile.getFileName() + ".previous");
+  }
+
+  /** Returns the files with replaced passphrases, which keyrings elsewhere may still need. */
+  public static List<Path> listArchivedFiles(Path passphraseFile) throws IOException {
+    Path directory = passphraseFile.toAbsolutePath().resolveSibling("");
+    if (!Files.isReadable(directory)) {
+      return List.of();
+    }
+    String prefix = passphraseFile.toAbsolutePath() + ARCHIVE_INFIX;
+    try (var files = Files.list(directory)) {
+      return files.filter(file -> file.toString().startsWith(prefix)).sorted().toList();
+    }
   }
 
   /** Waits for the lock file beside {@code file}. Closing the result releases it. */
@@ -99,7 +128,7 @@ public record KeyWrapping(
     return wrapped;
   }
 
-  /** Like {@link #readSecret}, for bytes that error messages call {@code sourceName}. */
+  /** Unwraps bytes that error messages call {@code sourceName}, without archived passphrases. */
   public byte[] unwrapSecret(byte[] wrapped, String sourceName) throws IOException {
     if (passphraseFile == null) {
       return runCommand(Objects.requireNonNull(unwrapCommand), wrapped);
@@ -131,10 +160,30 @@ public record KeyWrapping(
     return passphrase.toCharArray();
   }
 
+  /**
+   * Does not wait for the end of {@code stream}, which a child of {@code process} may hold open.
+   */
+  private static byte[] readUntilExit(Process process, InputStream stream) throws IOException {
+    var output = new ByteArrayOutputStream();
+    try {
+      boolean hasExited;
+      do {
+        hasExited = process.waitFor(OUTPUT_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        output.writeBytes(stream.readNBytes(stream.available()));
+        if (output.size() > MAX_OUTPUT_BYTES) {
+          throw new IOException("over " + MAX_OUTPUT_BYTES + " bytes of output");
+        }
+      } while (!hasExited);
+      return output.toByteArray();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted", e);
+    }
+  }
+
   private static byte[] runCommand(List<String> command, byte[] input) throws IOException {
     Process process =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    CompletableFuture<Process> exit = process.onExit();
     CompletableFuture.delayedExecutor(COMMAND_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .execute(
             () -> {
@@ -148,8 +197,8 @@ public record KeyWrapping(
       try (var standardInput = process.getOutputStream()) {
         standardInput.write(input);
       }
-      byte[] output = standardOutput.readNBytes(MAX_OUTPUT_BYTES);
-      int exitCode = exit.join().exitValue();
+      byte[] output = readUntilExit(process, standardOutput);
+      int exitCode = process.exitValue();
       if (exitCode == 0 && output.length > 0) {
         return output;
       }

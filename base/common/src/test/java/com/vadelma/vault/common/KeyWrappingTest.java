@@ -62,6 +62,22 @@ class KeyWrappingTest {
     assertThat(file).hasContent("old");
   }
 
+  @Test
+  void childThatHoldsTheOutputOpenDoesNotDelayTheCommand() throws IOException {
+    Path pidFile = directory.resolve("pid");
+    var command =
+        List.of("sh", "-c", "cat; sleep 30 & echo $! > \"$0\"; sleep 0.2", pidFile.toString());
+
+    assertThat(new KeyWrapping(null, command, command).unwrapSecret(SECRET, "test"))
+        .isEqualTo(SECRET);
+
+    var child = ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()));
+    assertThat(child.flatMap(process -> process.info().command()))
+        .as("the running child")
+        .isPresent();
+    child.ifPresent(ProcessHandle::destroy);
+  }
+
   private KeyWrapping createWrapping(String passphrase) throws IOException {
     return KeyWrapping.withPassphraseFile(
         Files.writeString(directory.resolve("passphrase"), passphrase));

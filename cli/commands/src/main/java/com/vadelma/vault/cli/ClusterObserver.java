@@ -49,14 +49,16 @@ final class ClusterObserver implements AutoCloseable {
 
   /**
    * Returns the first report without an outage, or else the one with the most reachable gateways. A
-   * gateway that is cut off reports an outage that the others do not have.
+   * gateway that is cut off reports an outage that the others do not have, and one that has not
+   * joined refuses current tokens.
    */
   ClusterReport fetchReport() throws UnreachableException {
     var failures = new ArrayList<String>();
+    var refusals = new ArrayList<String>();
     ClusterReport best = null;
     int gatewayCount = client.getGatewayUrls().size();
     for (int attempt = 0; attempt < gatewayCount; attempt++) {
-      ClusterReport report = fetchFromGateway(preferredIndex, failures);
+      ClusterReport report = fetchFromGateway(preferredIndex, failures, refusals);
       if (report != null && report.health() != ClusterReport.Health.UNAVAILABLE) {
         return report;
       }
@@ -64,6 +66,10 @@ final class ClusterObserver implements AutoCloseable {
         best = report;
       }
       preferredIndex = (preferredIndex + 1) % gatewayCount;
+    }
+    int reportCount = gatewayCount - failures.size() - refusals.size();
+    if (refusals.size() > reportCount) {
+      throw new ConfigException(refusals.getFirst());
     }
     if (best == null) {
       throw new UnreachableException(failures);
@@ -106,14 +112,16 @@ final class ClusterObserver implements AutoCloseable {
     client.close();
   }
 
-  private @Nullable ClusterReport fetchFromGateway(int index, List<String> failures) {
+  private @Nullable ClusterReport fetchFromGateway(
+      int index, List<String> failures, List<String> refusals) {
     try {
       ApiResponse response = client.send(index, ApiRequest.of("GET", "/v1/cluster"));
       if (response.getStatus() == 200) {
         return Json.fromBytes(response.getBody(), ClusterReport.class);
       }
       if (response.getStatus() == 401 || response.getStatus() == 403) {
-        throw new ConfigException(response.describeProblem());
+        refusals.add(response.describeProblem());
+        return null;
       }
       failures.add(client.getGatewayUrls().get(index) + ": " + response.describeProblem());
     } catch (VaultException e) {

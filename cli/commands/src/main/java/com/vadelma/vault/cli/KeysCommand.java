@@ -86,7 +86,9 @@ final class KeysCommand {
         .forEach(file -> System.out.println("Wrapped " + file + " under the new passphrase."));
     System.out.println(
         "Once every machine has it, back it up and run 'vadelma recovery-copy save'. Older copies"
-            + " need the old passphrase.");
+            + " need the old passphrase, which is kept beside the new one as *.replaced-N. Delete"
+            + " that file once you have run this command for every directory that shares the"
+            + " passphrase file.");
   }
 
   @Command(name = "retire", description = "Destroy the old key generations that nothing needs.")

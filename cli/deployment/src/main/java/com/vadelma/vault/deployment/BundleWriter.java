@@ -174,8 +174,12 @@ final class BundleWriter {
       wrapping = KeyWrapping.withPassphraseFile(bundle.relativize(deployment.getPassphraseFile()));
     }
     copyIfAbsent(Deployment.KEYRING_FILE, bundle);
+    // The directories of releases before 0.4.0 have no fingerprint.
+    if (Files.exists(deployment.getAuthorityFile(GatewayConfig.FINGERPRINT_FILE_NAME))) {
+      copyIfAbsent(GatewayConfig.FINGERPRINT_FILE_NAME, bundle);
+    }
     copyIfAbsent(Deployment.CREDENTIALS_FILE, bundle);
-    updateMembership(bundle, state.membership());
+    updateMembership(bundle, state.membership(), state.clusterId());
     for (Topology.Node node : topology.nodes()) {
       if (node.postgresql() != null) {
         Path directory = bundle.resolve(POSTGRESQL_DIRECTORY);
@@ -204,10 +208,11 @@ final class BundleWriter {
   }
 
   /** Writes {@code committed} into {@code bundle}, unless that has the same or a later version. */
-  static void updateMembership(Path bundle, Membership committed) throws IOException {
+  static void updateMembership(Path bundle, Membership committed, String clusterId)
+      throws IOException {
     Path file = bundle.resolve(MEMBERSHIP_FILE);
     if (!Files.exists(file) || MembershipFile.read(file).version() < committed.version()) {
-      MembershipFile.writeDurably(file, committed);
+      MembershipFile.writeDurably(file, committed, clusterId);
     }
   }
 

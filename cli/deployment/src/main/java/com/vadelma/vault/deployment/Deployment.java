@@ -181,7 +181,7 @@ public final class Deployment {
     writeStateDurably(state.withMembers(state.storageNodeNames(), committed));
     for (String name : committed.listGatewayNames()) {
       if (Files.isDirectory(getBundleDirectory(name))) {
-        BundleWriter.updateMembership(getBundleDirectory(name), committed);
+        BundleWriter.updateMembership(getBundleDirectory(name), committed, readState().clusterId());
       }
     }
     return true;
@@ -283,12 +283,15 @@ public final class Deployment {
       DurableFiles.writeAtomically(passphraseFile, Credentials.generateToken(random) + "\n");
       wrapping = KeyWrapping.withPassphraseFile(passphraseFile);
     }
-    wrapping.writeSecretDurably(getAuthorityFile(KEYRING_FILE), Keyring.generate(random).toBytes());
+    Keyring keyring = Keyring.generate(random);
+    wrapping.writeSecretDurably(getAuthorityFile(KEYRING_FILE), keyring.toBytes());
+    DurableFiles.writeAtomically(
+        getAuthorityFile(GatewayConfig.FINGERPRINT_FILE_NAME), keyring.computeFingerprint() + "\n");
 
     String token = Credentials.generateToken(random);
     DurableFiles.writeAtomically(getTokenFile(), token + "\n");
     var admin = Credentials.Credential.createAdmin("admin", Credentials.hashToken(token));
-    new Credentials(1, List.of(admin)).writeDurably(getAuthorityFile(CREDENTIALS_FILE));
+    new Credentials(1, List.of(admin)).writeDurably(getAuthorityFile(CREDENTIALS_FILE), clusterId);
 
     ShardSettings settings = topology.resolveSettings().toSettings();
     List<String> nodeNames = topology.nodes().stream().map(Topology.Node::name).toList();

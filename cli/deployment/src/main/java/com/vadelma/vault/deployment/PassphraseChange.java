@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +18,8 @@ import java.util.TreeMap;
  * Changes the passphrase of the keyrings on one machine, while their gateways run.
  *
  * <p>The old passphrase stays in {@link KeyWrapping#getPreviousFile} until every file is wrapped
- * under the new one, so all files open after a crash at any step, and a repetition finishes.
+ * under the new one, so all files open after a crash at any step, and a repetition finishes. It is
+ * then archived, because keyrings in other directories may share the passphrase file.
  */
 public final class PassphraseChange {
   private static final int MIN_PASSPHRASE_CHARS = 16;
@@ -55,8 +57,10 @@ public final class PassphraseChange {
       if (Files.exists(previousFile)) {
         finishChange(passphraseFile, entry.getValue());
       }
-      DurableFiles.writeAtomically(previousFile, Files.readAllBytes(passphraseFile));
-      DurableFiles.writeAtomically(passphraseFile, new String(newPassphrase) + "\n");
+      if (!Arrays.equals(KeyWrapping.readPassphrase(passphraseFile), newPassphrase)) {
+        DurableFiles.writeAtomically(previousFile, Files.readAllBytes(passphraseFile));
+        DurableFiles.writeAtomically(passphraseFile, new String(newPassphrase) + "\n");
+      }
       finishChange(passphraseFile, entry.getValue());
     }
     return filesByPassphrase.values().stream().flatMap(List::stream).toList();
@@ -79,7 +83,14 @@ public final class PassphraseChange {
     for (Path file : files) {
       KeyWrapping.withPassphraseFile(passphraseFile).rewrapSecretDurably(file);
     }
-    DurableFiles.deleteRecursively(KeyWrapping.getPreviousFile(passphraseFile));
+    Path previousFile = KeyWrapping.getPreviousFile(passphraseFile);
+    for (int number = 1; Files.exists(previousFile); number++) {
+      Path archivedFile = Path.of(passphraseFile + KeyWrapping.ARCHIVE_INFIX + number);
+      if (!Files.exists(archivedFile)) {
+        Files.move(previousFile, archivedFile);
+        DurableFiles.syncDirectory(passphraseFile.resolveSibling(""));
+      }
+    }
   }
 
   private static Map<Path, List<Path>> findWrappedFiles(Path directory) throws IOException {

@@ -111,6 +111,7 @@ public final class RecoveryCopy {
     Path passphraseFile = source.readKeyWrapping().passphraseFile();
     if (passphraseFile != null) {
       files.removeAll(List.of(passphraseFile, KeyWrapping.getPreviousFile(passphraseFile)));
+      files.removeAll(KeyWrapping.listArchivedFiles(passphraseFile));
     }
     files.removeIf(
         file ->

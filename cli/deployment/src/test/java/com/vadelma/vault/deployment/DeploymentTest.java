@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
+import com.vadelma.vault.common.KeyWrapping;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
@@ -167,6 +168,25 @@ class DeploymentTest {
     var committed = new Membership(2, target.gateways(), target.nodes());
     deployment.recordMembership(committed);
     assertThat(MembershipFile.read(file)).isEqualTo(committed);
+  }
+
+  @Test
+  void passphraseChangeKeepsOtherKeyringsOfThePassphraseFileReadable() throws IOException {
+    GatewayConfig config = GatewayConfig.load(deployment.getBundleDirectory("g0"));
+    KeyWrapping wrapping = config.keyWrapping();
+    byte[] expected = wrapping.readSecret(config.keyringFile());
+    Path installed = Files.createDirectories(directory.resolve("installed/g0"));
+    Path keyring = Files.copy(config.keyringFile(), installed.resolve("keyring"));
+    ObjectNode installedConfig = Json.MAPPER.valueToTree(config);
+    Json.writeFileDurably(
+        installed.resolve(GatewayConfig.FILE_NAME), installedConfig.put("keyring_file", "keyring"));
+    Path newFile = Files.writeString(directory.resolve("new"), "the second passphrase");
+
+    PassphraseChange.changePassphrase(deployment.getDirectory(), newFile);
+    assertThat(wrapping.readSecret(keyring)).isEqualTo(expected);
+
+    PassphraseChange.changePassphrase(installed, newFile);
+    assertThat(KeyWrapping.withPassphraseFile(newFile).readSecret(keyring)).isEqualTo(expected);
   }
 
   @Test

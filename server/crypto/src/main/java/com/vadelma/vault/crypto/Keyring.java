@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -128,6 +129,25 @@ public final class Keyring {
         && other.generations.entrySet().stream()
             .allMatch(
                 entry -> MessageDigest.isEqual(generations.get(entry.getKey()), entry.getValue()));
+  }
+
+  /**
+   * Returns whether zero or more rotations, activations and retirements can turn {@code ancestor}
+   * into this keyring.
+   */
+  public boolean canDescendFrom(Keyring ancestor) {
+    int oldestGeneration = generations.firstKey();
+    return getNewestGeneration() >= ancestor.getNewestGeneration()
+        && getCurrentGeneration() >= ancestor.getCurrentGeneration()
+        && oldestGeneration >= ancestor.generations.firstKey()
+        && containsSecretsOf(
+            new Keyring(
+                ancestor.indexSecret, ancestor.generations.tailMap(oldestGeneration, true), false));
+  }
+
+  /** Returns a public identifier that all keyrings of one cluster share. */
+  public String computeFingerprint() {
+    return HexFormat.of().formatHex(deriveBytes(indexSecret, "keyring-fingerprint", SECRET_BYTES));
   }
 
   /** Returns a keyring without the generations below {@code oldestGeneration}. */

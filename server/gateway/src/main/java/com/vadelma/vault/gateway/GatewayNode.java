@@ -44,7 +44,10 @@ public final class GatewayNode implements AutoCloseable {
     frontEnd =
         new FrontEnd(config, MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()), resources);
     resources.add(
-        new FileMonitor(directory::checkOwnership, frontEnd.getDocuments()::restoreLostFiles));
+        new FileMonitor(
+            directory::checkOwnership,
+            frontEnd.getDocuments()::restoreLostFiles,
+            frontEnd.getDocuments()::checkKeyring));
     var storageLoops = resources.addStorageLoops();
     var host = resources.add(new ShardHost(config, instrumentation, frontEnd, storageLoops));
     startDocumentBackups(

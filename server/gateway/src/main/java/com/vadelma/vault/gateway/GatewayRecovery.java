@@ -13,6 +13,7 @@ import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.Placement;
 import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.documents.BundleFiles;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentType;
 import com.vadelma.vault.gateway.documents.ShardMapFile;
@@ -79,6 +80,7 @@ public final class GatewayRecovery {
     try (var resources = new Resources()) {
       List<MemberSeed> seeds = new ArrayList<>();
       for (GatewayConfig config : configs) {
+        new BundleFiles(config).checkDocuments();
         checkGatewaysAreStopped(MembershipFile.read(config.membershipFile()));
         resources.add(
             DataDirectory.open(config.dataDirectory(), config.clusterId(), config.name()));
@@ -114,13 +116,14 @@ public final class GatewayRecovery {
                 + " which renames it");
       }
       Keyring keyring = Keyring.fromBytes(config.keyWrapping().readSecret(config.keyringFile()));
+      new BundleFiles(config).checkKeyring(keyring);
       StorageTransport transport =
           resources.addStorageTransport(
               config,
               resources.addStorageLoops(),
               NodeTls.load(config.tlsDirectory(), config.dataDirectory()));
       Membership membership = updateMembership(config, keyring, transport, listener);
-      ShardMap map = updateShardMap(config, keyring, membership, transport);
+      ShardMap map = updateShardMap(config, keyring, membership, transport, options);
       int shardCount = map.countShards();
       BackupLoader loader =
           shard ->
@@ -138,7 +141,7 @@ public final class GatewayRecovery {
           listener.onShardRestored(shard, result);
         }
       }
-      updateCredentials(config, keyring, membership, transport);
+      updateCredentials(config, keyring, membership, transport, options);
       if (restored.values().stream()
           .anyMatch(result -> result.keyGeneration() > keyring.getCurrentGeneration())) {
         // The backup uses a generation that was still pending when the keyring was saved, so this
@@ -232,7 +235,7 @@ public final class GatewayRecovery {
                 .formatted(config.name(), newest.version(), newest.listGatewayNames()));
       }
       checkGatewaysAreStopped(newest);
-      MembershipFile.writeDurably(config.membershipFile(), newest);
+      MembershipFile.writeDurably(config.membershipFile(), newest, config.clusterId());
       listener.onMembershipUpdated(config.name(), new MembershipChange(saved, newest));
     }
     return newest;
@@ -240,22 +243,31 @@ public final class GatewayRecovery {
 
   /** Updates the bundle's credentials from their backup, so that revoked tokens stay revoked. */
   private static void updateCredentials(
-      GatewayConfig config, Keyring keyring, Membership membership, StorageTransport transport)
+      GatewayConfig config,
+      Keyring keyring,
+      Membership membership,
+      StorageTransport transport,
+      Options options)
       throws IOException {
     new DocumentBackup<>(DocumentType.CREDENTIALS, keyring, config.shardSettings(), transport)
-        .readNewestValue(Credentials.read(config.credentialsFile()), membership)
-        .writeDurably(config.credentialsFile());
+        .readAcknowledgedValue(
+            Credentials.read(config.credentialsFile()), membership, options.acceptsDamage())
+        .writeDurably(config.credentialsFile(), config.clusterId());
   }
 
   /** Updates the bundle's shard map from its backup, so that every shard is restored. */
   private static ShardMap updateShardMap(
-      GatewayConfig config, Keyring keyring, Membership membership, StorageTransport transport)
+      GatewayConfig config,
+      Keyring keyring,
+      Membership membership,
+      StorageTransport transport,
+      Options options)
       throws IOException {
     Path file = ShardMapFile.createIfAbsent(config);
     ShardMap newest =
         new DocumentBackup<>(DocumentType.SHARD_MAP, keyring, config.shardSettings(), transport)
-            .readNewestValue(ShardMapFile.read(file), membership);
-    ShardMapFile.writeDurably(newest, file);
+            .readAcknowledgedValue(ShardMapFile.read(file), membership, options.acceptsDamage());
+    ShardMapFile.writeDurably(newest, file, config.clusterId());
     return newest;
   }
 

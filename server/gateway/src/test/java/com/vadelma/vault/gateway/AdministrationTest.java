@@ -105,6 +105,9 @@ class AdministrationTest extends FakeClusterTestBase {
     assertThat(sendAs(token, cluster.createRequest(2, "/v1/records/r"))).isEqualTo(503);
     assertThat(sendAs(token, cluster.createRequest(2, "/v1/routing"))).isEqualTo(503);
     cluster.startGateway(0);
+    assertThat(sendAs(token, cluster.createRequest(2, "/v1/records/r"))).isEqualTo(503);
+    cluster.getFrontEnd(0).getDocuments().overrideVoteThreshold();
+    cluster.getFrontEnd(2).getDocuments().overrideVoteThreshold();
     cluster.waitUntilReady();
     assertThat(sendAs(token, cluster.createRequest(2, "/v1/records/r"))).isEqualTo(401);
   }

@@ -1,13 +1,18 @@
 package com.vadelma.vault.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.vadelma.vault.crypto.Keyring;
+import com.vadelma.vault.gateway.documents.ReplicatedDocument;
+import com.vadelma.vault.gateway.http.ProblemException;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -76,9 +81,14 @@ class KeyringReplicationTest extends FakeClusterTestBase {
     rollBackGateway(1, oldKeyring);
     cluster.startGateway(2);
     cluster.electLeader(1);
-    FakeCluster.waitUntil(() -> sendToKeys(1, "GET", "").statusCode() == 200);
+    FakeCluster.waitUntil(() -> isMajorityReachable(1));
 
     assertProblem(rotateKeys(1), 503, "no_quorum");
+    assertThatThrownBy(
+            () ->
+                getDocument(1)
+                    .updateValue(keyring -> keyring.addPendingGeneration(new SecureRandom())))
+        .isInstanceOf(ProblemException.class);
 
     cluster.startGateway(0);
     FakeCluster.waitUntil(() -> rotateKeys(1).statusCode() == 200);
@@ -104,13 +114,21 @@ class KeyringReplicationTest extends FakeClusterTestBase {
     cluster.stopGateway(2);
     cluster.stopGateway(1);
     cluster.startGateway(1);
-    cluster.waitUntilReady();
+    FakeCluster.waitUntil(() -> sendToKeys(0, "GET", "").statusCode() == 200);
     assertProblem(rotateKeys(0), 503, "no_quorum");
 
     cluster.getFrontEnd(1).getDocuments().overrideVoteThreshold();
 
     FakeCluster.waitUntil(() -> rotateKeys(0).statusCode() == 200);
     assertThat(cluster.activateKeys(0, cluster.readKeyringFile(0)).statusCode()).isEqualTo(200);
+  }
+
+  private ReplicatedDocument<Keyring> getDocument(int gateway) {
+    return cluster.getFrontEnd(gateway).getDocuments().getKeyring();
+  }
+
+  private boolean isMajorityReachable(int gateway) {
+    return catchThrowable(getDocument(gateway)::readCommittedValues) == null;
   }
 
   private void rollBackGateway(int gateway, byte[] keyringFile) throws IOException {

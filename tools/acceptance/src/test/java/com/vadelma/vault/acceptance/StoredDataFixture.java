@@ -1,6 +1,8 @@
 package com.vadelma.vault.acceptance;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.vadelma.vault.common.ChecksummedFiles;
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
@@ -95,6 +97,17 @@ final class StoredDataFixture {
     long nodeCount =
         runTar(directory, "--list --wildcards 'data/p0-*/lock'", archive).lines().count();
     LocalCluster.open(directory, options.setNodesPerProvider((int) nodeCount));
+    // These files name the cluster that was just created. The next start writes them again.
+    try (var files = Files.walk(directory)) {
+      for (Path file : files.toList()) {
+        if (file.endsWith("membership.json")
+            || file.endsWith(GatewayConfig.FINGERPRINT_FILE_NAME)) {
+          Files.delete(file);
+        } else if (file.endsWith("credentials.json")) {
+          ChecksummedFiles.writeFileDurably(file, ChecksummedFiles.readTree(file), null);
+        }
+      }
+    }
     runTar(directory, "--extract --no-same-owner", archive);
     ObjectNode state = readState(directory);
     state.put(CLUSTER_ID_KEY, Files.readString(directory.resolve(CLUSTER_ID_FILE)));

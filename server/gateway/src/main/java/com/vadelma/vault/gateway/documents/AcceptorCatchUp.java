@@ -24,6 +24,7 @@ final class AcceptorCatchUp implements AutoCloseable {
   private final List<ReplicatedDocument<?>> documents;
   private final Supplier<GatewayQuorum> quorumSource;
   private final Predicate<String> isReachable;
+  private final Runnable completionListener;
   private final Thread thread =
       Thread.ofVirtual()
           .name("acceptor-catch-up")
@@ -36,7 +37,9 @@ final class AcceptorCatchUp implements AutoCloseable {
   AcceptorCatchUp(
       List<ReplicatedDocument<?>> documents,
       Supplier<GatewayQuorum> quorumSource,
-      Predicate<String> isReachable) {
+      Predicate<String> isReachable,
+      Runnable completionListener) {
+    this.completionListener = completionListener;
     this.documents = documents;
     this.quorumSource = quorumSource;
     this.isReachable = isReachable;
@@ -67,6 +70,7 @@ final class AcceptorCatchUp implements AutoCloseable {
           Thread.sleep(POLL_INTERVAL);
         } else if (adoptStates(quorum)) {
           documents.forEach(ReplicatedDocument::startVoting);
+          completionListener.run();
           isDone = true;
           return;
         } else {

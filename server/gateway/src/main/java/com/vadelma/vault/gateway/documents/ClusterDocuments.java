@@ -26,9 +26,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +44,7 @@ public final class ClusterDocuments implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterDocuments.class);
   private static final int TICK_MILLIS = 50;
   private static final long PULL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long RECENT_PULL_NANOS = 4 * PULL_INTERVAL_NANOS;
 
   private record KnownVersions(Map<String, Long> versions) {}
 
@@ -59,6 +63,8 @@ public final class ClusterDocuments implements AutoCloseable {
   private final List<ReplicatedDocument<?>> documents;
   private final PullHistory pulls = new PullHistory(System.nanoTime());
   private final Set<String> pendingPulls = ConcurrentHashMap.newKeySet();
+  private final Set<String> conflictingPeers = ConcurrentHashMap.newKeySet();
+  private final PassphraseMonitor passphraseMonitor;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("documents").daemon().factory());
@@ -74,46 +80,60 @@ public final class ClusterDocuments implements AutoCloseable {
     gatewayName = config.name();
     keyWrapping = config.keyWrapping();
     keyringFile = config.keyringFile();
+    String clusterId = config.clusterId();
+    var files = new BundleFiles(config);
+    files.deleteTemporaryFiles();
+    files.upgradeDocuments();
+    passphraseMonitor = new PassphraseMonitor(keyWrapping, keyringFile);
     var membershipFormat =
         new JsonFormat<>(
             "membership",
             Membership.class,
             Membership::version,
             config.membershipFile(),
+            clusterId,
             MembershipFile::read,
-            (value, file) -> MembershipFile.writeDurably(file, value));
+            (value, file) -> MembershipFile.writeDurably(file, value, clusterId));
     var credentialsFormat =
         new JsonFormat<>(
             "credentials",
             Credentials.class,
             Credentials::version,
             config.credentialsFile(),
+            clusterId,
             Credentials::read,
-            Credentials::writeDurably);
+            (value, file) -> value.writeDurably(file, clusterId));
     var keyringFormat = new KeyringFormat(config.keyringFile(), config.keyWrapping());
     membership = new ReplicatedDocument<>(membershipFormat, handlers, this::getQuorum);
     credentials = new ReplicatedDocument<>(credentialsFormat, handlers, this::getQuorum);
     keyring = new ReplicatedDocument<>(keyringFormat, handlers, this::getQuorum);
+    files.checkKeyring(keyring.get());
     var shardMapFormat =
         new JsonFormat<>(
             "shards",
             ShardMap.class,
             ShardMap::version,
             ShardMapFile.createIfAbsent(config),
+            clusterId,
             ShardMapFile::read,
-            ShardMapFile::writeDurably);
+            (value, file) -> ShardMapFile.writeDurably(value, file, clusterId));
     shardMap = new ReplicatedDocument<>(shardMapFormat, handlers, this::getQuorum);
     documents = List.of(membership, credentials, keyring, shardMap);
-    catchUp = createCatchUp(List.of(membership, credentials, keyring));
-    shardMapCatchUp = createCatchUp(List.of(shardMap));
+    catchUp =
+        createCatchUp(
+            List.of(membership, credentials, keyring),
+            () -> files.recordFingerprint(keyring.get()));
+    shardMapCatchUp = createCatchUp(List.of(shardMap), () -> {});
     handlers.addHandler(PULL, this::collectNewerValues);
   }
 
-  private AcceptorCatchUp createCatchUp(List<ReplicatedDocument<?>> acceptors) {
+  private AcceptorCatchUp createCatchUp(
+      List<ReplicatedDocument<?>> acceptors, Runnable completionListener) {
     return new AcceptorCatchUp(
         acceptors,
         this::getQuorum,
-        peer -> pulls.hasPullSince(peer, System.nanoTime() - 4 * PULL_INTERVAL_NANOS));
+        peer -> pulls.hasPullSince(peer, System.nanoTime() - RECENT_PULL_NANOS),
+        completionListener);
   }
 
   public void startReplication(PeerCaller peerCaller) {
@@ -127,6 +147,31 @@ public final class ClusterDocuments implements AutoCloseable {
   /** Writes each committed value again whose file is missing or outdated. */
   public void restoreLostFiles() {
     documents.forEach(ReplicatedDocument::restoreLostFile);
+  }
+
+  /**
+   * Updates the warning about the passphrase. Throws ConfigException if the keyring conflicts with
+   * those of a majority of the gateways.
+   */
+  public void checkKeyring() {
+    List<String> peers = listConflictingPeers();
+    if (2 * peers.size() > membership.get().gateways().size()) {
+      throw new ConfigException(
+          "%s conflicts with the keyring of the gateways %s, so it is from another cluster or from before a recovery; move it elsewhere, and copy the file of one of them"
+              .formatted(keyringFile, peers));
+    }
+    passphraseMonitor.checkPassphrase();
+  }
+
+  private List<String> listConflictingPeers() {
+    return membership.get().listGatewayNames().stream().filter(conflictingPeers::contains).toList();
+  }
+
+  /** Returns one sentence for each document whose newest value could not be stored. */
+  public List<String> listWriteFailures() {
+    return documents.stream()
+        .flatMap(document -> Stream.ofNullable(document.getWriteFailure()))
+        .toList();
   }
 
   /** Lets this gateway vote on changes although it has heard from only a majority. */
@@ -198,7 +243,11 @@ public final class ClusterDocuments implements AutoCloseable {
         && Files.exists(KeyWrapping.getPreviousFile(passphraseFile))) {
       warnings.add(
           "a change of its passphrase is unfinished; repeat 'vadelma keys change-passphrase'");
+    } else {
+      passphraseMonitor.findWarning().ifPresent(warnings::add);
     }
+    listConflictingPeers()
+        .forEach(peer -> warnings.add("its keyring conflicts with that of gateway " + peer));
     if (keyring.get().hasPendingGeneration()) {
       warnings.add(
           "key generation %d is pending; run 'vadelma keys activate'"
@@ -207,9 +256,12 @@ public final class ClusterDocuments implements AutoCloseable {
     return warnings;
   }
 
-  /** Returns whether this gateway holds every change that was acknowledged over 5 s ago. */
+  /**
+   * Returns whether this gateway holds every change that was acknowledged over 5 s ago. Only the
+   * quorum of the catch-up allows for a restored bundle.
+   */
   public boolean isCurrent() {
-    return pulls.isCurrent(System.nanoTime());
+    return catchUp.isDone() && pulls.isCurrent(System.nanoTime());
   }
 
   private GatewayQuorum getQuorum() {
@@ -237,11 +289,24 @@ public final class ClusterDocuments implements AutoCloseable {
       if (!pulls.hasPullSince(peer, startNanos - PULL_INTERVAL_NANOS) && pendingPulls.add(peer)) {
         var versions = new HashMap<String, Long>();
         documents.forEach(document -> versions.put(document.getName(), document.getVersion()));
+        if (!pulls.hasPullSince(peer, startNanos - RECENT_PULL_NANOS)) {
+          // Requests the keyring at any version, because equal versions can have different keys.
+          versions.remove(keyring.getName());
+        }
         quorum
             .caller()
             .callGateway(peer, PULL, new KnownVersions(versions))
             .thenAccept(newer -> applyPull(peer, startNanos, newer))
-            .whenComplete((_, _) -> pendingPulls.remove(peer));
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    conflictingPeers.remove(peer);
+                  }
+                  // A conflicting peer is never recorded in pulls, so this delay limits its rate.
+                  long delayNanos = conflictingPeers.contains(peer) ? PULL_INTERVAL_NANOS : 0;
+                  CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                      .execute(() -> pendingPulls.remove(peer));
+                });
       }
     }
   }
@@ -250,6 +315,13 @@ public final class ClusterDocuments implements AutoCloseable {
     if (timer.isShutdown()) {
       return;
     }
+    byte[] peerKeyring = newer.values().get(keyring.getName());
+    if (peerKeyring != null && keyring.hasConflict(peerKeyring)) {
+      conflictingPeers.add(peer);
+      pulls.removePull(peer);
+      return;
+    }
+    conflictingPeers.remove(peer);
     for (ReplicatedDocument<?> document : documents) {
       byte[] value = newer.values().get(document.getName());
       try {

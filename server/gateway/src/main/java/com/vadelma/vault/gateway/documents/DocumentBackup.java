@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -29,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * provider erases the deleted shares of a partition only when it holds no extent.
  */
 public final class DocumentBackup<T> {
+  /** A change must reach this many providers, so that no single provider can hide it. */
+  static final int MIN_PROVIDER_COUNT = 2;
+
   private static final Logger LOG = LoggerFactory.getLogger(DocumentBackup.class);
   private static final int NODES_PER_PROVIDER = 3;
   private static final int PERIODS_PER_DEADLINE = 8;
@@ -59,31 +64,50 @@ public final class DocumentBackup<T> {
 
   /** Returns the newest of {@code known} and the copies at the nodes that answer. */
   public T readNewestValue(T known, Membership membership) {
-    var reads = membership.nodes().stream().map(this::startRead).toList();
-    return Stream.concat(Stream.of(known), reads.stream().flatMap(read -> read.join().stream()))
+    return selectNewestValue(known, readAllNodes(membership));
+  }
+
+  /**
+   * Like {@link #readNewestValue}, but throws if the silent nodes could hide an acknowledged
+   * change, unless {@code acceptsDamage}.
+   */
+  public T readAcknowledgedValue(T known, Membership membership, boolean acceptsDamage)
+      throws IOException {
+    Map<StorageMember, List<T>> valuesByNode = readAllNodes(membership);
+    long silentProviderCount =
+        selectNodes(membership)
+            .filter(
+                nodes ->
+                    2 * nodes.stream().filter(valuesByNode::containsKey).count() < nodes.size())
+            .count();
+    if (silentProviderCount >= MIN_PROVIDER_COUNT && !acceptsDamage) {
+      throw new IOException(
+          "cannot read the backup of the %s, because too few nodes of %d providers answer. Start all provider nodes, and use the current membership.json. As a last resort, repeat with --accept-damage, after which revoked tokens may work and shards may be missing"
+              .formatted(type.name(), silentProviderCount));
+    }
+    return selectNewestValue(known, valuesByNode);
+  }
+
+  /** Returns the authentic copies at each node that answers. */
+  private Map<StorageMember, List<T>> readAllNodes(Membership membership) {
+    var valuesByNode = new ConcurrentHashMap<StorageMember, List<T>>();
+    var reads = membership.nodes().stream().map(node -> startRead(node, valuesByNode)).toList();
+    reads.forEach(CompletableFuture::join);
+    return valuesByNode;
+  }
+
+  private T selectNewestValue(T known, Map<StorageMember, List<T>> valuesByNode) {
+    return Stream.concat(Stream.of(known), valuesByNode.values().stream().flatMap(List::stream))
         .max(Comparator.comparingLong(type::getVersion))
         .orElseThrow();
   }
 
-  /**
-   * Returns the number of providers at which most of the chosen nodes now hold a copy. It chooses
-   * the oldest nodes, which an outdated membership is most likely to name.
-   */
+  /** Returns the number of providers at which most of the chosen nodes now hold a copy. */
   long writeValue(T value, Membership membership, long nowMillis) {
     var copy = new Copy<>(nowMillis - nowMillis % period.toMillis(), value);
     List<List<CompletableFuture<Boolean>>> writesByProvider =
-        membership.nodes().stream()
-            .sorted(
-                Comparator.comparing(StorageMember::draining).thenComparingInt(StorageMember::id))
-            .collect(groupingBy(StorageMember::provider))
-            .values()
-            .stream()
-            .map(
-                nodes ->
-                    nodes.stream()
-                        .limit(NODES_PER_PROVIDER)
-                        .map(node -> startWrite(node, copy))
-                        .toList())
+        selectNodes(membership)
+            .map(nodes -> nodes.stream().map(node -> startWrite(node, copy)).toList())
             .toList();
     return writesByProvider.stream()
         .filter(
@@ -91,14 +115,43 @@ public final class DocumentBackup<T> {
         .count();
   }
 
-  private CompletableFuture<List<T>> startRead(StorageMember node) {
+  /** Returns whether a chosen node answers that it has no copy. Reads no copy. */
+  boolean hasEmptyNode(Membership membership) {
+    var listings =
+        selectNodes(membership).flatMap(List::stream).map(this::startEmptinessCheck).toList();
+    return listings.stream().anyMatch(CompletableFuture::join);
+  }
+
+  /** Chooses each provider's oldest nodes, which an outdated membership is most likely to name. */
+  private static Stream<List<StorageMember>> selectNodes(Membership membership) {
+    return membership.nodes().stream()
+        .sorted(Comparator.comparing(StorageMember::draining).thenComparingInt(StorageMember::id))
+        .collect(groupingBy(StorageMember::provider))
+        .values()
+        .stream()
+        .map(nodes -> nodes.stream().limit(NODES_PER_PROVIDER).toList());
+  }
+
+  private CompletableFuture<Boolean> startEmptinessCheck(StorageMember node) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return openCopies(node, READ_TIMEOUT).readValues();
+            return openCopies(node, WRITE_TIMEOUT).listExtents().isEmpty();
+          } catch (IOException e) {
+            return false;
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<Void> startRead(
+      StorageMember node, Map<StorageMember, List<T>> valuesByNode) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            valuesByNode.put(node, openCopies(node, READ_TIMEOUT).readValues());
           } catch (IOException e) {
             LOG.debug("Cannot read the backup of the {}: {}", type.name(), e.getMessage());
-            return List.of();
           }
         },
         Thread::startVirtualThread);

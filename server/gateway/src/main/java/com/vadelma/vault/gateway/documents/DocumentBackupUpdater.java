@@ -14,14 +14,12 @@ import java.util.function.BiPredicate;
 /**
  * Keeps a {@link DocumentBackup} current. The gateway that makes a change backs it up before it
  * answers. Every gateway also checks the copies after a change of the document or the membership
- * and periodically, which completes an interrupted backup and recopies it to an emptied node.
+ * and periodically, which completes an interrupted backup. In between it lists them, so that an
+ * emptied node gets its copy within seconds.
  */
 public final class DocumentBackupUpdater<T> implements AutoCloseable {
   /** Every bundle starts with this version, so it needs no backup. */
   private static final long INITIAL_VERSION = 1;
-
-  /** A change must reach this many providers, so that no single provider can hide it. */
-  private static final int MIN_PROVIDER_COUNT = 2;
 
   private static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
@@ -85,7 +83,8 @@ public final class DocumentBackupUpdater<T> implements AutoCloseable {
   private void backUpChanges(BiPredicate<T, T> requiresBackup, String risk) {
     document.addProposerListener(
         (previous, next) -> {
-          if (writeValue(next) < MIN_PROVIDER_COUNT && requiresBackup.test(previous, next)) {
+          if (writeValue(next) < DocumentBackup.MIN_PROVIDER_COUNT
+              && requiresBackup.test(previous, next)) {
             throw new ProblemException(
                 Problem.OUTCOME_UNKNOWN,
                 risk
@@ -105,11 +104,28 @@ public final class DocumentBackupUpdater<T> implements AutoCloseable {
                 || writeValue(value) == Membership.PROVIDER_COUNT;
         Duration interval = isComplete ? CHECK_INTERVAL : RETRY_INTERVAL;
         long waitMillis = Math.min(interval.toMillis(), backup.getPeriod().toMillis());
-        boolean _ = changes.tryAcquire(waitMillis, TimeUnit.MILLISECONDS);
+        waitForChange(waitMillis);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /**
+   * Returns once the document or the membership changes, a copy is missing, or {@code
+   * timeoutMillis} have passed.
+   */
+  private void waitForChange(long timeoutMillis) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    boolean hasChanged;
+    do {
+      long waitNanos = Math.min(RETRY_INTERVAL.toNanos(), deadlineNanos - System.nanoTime());
+      hasChanged = changes.tryAcquire(waitNanos, TimeUnit.NANOSECONDS);
+    } while (!hasChanged && System.nanoTime() - deadlineNanos < 0 && !isCopyMissing());
+  }
+
+  private boolean isCopyMissing() {
+    return document.getVersion() != INITIAL_VERSION && backup.hasEmptyNode(membership.get());
   }
 
   private long writeValue(T value) {

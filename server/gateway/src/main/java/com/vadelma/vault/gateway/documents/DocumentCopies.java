@@ -142,7 +142,7 @@ final class DocumentCopies<T> {
         Json.MAPPER.treeToValue(root.required(type.name()), type.valueClass()));
   }
 
-  private List<ExtentSummary> listExtents() throws IOException {
+  List<ExtentSummary> listExtents() throws IOException {
     var request = new Request.ListExtents(cipher.computeOwner());
     return sendRequest(request, Response.Extents.class).extents().stream()
         .filter(

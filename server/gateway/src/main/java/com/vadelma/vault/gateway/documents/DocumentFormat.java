@@ -10,6 +10,16 @@ interface DocumentFormat<T> {
   /** Every change must increase the version. */
   long getVersion(T value);
 
+  /** Returns whether neither value can be a later version of the other. */
+  default boolean hasConflict(T left, T right) {
+    return false;
+  }
+
+  /** Returns whether a committed value takes effect although its file cannot be written. */
+  default boolean appliesBeforeDurable() {
+    return false;
+  }
+
   byte[] encode(T value);
 
   T decode(byte[] bytes);

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.documents;
 
+import com.vadelma.vault.common.ChecksummedFiles;
 import com.vadelma.vault.common.ConfigFiles;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One gateway's copy of a document: the committed value, and a Paxos acceptor for the next one. The
@@ -17,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * The acceptor neither promises nor accepts before {@link #startVoting}.
  */
 final class DocumentReplica<T> {
-  private static final int FORMAT_VERSION = 1;
+  private static final Logger LOG = LoggerFactory.getLogger(DocumentReplica.class);
+  private static final int FORMAT_VERSION = ChecksummedFiles.FORMAT_VERSION;
+
+  /** The most bytes of values that fit into a message between gateways in Base64. */
+  private static final int MAX_VOTE_BYTES = 12 << 20;
 
   /** A ballot, with the value that it proposes in the accept phase. */
   record Proposal(long ballot, byte[] value) {}
@@ -29,6 +36,18 @@ final class DocumentReplica<T> {
    */
   record Vote(long promisedBallot, @Nullable Proposal accepted, byte[] committed) {}
 
+  /**
+   * A {@link Vote} as it is sent.
+   *
+   * @param committed null if the message has no room for it
+   * @param committedVersion 0 from releases before 0.4.0
+   */
+  record VoteMessage(
+      long promisedBallot,
+      @Nullable Proposal accepted,
+      byte @Nullable [] committed,
+      long committedVersion) {}
+
   private record AcceptorState(
       int formatVersion, long promisedBallot, @Nullable Proposal accepted) {}
 
@@ -39,6 +58,8 @@ final class DocumentReplica<T> {
   private volatile T committed;
   private AcceptorState state = new AcceptorState(FORMAT_VERSION, 0, null);
   private boolean isVoting;
+  private boolean isDurable = true;
+  private volatile @Nullable String writeFailure;
 
   DocumentReplica(DocumentFormat<T> format) throws IOException {
     this.format = format;
@@ -67,20 +88,21 @@ final class DocumentReplica<T> {
     listener.accept(committed);
   }
 
-  synchronized Vote promiseBallot(long ballot) throws IOException {
+  synchronized VoteMessage promiseBallot(long ballot) throws IOException {
     if (isVoting && ballot > state.promisedBallot()) {
       saveState(ballot, state.accepted());
     }
     return createVote();
   }
 
-  synchronized Vote acceptProposal(Proposal proposal) throws IOException {
+  synchronized VoteMessage acceptProposal(Proposal proposal) throws IOException {
     if (!isVoting) {
       // Throws instead of returning the current vote, which would count as agreement if this ballot
       // was promised before the start.
       throw new IOException("the " + format.getName() + " acceptor has not caught up");
     }
     if (proposal.ballot() >= state.promisedBallot()) {
+      checkNoConflict(format.decode(proposal.value()));
       saveState(proposal.ballot(), proposal);
     }
     return createVote();
@@ -89,16 +111,69 @@ final class DocumentReplica<T> {
   /** Adopts a value that a majority has accepted, unless a newer one is already committed. */
   synchronized boolean commitValue(byte[] encoded) throws IOException {
     T value = format.decode(encoded);
-    if (format.getVersion(value) <= format.getVersion(committed)) {
-      return false;
+    checkNoConflict(value);
+    boolean isNewer = format.getVersion(value) > format.getVersion(committed);
+    if (isNewer) {
+      if (format.appliesBeforeDurable()) {
+        isDurable = false;
+      } else {
+        writeValue(value);
+      }
+      committed = value;
+      listeners.forEach(listener -> listener.accept(value));
     }
-    file.writeValueDurably(value);
-    committed = value;
-    listeners.forEach(listener -> listener.accept(value));
+    if (!isDurable) {
+      writeValue(committed);
+    }
     if (isOutdated(state.accepted())) {
       saveState(state.promisedBallot(), state.accepted());
     }
-    return true;
+    return isNewer;
+  }
+
+  private void writeValue(T value) throws IOException {
+    try {
+      file.writeValueDurably(value);
+      isDurable = true;
+      writeFailure = null;
+    } catch (IOException | RuntimeException e) {
+      writeFailure = "it cannot write " + format.getFile().getFileName() + " in its bundle";
+      throw e;
+    }
+  }
+
+  /** Returns null unless the last write of the committed value has failed. */
+  @Nullable String getWriteFailure() {
+    return writeFailure;
+  }
+
+  boolean hasConflict(T value) {
+    return format.hasConflict(value, committed);
+  }
+
+  private void checkNoConflict(T value) throws IOException {
+    if (hasConflict(value)) {
+      throw new IOException(
+          "the received " + format.getName() + " conflicts with " + format.getFile());
+    }
+  }
+
+  /**
+   * Returns the vote in {@code message}. Returns null if its committed value conflicts with this
+   * replica's, or is omitted and newer.
+   */
+  @Nullable Vote resolveVote(VoteMessage message) {
+    byte[] encoded = message.committed();
+    T local = committed;
+    if (encoded == null
+        ? message.committedVersion() > format.getVersion(local)
+        : hasConflict(format.decode(encoded))) {
+      return null;
+    }
+    return new Vote(
+        message.promisedBallot(),
+        message.accepted(),
+        encoded == null ? format.encode(local) : encoded);
   }
 
   /** Takes over whatever is newer in another acceptor's state. */
@@ -113,7 +188,15 @@ final class DocumentReplica<T> {
   }
 
   synchronized void restoreLostFile() {
-    file.restoreIfLost(committed);
+    if (isDurable) {
+      file.restoreIfLost(committed);
+      return;
+    }
+    try {
+      writeValue(committed);
+    } catch (IOException e) {
+      LOG.debug("Cannot write {}: {}", format.getFile(), e.toString());
+    }
   }
 
   synchronized void startVoting() {
@@ -125,12 +208,20 @@ final class DocumentReplica<T> {
   }
 
   private boolean isOutdated(@Nullable Proposal proposal) {
-    return proposal != null
-        && format.getVersion(format.decode(proposal.value())) < format.getVersion(committed);
+    if (proposal == null) {
+      return false;
+    }
+    T value = format.decode(proposal.value());
+    return format.getVersion(value) < format.getVersion(committed) || hasConflict(value);
   }
 
-  private Vote createVote() {
-    return new Vote(state.promisedBallot(), state.accepted(), format.encode(committed));
+  private VoteMessage createVote() {
+    byte[] encoded = format.encode(committed);
+    Proposal accepted = state.accepted();
+    boolean hasRoom =
+        accepted == null || accepted.value().length + encoded.length <= MAX_VOTE_BYTES;
+    return new VoteMessage(
+        state.promisedBallot(), accepted, hasRoom ? encoded : null, format.getVersion(committed));
   }
 
   private void saveState(long promisedBallot, @Nullable Proposal accepted) throws IOException {

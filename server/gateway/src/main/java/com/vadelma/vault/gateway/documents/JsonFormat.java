@@ -1,9 +1,9 @@
 package com.vadelma.vault.gateway.documents;
 
-import com.vadelma.vault.common.DurableFiles;
+import com.vadelma.vault.common.ChecksummedFiles;
+import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -14,6 +14,7 @@ record JsonFormat<T>(
     Class<T> type,
     ToLongFunction<T> versionGetter,
     Path file,
+    String clusterId,
     Function<Path, T> reader,
     FileWriter<T> writer)
     implements DocumentFormat<T> {
@@ -43,6 +44,11 @@ record JsonFormat<T>(
   }
 
   @Override
+  public boolean appliesBeforeDurable() {
+    return type == Credentials.class;
+  }
+
+  @Override
   public Path getFile() {
     return file;
   }
@@ -59,11 +65,11 @@ record JsonFormat<T>(
 
   @Override
   public byte[] readProtectedFile(Path path) throws IOException {
-    return Files.readAllBytes(path);
+    return Json.toBytes(ChecksummedFiles.readTree(path));
   }
 
   @Override
   public void writeProtectedFileDurably(Path path, byte[] content) throws IOException {
-    DurableFiles.writeAtomically(path, content);
+    ChecksummedFiles.writeFileDurably(path, Json.MAPPER.readTree(content), clusterId);
   }
 }

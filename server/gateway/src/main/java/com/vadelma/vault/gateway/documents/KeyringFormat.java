@@ -25,6 +25,11 @@ record KeyringFormat(Path file, KeyWrapping wrapping) implements DocumentFormat<
   }
 
   @Override
+  public boolean hasConflict(Keyring left, Keyring right) {
+    return !left.canDescendFrom(right) && !right.canDescendFrom(left);
+  }
+
+  @Override
   public byte[] encode(Keyring value) {
     return value.toBytes();
   }

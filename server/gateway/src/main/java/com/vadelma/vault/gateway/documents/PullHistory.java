@@ -11,9 +11,8 @@ import java.util.Objects;
  * Derives from a gateway's pulls how long its documents count as current. Thread-safe.
  *
  * <p>An acknowledged change is on a majority of the gateways, so pulls from half of them, rounded
- * up, include it. Half need not overlap a majority of the previous membership, nor make up for a
- * bundle that was restored from a backup. So each start and each new membership first needs pulls
- * from a majority.
+ * up, include it. Half need not overlap a majority of the previous membership. So each start and
+ * each new membership first needs pulls from a majority.
  */
 final class PullHistory {
   private static final long MAX_STALENESS_NANOS = Duration.ofSeconds(5).toNanos();

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.documents;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.documents.DocumentReplica.Proposal;
 import com.vadelma.vault.gateway.documents.DocumentReplica.Vote;
+import com.vadelma.vault.gateway.documents.DocumentReplica.VoteMessage;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.routing.CallHandlers;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small, rarely changed value that every gateway holds in its bundle. Thread-safe.
@@ -39,8 +41,8 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   private final DocumentFormat<T> format;
   private final DocumentReplica<T> replica;
   private final Supplier<GatewayQuorum> quorumSource;
-  private final PeerMethod<Long, Vote> promiseMethod;
-  private final PeerMethod<Proposal, Vote> acceptMethod;
+  private final PeerMethod<Long, VoteMessage> promiseMethod;
+  private final PeerMethod<Proposal, VoteMessage> acceptMethod;
   private final PeerMethod<byte[], Boolean> commitMethod;
   private final PeerMethod<Boolean, String> releaseMethod;
   private final List<BiConsumer<T, T>> proposerListeners = new CopyOnWriteArrayList<>();
@@ -51,8 +53,9 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     this.format = format;
     this.quorumSource = quorumSource;
     replica = new DocumentReplica<>(format);
-    promiseMethod = new PeerMethod<>(format.getName() + ".promise", Long.class, Vote.class);
-    acceptMethod = new PeerMethod<>(format.getName() + ".accept", Proposal.class, Vote.class);
+    promiseMethod = new PeerMethod<>(format.getName() + ".promise", Long.class, VoteMessage.class);
+    acceptMethod =
+        new PeerMethod<>(format.getName() + ".accept", Proposal.class, VoteMessage.class);
     commitMethod = new PeerMethod<>(format.getName() + ".commit", byte[].class, Boolean.class);
     releaseMethod = new PeerMethod<>(format.getName() + ".release", Boolean.class, String.class);
     handlers.addHandler(releaseMethod, _ -> Release.VERSION);
@@ -92,7 +95,7 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
    */
   public List<T> readCommittedValues() {
     GatewayQuorum quorum = quorumSource.get();
-    List<Vote> votes = quorum.callAll(promiseMethod, READ_BALLOT);
+    List<Vote> votes = collectVotes(quorum, promiseMethod, READ_BALLOT);
     if (!quorum.isMajority(votes.size())) {
       throw new ProblemException(Problem.NO_QUORUM);
     }
@@ -115,7 +118,7 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
       long ballot = createBallotAbove(highestBallot);
       GatewayQuorum quorum = quorumSource.get();
-      List<Vote> votes = quorum.callAll(promiseMethod, ballot);
+      List<Vote> votes = collectVotes(quorum, promiseMethod, ballot);
       List<Vote> promises = selectAgreeing(votes, ballot);
       if (quorum.isMajority(promises.size())) {
         return proposeChange(quorum, ballot, selectNewestValue(promises), change);
@@ -135,6 +138,14 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     return quorum.callAll(releaseMethod, true).size() == quorum.membership().gateways().size();
   }
 
+  /** Calls every gateway. One whose value conflicts with this gateway's counts as unreachable. */
+  private <Q> List<Vote> collectVotes(
+      GatewayQuorum quorum, PeerMethod<Q, VoteMessage> method, Q request) {
+    return quorum.callAll(method, request).stream()
+        .flatMap(message -> Stream.ofNullable(replica.resolveVote(message)))
+        .toList();
+  }
+
   private static long createBallotAbove(long ballot) {
     return ((ballot >>> BALLOT_RANDOM_BITS) + 1) << BALLOT_RANDOM_BITS
         | ThreadLocalRandom.current().nextLong(1L << BALLOT_RANDOM_BITS);
@@ -149,16 +160,19 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
    * needed because a gateway that joined later has accepted nothing.
    */
   private T selectNewestValue(List<Vote> promises) {
+    Comparator<T> byVersion = Comparator.comparingLong(format::getVersion);
+    T committed =
+        promises.stream().map(vote -> format.decode(vote.committed())).max(byVersion).orElseThrow();
     Stream<byte[]> latestAccepted =
         promises.stream()
             .map(Vote::accepted)
             .filter(Objects::nonNull)
+            .filter(proposal -> !format.hasConflict(format.decode(proposal.value()), committed))
             .max(Comparator.comparingLong(Proposal::ballot))
             .map(Proposal::value)
             .stream();
-    return Stream.concat(promises.stream().map(Vote::committed), latestAccepted)
-        .map(format::decode)
-        .max(Comparator.comparingLong(format::getVersion))
+    return Stream.concat(Stream.of(committed), latestAccepted.map(format::decode))
+        .max(byVersion)
         .orElseThrow();
   }
 
@@ -179,7 +193,7 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
 
   private void replicateValue(GatewayQuorum quorum, long ballot, T value) {
     byte[] encoded = format.encode(value);
-    List<Vote> votes = quorum.callAll(acceptMethod, new Proposal(ballot, encoded));
+    List<Vote> votes = collectVotes(quorum, acceptMethod, new Proposal(ballot, encoded));
     if (!quorum.isMajority(selectAgreeing(votes, ballot).size())
         || !quorum.isMajority(quorum.callAll(commitMethod, encoded).size())) {
       throw new ProblemException(
@@ -191,7 +205,7 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
 
   /** Merges the reachable acceptors' states into this one, and returns how many answered. */
   int adoptAcceptorStates(GatewayQuorum quorum) throws IOException {
-    List<Vote> votes = quorum.callAll(promiseMethod, READ_BALLOT);
+    List<Vote> votes = collectVotes(quorum, promiseMethod, READ_BALLOT);
     for (Vote vote : votes) {
       replica.adoptVote(vote);
     }
@@ -212,6 +226,14 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
 
   byte[] encodeValue() {
     return format.encode(get());
+  }
+
+  boolean hasConflict(byte[] encoded) {
+    return replica.hasConflict(format.decode(encoded));
+  }
+
+  @Nullable String getWriteFailure() {
+    return replica.getWriteFailure();
   }
 
   void commitValue(byte[] encoded) throws IOException {

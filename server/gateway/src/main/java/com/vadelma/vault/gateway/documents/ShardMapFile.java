@@ -1,20 +1,19 @@
 package com.vadelma.vault.gateway.documents;
 
-import com.vadelma.vault.common.ConfigFiles;
+import com.vadelma.vault.common.ChecksummedFiles;
 import com.vadelma.vault.common.GatewayConfig;
-import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.routing.ShardMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The stored form of a {@link ShardMap}, in a gateway's bundle. */
 public final class ShardMapFile {
   public static final String FILE_NAME = "shards.json";
 
-  private static final int FORMAT_VERSION = 1;
-
-  private record Content(int formatVersion, ShardMap shardMap) {}
+  private record Content(
+      int formatVersion, @Nullable String clusterId, @Nullable String sha256, ShardMap shardMap) {}
 
   private ShardMapFile() {}
 
@@ -22,18 +21,24 @@ public final class ShardMapFile {
   public static Path createIfAbsent(GatewayConfig config) throws IOException {
     Path file = config.membershipFile().resolveSibling(FILE_NAME);
     if (!Files.exists(file)) {
-      writeDurably(ShardMap.createInitial(config.shardCount()), file);
+      writeDurably(ShardMap.createInitial(config.shardCount()), file, config.clusterId());
     }
     return file;
   }
 
   public static ShardMap read(Path file) {
-    Content content = Json.readFile(file, Content.class);
-    ConfigFiles.checkFormatVersion(file, content.formatVersion(), FORMAT_VERSION);
+    Content content = ChecksummedFiles.readFile(file, Content.class);
     return content.shardMap();
   }
 
+  /** Writes a file that names no cluster. */
   public static void writeDurably(ShardMap shardMap, Path file) throws IOException {
-    Json.writeFileDurably(file, new Content(FORMAT_VERSION, shardMap));
+    writeDurably(shardMap, file, null);
+  }
+
+  public static void writeDurably(ShardMap shardMap, Path file, @Nullable String clusterId)
+      throws IOException {
+    ChecksummedFiles.writeFileDurably(
+        file, new Content(ChecksummedFiles.FORMAT_VERSION, clusterId, null, shardMap), clusterId);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Credentials.Credential;
 import com.vadelma.vault.common.Credentials.Right;
+import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.gateway.access.Caller;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
@@ -32,6 +33,10 @@ public final class CredentialRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(CredentialRoutes.class);
   private static final int MAX_CREDENTIALS = 1000;
   private static final int MAX_PREFIXES = 32;
+
+  /** Fits into one message between gateways, and holds the most credentials without escapes. */
+  private static final int MAX_DOCUMENT_BYTES = 9_000_000;
+
   private static final Duration MAX_LIFETIME = Duration.ofDays(36_525);
   private static final int MAX_REQUESTS_PER_SECOND = 100_000_000;
 
@@ -110,9 +115,17 @@ public final class CredentialRoutes {
             throw new ProblemException(
                 Problem.CONFLICT, MAX_CREDENTIALS + " credentials exist. Revoke unused ones.");
           }
-          return new Credentials(
-              current.version() + 1,
-              Stream.concat(current.credentials().stream(), Stream.of(credential)).toList());
+          var next =
+              new Credentials(
+                  current.version() + 1,
+                  Stream.concat(current.credentials().stream(), Stream.of(credential)).toList());
+          if (Json.toBytes(next).length > MAX_DOCUMENT_BYTES) {
+            throw new ProblemException(
+                Problem.CONFLICT,
+                "The credentials would exceed %d bytes of JSON. Revoke unused ones, or shorten id_prefixes."
+                    .formatted(MAX_DOCUMENT_BYTES));
+          }
+          return next;
         });
     LOG.info(
         "{} issued credential {} with id {}",

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Credentials.Credential;
@@ -127,6 +128,21 @@ class DocumentBackupTest {
         (node, response) -> node.provider() == 0 ? response : new Response.Unreachable("stopped");
 
     assertThat(backup.writeValue(createCredentials(2, 1), MEMBERSHIP, 0)).isOne();
+  }
+
+  @Test
+  void readIsRefusedIfSilentProvidersCouldHideAChange() throws IOException {
+    Credentials newest = createCredentials(2, 1);
+    backup.writeValue(newest, new Membership(1, List.of(), MEMBERSHIP.nodes().subList(0, 2)), 0);
+
+    responseEditor =
+        (node, response) -> node.provider() < 1 ? new Response.Unreachable("stopped") : response;
+    assertThat(backup.readAcknowledgedValue(INITIAL, MEMBERSHIP, false)).isEqualTo(newest);
+    responseEditor =
+        (node, response) -> node.provider() < 2 ? new Response.Unreachable("stopped") : response;
+    assertThatThrownBy(() -> backup.readAcknowledgedValue(INITIAL, MEMBERSHIP, false))
+        .hasMessageContaining("too few nodes of 2 providers");
+    assertThat(backup.readAcknowledgedValue(INITIAL, MEMBERSHIP, true)).isEqualTo(INITIAL);
   }
 
   private static Response forgeShares(Response response) {

@@ -24,6 +24,7 @@ class DocumentFileTest {
                 Long.class,
                 version -> version,
                 path,
+                "cluster",
                 source -> Json.readFile(source, Long.class),
                 (version, target) -> Json.writeFileDurably(target, version)));
     file.writeValueDurably(5L);

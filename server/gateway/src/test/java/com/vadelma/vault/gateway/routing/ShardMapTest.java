@@ -92,7 +92,9 @@ class ShardMapTest {
     ShardMapFile.writeDurably(map, file);
     assertThat(ShardMapFile.read(file)).isEqualTo(map);
 
-    Files.writeString(file, Files.readString(file).replaceFirst("(format_version\" ?: ?)1", "$12"));
-    assertThatThrownBy(() -> ShardMapFile.read(file)).isInstanceOf(ConfigException.class);
+    Files.writeString(file, Files.readString(file).replaceFirst("(format_version\" ?: ?)2", "$13"));
+    assertThatThrownBy(() -> ShardMapFile.read(file))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("reads at most 2");
   }
 }
