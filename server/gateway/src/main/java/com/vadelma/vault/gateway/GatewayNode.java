@@ -13,6 +13,7 @@ import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentBackupUpdater;
 import com.vadelma.vault.gateway.documents.DocumentType;
+import com.vadelma.vault.gateway.documents.MembershipLoader;
 import com.vadelma.vault.gateway.http.HttpServer;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
 import com.vadelma.vault.protocol.StorageTransport;
@@ -77,10 +78,10 @@ public final class GatewayNode implements AutoCloseable {
         DocumentBackupUpdater.startForCredentials(
             documents,
             new DocumentBackup<>(DocumentType.CREDENTIALS, keyring, settings, transport)));
-    resources.add(
-        DocumentBackupUpdater.startForMembership(
-            documents,
-            new DocumentBackup<>(DocumentType.MEMBERSHIP, keyring, settings, transport)));
+    var membershipBackup =
+        new DocumentBackup<>(DocumentType.MEMBERSHIP, keyring, settings, transport);
+    resources.add(DocumentBackupUpdater.startForMembership(documents, membershipBackup));
+    resources.add(new MembershipLoader(config.name(), documents, membershipBackup));
     resources.add(
         DocumentBackupUpdater.startForShardMap(
             documents, new DocumentBackup<>(DocumentType.SHARD_MAP, keyring, settings, transport)));

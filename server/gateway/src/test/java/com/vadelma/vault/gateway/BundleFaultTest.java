@@ -19,6 +19,7 @@ import com.vadelma.vault.gateway.routing.CallHandlers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -127,12 +128,32 @@ class BundleFaultTest extends FakeClusterTestBase {
     try {
       assertThat(revokeCredential("unwritable")).isEqualTo(204);
       assertThat(fetchStatus(token)).isEqualTo(401);
+      assertThat(cluster.send(cluster.createRequest(2, "/readyz")).body())
+          .asString(UTF_8)
+          .contains("cannot write credentials.json");
     } finally {
       Files.delete(file);
       cluster.getFrontEnd(2).getDocuments().restoreLostFiles();
     }
     assertThat(Credentials.read(file))
         .isEqualTo(Credentials.read(cluster.getConfig(0).credentialsFile()));
+  }
+
+  @Test
+  void gatewayWarnsWhileThePassphraseDoesNotOpenItsKeyring() throws IOException {
+    ClusterDocuments documents = cluster.getFrontEnd(2).getDocuments();
+    Path file = cluster.getDeployment().getPassphraseFile();
+    Path original = Files.move(file, file.resolveSibling("original"));
+    try {
+      Files.writeString(file, "another passphrase");
+      documents.checkKeyring();
+      assertThat(documents.listKeyWarnings())
+          .anyMatch(warning -> warning.startsWith(ClusterDocuments.PASSPHRASE_MISMATCH));
+    } finally {
+      Files.move(original, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+    documents.checkKeyring();
+    assertThat(documents.listKeyWarnings()).noneMatch(warning -> warning.contains("passphrase"));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import com.vadelma.vault.common.Json;
@@ -39,13 +40,7 @@ class CredentialIssueTest {
   @Test
   void conflictAfterAnUnknownAttemptNamesTheLostToken(TestCluster cluster, @TempDir Path directory)
       throws Exception {
-    NodeTls tls = NodeTls.load(cluster.nodes.getClusterFile().resolveSibling("bundles/g0/tls"));
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(new KeyManager[] {tls.getKeyManager()}, null, null);
-    HttpsServer server =
-        HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::handleRequest);
-    server.setHttpsConfigurator(new HttpsConfigurator(context));
-    server.start();
+    HttpsServer server = startServer(cluster, this::handleRequest);
     try {
       var description = (ObjectNode) Json.MAPPER.readTree(cluster.nodes.getClusterFile().toFile());
       description
@@ -70,5 +65,42 @@ class CredentialIssueTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void statusSkipsAGatewayThatDoesNotKnowAnIssuedToken(TestCluster cluster, @TempDir Path directory)
+      throws Exception {
+    HttpsServer server =
+        startServer(
+            cluster,
+            exchange -> {
+              try (exchange) {
+                exchange.sendResponseHeaders(401, -1);
+              }
+            });
+    try {
+      ObjectNode description = Json.readFile(cluster.nodes.getClusterFile(), ObjectNode.class);
+      description
+          .withArrayProperty("gateway_urls")
+          .insert(0, "https://127.0.0.1:" + server.getAddress().getPort());
+      Path file = Files.writeString(directory.resolve("cluster.json"), description.toString());
+
+      assertThat(
+              TestCluster.runVadelma(new byte[0], List.of("status", "--cluster=" + file)).getText())
+          .contains("p0-n0");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static HttpsServer startServer(TestCluster cluster, HttpHandler handler)
+      throws Exception {
+    NodeTls tls = NodeTls.load(cluster.nodes.getClusterFile().resolveSibling("bundles/g0/tls"));
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(new KeyManager[] {tls.getKeyManager()}, null, null);
+    HttpsServer server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", handler);
+    server.setHttpsConfigurator(new HttpsConfigurator(context));
+    server.start();
+    return server;
   }
 }

@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * which brings up to date one that was down or cut off. Thread-safe.
  */
 public final class ClusterDocuments implements AutoCloseable {
+  /** Starts the warning of a gateway that may be unable to start again. */
+  public static final String PASSPHRASE_MISMATCH = "its passphrase does not open its keyring";
+
   private static final Logger LOG = LoggerFactory.getLogger(ClusterDocuments.class);
   private static final int TICK_MILLIS = 50;
   private static final long PULL_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();

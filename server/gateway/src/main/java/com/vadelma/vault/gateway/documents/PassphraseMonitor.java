@@ -65,8 +65,9 @@ final class PassphraseMonitor {
       wrapping.unwrapSecret(Files.readAllBytes(keyringFile), keyringFile.toString());
       return null;
     } catch (ConfigException e) {
-      return "the passphrase in %s does not open its keyring; run 'vadelma keys change-passphrase' for its bundle, or restore that file"
-          .formatted(passphraseFile);
+      return ClusterDocuments.PASSPHRASE_MISMATCH
+          + "; run 'vadelma keys change-passphrase' for its bundle, or restore "
+          + passphraseFile;
     }
   }
 

@@ -115,17 +115,7 @@ public final class CredentialRoutes {
             throw new ProblemException(
                 Problem.CONFLICT, MAX_CREDENTIALS + " credentials exist. Revoke unused ones.");
           }
-          var next =
-              new Credentials(
-                  current.version() + 1,
-                  Stream.concat(current.credentials().stream(), Stream.of(credential)).toList());
-          if (Json.toBytes(next).length > MAX_DOCUMENT_BYTES) {
-            throw new ProblemException(
-                Problem.CONFLICT,
-                "The credentials would exceed %d bytes of JSON. Revoke unused ones, or shorten id_prefixes."
-                    .formatted(MAX_DOCUMENT_BYTES));
-          }
-          return next;
+          return addCredential(current, credential);
         });
     LOG.info(
         "{} issued credential {} with id {}",
@@ -133,6 +123,21 @@ public final class CredentialRoutes {
         credential.name(),
         Caller.computeCredentialId(credential));
     return Reply.ofJson(201, new IssuedToken(credential.name(), token));
+  }
+
+  /** Throws {@link ProblemException} if the result would exceed {@link #MAX_DOCUMENT_BYTES}. */
+  static Credentials addCredential(Credentials current, Credential credential) {
+    var next =
+        new Credentials(
+            current.version() + 1,
+            Stream.concat(current.credentials().stream(), Stream.of(credential)).toList());
+    if (Json.toBytes(next).length > MAX_DOCUMENT_BYTES) {
+      throw new ProblemException(
+          Problem.CONFLICT,
+          "The credentials would exceed %d bytes of JSON. Revoke unused ones, or shorten id_prefixes."
+              .formatted(MAX_DOCUMENT_BYTES));
+    }
+    return next;
   }
 
   /** Refuses a change that is ordered after the revocation of its own caller. */

@@ -51,6 +51,9 @@ public record Readiness(
    */
   List<String> listProblems() {
     List<String> problems = listGatewayProblems();
+    documents.listWriteFailures().stream()
+        .filter(failure -> !problems.contains(failure))
+        .forEach(problems::add);
     streamStatuses()
         .flatMap(status -> status.incompatibleGateways().stream())
         .distinct()
@@ -114,7 +117,10 @@ public record Readiness(
       problems.add("the audit log is not writable");
     }
     if (!documents.isCurrent()) {
-      problems.add("too few gateways are reachable to confirm its credentials");
+      problems.add(
+          documents.listWriteFailures().stream()
+              .findFirst()
+              .orElse("too few gateways are reachable to confirm its credentials"));
     }
     return problems;
   }

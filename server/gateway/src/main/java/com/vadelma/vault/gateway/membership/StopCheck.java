@@ -5,6 +5,7 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.NodeSpace;
 import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.endpoints.Readiness;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
@@ -56,6 +57,10 @@ public final class StopCheck {
       obstacles.add(
           "only %d of %d gateways would remain".formatted(otherCount, report.gateways().size()));
     }
+    String mismatch = "gateway " + gateway.name() + ": " + ClusterDocuments.PASSPHRASE_MISMATCH;
+    report.warnings().stream()
+        .filter(warning -> warning.startsWith(mismatch))
+        .forEach(obstacles::add);
     for (GatewayReport other : report.gateways()) {
       if (!other.equals(gateway) && !other.drained() && other.faults() != null) {
         other.faults().stream()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Release;
+import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.endpoints.Readiness;
 import com.vadelma.vault.gateway.membership.ClusterReport.Health;
 import com.vadelma.vault.shard.api.ShardStatus;
@@ -129,6 +130,13 @@ class ClusterReportTest {
     assertThat(StopCheck.listObstacles(cluster.createReport(), "g0"))
         .contains("gateway g1: it reaches gateway g2 only through another one");
     assertThat(StopCheck.listObstacles(cluster.createReport(), "g1")).isEmpty();
+  }
+
+  @Test
+  void gatewayWhosePassphraseDoesNotOpenItsKeyringMayNotStop() {
+    cluster.keyWarnings.put("g1", List.of(ClusterDocuments.PASSPHRASE_MISMATCH + "; advice"));
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "g1")).hasSize(1);
+    assertThat(StopCheck.listObstacles(cluster.createReport(), "g0")).isEmpty();
   }
 
   @Test

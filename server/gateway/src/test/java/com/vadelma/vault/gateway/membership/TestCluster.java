@@ -33,6 +33,7 @@ final class TestCluster {
   final Map<String, Long> spareBytesByNode = new HashMap<>();
   final Map<String, List<String>> networkFaults = new HashMap<>();
   final Map<String, List<String>> admissionProblems = new HashMap<>();
+  final Map<String, List<String>> keyWarnings = new HashMap<>();
   double minSpareRatio;
   List<String> raftMembers = List.of("g0", "g1", "g2");
   long followerCommitIndex = 10_000;
@@ -149,7 +150,7 @@ final class TestCluster {
         List.of(),
         admissionProblems.getOrDefault(name, List.of()),
         networkFaults.getOrDefault(name, List.of()),
-        List.of(),
+        keyWarnings.getOrDefault(name, List.of()),
         EXPIRY,
         1,
         leaderMembershipVersion,
