@@ -58,6 +58,7 @@ public final class EventLoopScheduler implements Scheduler {
   public static void haltProcess(Throwable cause) {
     try {
       LOG.error("Halting after a fatal error on {}", Thread.currentThread().getName(), cause);
+      NodeRuntime.flushLog();
     } finally {
       Runtime.getRuntime().halt(NodeExit.getExitCode(cause));
     }

@@ -2,6 +2,7 @@ package com.vadelma.vault.common;
 
 import java.io.IOException;
 import java.net.SocketException;
+import java.net.UnknownHostException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ public final class NodeExit {
    */
   private static final int KEY_UNWRAP_FAILURE = 75;
 
+  /** systemd restarts the node after this code too, since DNS can come back by itself. */
+  private static final int NAME_LOOKUP_FAILURE = 75;
+
   private NodeExit() {}
 
   /** Prints why the node cannot start, and ends the process. */
@@ -43,6 +47,7 @@ public final class NodeExit {
     return switch (failure) {
       case null -> INTERNAL_ERROR;
       case KeyUnwrapException _ -> KEY_UNWRAP_FAILURE;
+      case UnknownHostException _ -> NAME_LOOKUP_FAILURE;
       case ConfigException _ -> CONFIGURATION_MISTAKE;
       case SocketException _ -> INTERNAL_ERROR;
       case LostFileException _ -> LOST_FILE;

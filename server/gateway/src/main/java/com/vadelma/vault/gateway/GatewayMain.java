@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.NodeExit;
+import com.vadelma.vault.common.NodeRuntime;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ public final class GatewayMain {
   /** Runs a gateway until the process ends. On SIGTERM the gateway drains first. */
   public static void runGateway(GatewayConfig config, Instrumentation instrumentation)
       throws IOException, InterruptedException {
+    NodeRuntime.prepareProcess(config.host());
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     GatewayNode node = GatewayNode.start(config, instrumentation);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGateway(node), "shutdown"));
@@ -37,6 +39,8 @@ public final class GatewayMain {
       node.drainRequests();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      NodeRuntime.flushLog();
     }
   }
 }

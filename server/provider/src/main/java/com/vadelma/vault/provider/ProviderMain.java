@@ -2,6 +2,7 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.NodeExit;
+import com.vadelma.vault.common.NodeRuntime;
 import com.vadelma.vault.common.ProviderConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +28,9 @@ public final class ProviderMain {
 
   /** Returns only by throwing. */
   public static void runNode(Path bundleDirectory) throws IOException, InterruptedException {
-    try (var _ = ProviderNode.start(ProviderConfig.load(bundleDirectory))) {
+    ProviderConfig config = ProviderConfig.load(bundleDirectory);
+    NodeRuntime.prepareProcess(config.host());
+    try (var _ = ProviderNode.start(config)) {
       Thread.currentThread().join();
     }
   }

@@ -6,6 +6,7 @@ import com.vadelma.vault.consensus.transport.PeerConnection.FrameType;
 import com.vadelma.vault.consensus.transport.PeerNetwork;
 import com.vadelma.vault.consensus.transport.Threads;
 import java.io.IOException;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -98,7 +99,9 @@ final class PeerMonitor implements AutoCloseable {
           LOG.warn("gateway {} is unreachable: {}", peer, e.toString());
           continue;
         }
-        if (System.nanoTime() - connectNanos < MAX_REFUSAL_TIME.toNanos()) {
+        // A failed name lookup is fast too, but says nothing about the peer.
+        if (!(e instanceof UnknownHostException)
+            && System.nanoTime() - connectNanos < MAX_REFUSAL_TIME.toNanos()) {
           stoppedPeers.add(peer);
         }
         Thread.sleep(POLL_INTERVAL);
