@@ -72,6 +72,7 @@ final class ClusterSnapshot {
         gateway ->
             diagnosis.checkGateway(
                 gateway, statuses.get(gateway.name()), getProbe(gateway.name())));
+    diagnosis.checkGatewayQuorum(statuses.values(), gateways.size());
     diagnosis.checkOwnCertificate(nodes.stream().map(node -> getProbe(node.name())).toList());
     providers.forEach(diagnosis::checkProvider);
     diagnosis.checkMachines(membership);

@@ -16,6 +16,7 @@ import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -58,6 +59,20 @@ final class Diagnosis {
       checkVersion(subject, gateway.version());
       checkCertificate(subject, gateway.certificateExpiry());
     }
+  }
+
+  /** Checks the {@code statuses} of the gateways that answered, drained ones included. */
+  void checkGatewayQuorum(Collection<GatewayStatus> statuses, int gatewayCount) {
+    if (2 * statuses.size() <= gatewayCount) {
+      addRedundancyProblem(
+          "only %d of %d gateways answer, and changes and restarts need a majority; start another, even a drained one"
+              .formatted(statuses.size(), gatewayCount));
+    }
+    available &=
+        statuses.stream()
+            .anyMatch(
+                status ->
+                    status.admissionProblems() == null || status.admissionProblems().isEmpty());
   }
 
   void checkOwnCertificate(List<NodeProbe.Result> nodeProbes) {
@@ -184,7 +199,8 @@ final class Diagnosis {
   }
 
   private void warnDrained(String subject) {
-    warnings.add(subject + " is drained; stop it and remove it from the topology");
+    warnings.add(
+        subject + " is drained; remove it from the topology, apply that, and then stop it");
   }
 
   private void checkVersion(String subject, @Nullable String version) {

@@ -15,6 +15,7 @@ import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.protocol.StorageTransport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /** Reports on the whole cluster, and changes its membership. */
@@ -92,12 +93,15 @@ public final class MembershipRoutes {
   private List<String> listObstacles(MembershipChange change, ClusterReport report) {
     var obstacles = new ArrayList<>(change.listObstacles(report, replicaCount));
     if (obstacles.isEmpty()) {
-      change.listAddedGateways().stream()
-          .filter(gateway -> !probe.probeGateway(gateway).reachable())
-          .findFirst()
-          .ifPresent(
-              gateway ->
-                  obstacles.add(describeUnreachable(gateway.name(), NodeProbe.Result.SILENT)));
+      for (Membership.GatewayMember gateway : change.listAddedGateways()) {
+        OptionalInt port = probe.findClosedPort(gateway);
+        if (port.isPresent()) {
+          obstacles.add(
+              describeUnreachable(gateway.name(), NodeProbe.Result.SILENT)
+                  + ", and open its port %d to the other gateways".formatted(port.getAsInt()));
+          break;
+        }
+      }
       for (Membership.StorageMember node : change.listAddedNodes()) {
         NodeProbe.Result result = probe.probeNode(node);
         if (!result.reachable()) {

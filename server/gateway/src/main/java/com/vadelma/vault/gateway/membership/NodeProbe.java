@@ -19,9 +19,11 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +122,14 @@ public record NodeProbe(NodeTls tls, StorageTransport transport) {
 
   Result probeGateway(GatewayMember gateway) {
     return probeAddress(gateway.host(), gateway.httpPort(), NodeIdentity.ofGateway(gateway.name()));
+  }
+
+  /** Returns the first of the three ports of {@code gateway} that completes no handshake. */
+  OptionalInt findClosedPort(GatewayMember gateway) {
+    NodeIdentity identity = NodeIdentity.ofGateway(gateway.name());
+    return IntStream.of(gateway.httpPort(), gateway.forwardPort(), gateway.raftPort())
+        .filter(port -> !probeAddress(gateway.host(), port, identity).reachable())
+        .findFirst();
   }
 
   private Result probeAddress(String host, int port, NodeIdentity expected) {
