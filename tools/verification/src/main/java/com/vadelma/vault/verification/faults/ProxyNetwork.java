@@ -57,6 +57,11 @@ final class ProxyNetwork implements AutoCloseable {
 
   /** Holds all bytes from {@code senders} to {@code receivers}, whichever side connected. */
   void blockTraffic(Collection<String> senders, Collection<String> receivers) {
+    // Scans first, because a connection of unknown origin waits for the scan even if it is not to
+    // be blocked.
+    if (blockedDirections.isEmpty()) {
+      owners.refreshOwners();
+    }
     for (String sender : senders) {
       receivers.forEach(receiver -> blockedDirections.add(new Direction(sender, receiver)));
     }

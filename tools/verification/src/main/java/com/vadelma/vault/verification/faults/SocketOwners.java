@@ -39,15 +39,22 @@ final class SocketOwners {
    */
   synchronized Optional<String> findOwner(int clientPort, int serverPort, long acceptNanos) {
     if (scanStartNanos - acceptNanos <= 0) {
-      scanStartNanos = System.nanoTime();
-      // Reads /proc on a platform thread. File reads occupy a virtual thread's carrier, and would
-      // stop the other proxies.
-      owners =
-          CompletableFuture.supplyAsync(
-                  this::scanOwners, task -> Thread.ofPlatform().daemon().start(task))
-              .join();
+      refreshOwners();
     }
     return Optional.ofNullable(owners.get(new Ports(clientPort, serverPort)));
+  }
+
+  /**
+   * Finds the owners of all open connections, so that {@link #findOwner} need not wait for them.
+   */
+  synchronized void refreshOwners() {
+    scanStartNanos = System.nanoTime();
+    // Reads /proc on a platform thread. File reads occupy a virtual thread's carrier, and would
+    // stop the other proxies.
+    owners =
+        CompletableFuture.supplyAsync(
+                this::scanOwners, task -> Thread.ofPlatform().daemon().start(task))
+            .join();
   }
 
   private Map<Ports, String> scanOwners() {
