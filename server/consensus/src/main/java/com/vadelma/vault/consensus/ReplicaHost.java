@@ -1,5 +1,7 @@
 package com.vadelma.vault.consensus;
 
+import java.util.Set;
+
 /** Owns the state machines of the groups that a {@code ConsensusServer} hosts. Thread-safe. */
 public interface ReplicaHost {
   /** Returns an empty state machine for {@code shard}, of which this gateway is now a member. */
@@ -22,6 +24,23 @@ public interface ReplicaHost {
   default long getProviderRoundTripMillis() {
     return 0;
   }
+
+  /** Returns whether a replica of this gateway would start to serve if it were elected now. */
+  default boolean mayLead() {
+    return true;
+  }
+
+  /** Returns the gateways to which this one can forward no request, not even through a relay. */
+  default Set<String> getUnroutableGateways() {
+    return Set.of();
+  }
+
+  default WriteAccess getWriteAccess() {
+    return WriteAccess.UNKNOWN;
+  }
+
+  /** Sets the providers to which other gateways cannot write, so that this one probes them. */
+  default void setSuspectedProviders(Set<Integer> providers) {}
 
   /** An fsync failed or an invariant broke. The host must stop the process. */
   void onFatalError(Throwable cause);

@@ -44,10 +44,12 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -213,6 +215,13 @@ final class FrontEnd {
   /** Sets the source of the providers that this gateway is cut off from. */
   void setUnreachableProviders(Supplier<List<Integer>> source) {
     unreachableProviders = source;
+  }
+
+  /** Returns the gateways that no router reaches. */
+  Set<String> findUnroutableGateways() {
+    var gateways = new HashSet<>(documents.getMembership().get().listGatewayNames());
+    routers.values().forEach(router -> gateways.retainAll(router.getStatus().unroutableGateways()));
+    return gateways;
   }
 
   private void addGauges() {

@@ -146,7 +146,7 @@ final class ProviderMonitor implements AutoCloseable {
       return 0;
     }
     Redundancy redundancy = Redundancy.forStripes(nodes);
-    int quorum = Math.min(redundancy.getWriteQuorum(), nodes.size());
+    int quorum = computeWriteQuorum(nodes);
     long silentTicks = tick - getState(nodes.get(quorum - 1)).lastReplyTick;
     nodes.stream().limit(redundancy.nodeCount()).filter(this::isProbeDue).forEach(this::probeNode);
     if (silentTicks >= SEARCH_AFTER_TICKS) {
@@ -157,6 +157,10 @@ final class ProviderMonitor implements AutoCloseable {
           .forEach(this::probeNode);
     }
     return silentTicks;
+  }
+
+  static int computeWriteQuorum(List<StorageMember> nodes) {
+    return Math.min(Redundancy.forStripes(nodes).getWriteQuorum(), nodes.size());
   }
 
   private boolean isProbeDue(StorageMember node) {

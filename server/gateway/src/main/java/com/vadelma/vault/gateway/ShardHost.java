@@ -7,6 +7,7 @@ import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ProviderAccess;
 import com.vadelma.vault.consensus.ReplicaHost;
+import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
 import com.vadelma.vault.gateway.monitoring.PrometheusShardMetrics;
 import com.vadelma.vault.gateway.monitoring.ShardTaskMetrics;
@@ -24,7 +25,9 @@ import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardStatus;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -48,11 +51,17 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
   private final PostgresqlStorageTransport postgresql;
   private final NettyStorageTransport probeTransport;
   private final ProviderMonitor providerMonitor;
+
+  /** Separate from {@link #probeTransport}, because a lost put blocks its whole connection. */
+  private final NettyStorageTransport writeProbeTransport;
+
+  private final WriteProber writeProber;
   private final CacheMemory cacheMemory;
   private final ShardTaskMetrics taskMetrics;
   private final ShardMetrics metrics;
   private final Map<Integer, Resources> replicas = new ConcurrentHashMap<>();
   private final AtomicBoolean isWarm = new AtomicBoolean();
+  private volatile Set<Integer> peerSuspectedProviders = Set.of();
   private volatile Future<?> warmUp = CompletableFuture.completedFuture(0);
 
   ShardHost(
@@ -82,6 +91,44 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
             frontEnd.getDocuments().getMembership());
     providerMonitor.start();
     frontEnd.setUnreachableProviders(providerMonitor::getUnreachableProviders);
+    writeProbeTransport = new NettyStorageTransport(storageLoops, frontEnd.getTls());
+    writeProber =
+        new WriteProber(
+            new EventLoopScheduler(storageLoops.interactive().next()),
+            postgresql.combineWith(writeProbeTransport),
+            frontEnd.getDocuments().getMembership(),
+            config.shardSettings().pageBytes(),
+            this::collectSuspectedProviders);
+    writeProber.scheduleRound();
+  }
+
+  private Set<Integer> collectSuspectedProviders() {
+    var providers = new HashSet<>(peerSuspectedProviders);
+    ShardStatus.WriteFaults faults = frontEnd.getShards().findWriteFaults();
+    if (!faults.nodes().isEmpty()) {
+      providers.addAll(faults.providers());
+    }
+    return providers;
+  }
+
+  @Override
+  public void setSuspectedProviders(Set<Integer> providers) {
+    peerSuspectedProviders = providers;
+  }
+
+  @Override
+  public WriteAccess getWriteAccess() {
+    return writeProber.getAccess();
+  }
+
+  @Override
+  public boolean mayLead() {
+    return frontEnd.getDocuments().isCurrent();
+  }
+
+  @Override
+  public Set<String> getUnroutableGateways() {
+    return frontEnd.findUnroutableGateways();
   }
 
   @Override
@@ -136,8 +183,7 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     scheduler.execute(() -> maintainConnections(transport, scheduler));
     // The replica leads only while the documents are current, because with an outdated keyring it
     // could meet pages that it cannot open.
-    HostedShard hosted =
-        frontEnd.getShards().addShard(shard, replica, scheduler, documents::isCurrent);
+    HostedShard hosted = frontEnd.getShards().addShard(shard, replica, scheduler, this::mayLead);
     warmUpIfNeeded(hosted, scheduler);
     return hosted;
   }
@@ -208,6 +254,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     replicas.keySet().forEach(this::closeReplica);
     providerMonitor.close();
     probeTransport.close();
+    writeProber.close();
+    writeProbeTransport.close();
     postgresql.close();
   }
 }

@@ -7,6 +7,7 @@ import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.consensus.ProviderAccess;
+import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import java.util.ArrayList;
@@ -100,6 +101,38 @@ class ProviderMonitorTest implements Scheduler {
     assertThat(monitor.getRoundTripMillis()).isEqualTo(3);
     runTicks(40);
     assertThat(monitor.getRoundTripMillis()).isEqualTo(200);
+  }
+
+  @Test
+  void writeProberProbesASuspectedProviderUntilItIsWritable() {
+    monitor.close();
+    probedIds.clear();
+    var suspectedProviders = new HashSet<Integer>();
+    var prober =
+        new WriteProber(this, this::answerProbe, () -> membership, 3072, () -> suspectedProviders);
+    prober.scheduleRound();
+    runTicks(5);
+    assertThat(probedIds).isEmpty();
+
+    suspectedProviders.add(2);
+    isSilent = id -> id != 20;
+    runTicks(2);
+    suspectedProviders.clear();
+    runTicks(10);
+    assertThat(prober.getAccess()).isEqualTo(new WriteAccess(Set.of(2), Set.of()));
+    assertThat(probedIds).allMatch(id -> id / 10 == 2);
+
+    suspectedProviders.add(2);
+    isSilent = _ -> false;
+    runTicks(3);
+    assertThat(prober.getAccess()).isEqualTo(WriteAccess.UNKNOWN);
+    runTicks(1);
+    assertThat(prober.getAccess()).isEqualTo(new WriteAccess(Set.of(), Set.of(2)));
+
+    suspectedProviders.clear();
+    probedIds.clear();
+    runTicks(5);
+    assertThat(probedIds).isEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.ShardSettings;
 import java.util.Arrays;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -42,6 +43,18 @@ public sealed interface Request {
     /** Creates a put of {@link Stream#DATA}. */
     public Put(long owner, Label extent, List<Label> labels, byte[] shares) {
       this(owner, extent, labels, shares, Stream.DATA);
+    }
+
+    /**
+     * Creates a put of one random share. All gateways use one extent per node for these, so each
+     * deletion of it also removes any earlier probe.
+     */
+    public static Put createWriteProbe(
+        int nodeId, int pageBytes, Stream stream, RandomGenerator random) {
+      byte[] share = new byte[pageBytes];
+      random.nextBytes(share);
+      var label = new Label(random.nextLong(), random.nextLong());
+      return new Put(nodeId, Label.getWriteProbeExtent(nodeId), List.of(label), share, stream);
     }
 
     /** Returns a put of other shares with the same owner, extent and stream. */

@@ -28,9 +28,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 
@@ -42,6 +44,8 @@ public final class ConsensusServer implements AutoCloseable {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
   private static final Duration OVERRIDE_TIMEOUT = Duration.ofSeconds(5);
   private static final String OVERRIDE_FILE = "override-vote-floor";
+  private static final Comparator<MemberState> LOG_ORDER =
+      Comparator.comparingLong(MemberState::lastTerm).thenComparingLong(MemberState::lastIndex);
 
   private final ConsensusConfig config;
   private final ReplicaHost host;
@@ -51,6 +55,9 @@ public final class ConsensusServer implements AutoCloseable {
 
   /** The groups on disk that the shard map lacked at the start, until a newer map names them. */
   private final Set<Integer> unopenedGroups = ConcurrentHashMap.newKeySet();
+
+  /** By shard, the leader's state that proved this gateway's removal. Older logs are outdated. */
+  private final Map<Integer, MemberState> statesAtRemoval = new ConcurrentHashMap<>();
 
   private final List<Runnable> overrideListeners = new CopyOnWriteArrayList<>();
   private final Thread thread;
@@ -169,6 +176,7 @@ public final class ConsensusServer implements AutoCloseable {
         monitor.setPeers(Set.copyOf(config.membership().get().listPeerNames(config.gatewayName())));
         network.closeExpiredConnections();
         updateGroups();
+        host.setSuspectedProviders(collectUnwritableProviders());
         if (Files.deleteIfExists(config.directory().resolve(OVERRIDE_FILE))) {
           groups.values().forEach(GroupMember::overrideVoteThreshold);
           overrideListeners.forEach(Runnable::run);
@@ -195,11 +203,41 @@ public final class ConsensusServer implements AutoCloseable {
     }
   }
 
+  private Set<Integer> collectUnwritableProviders() {
+    return monitor.getReports().values().stream()
+        .map(PeerReport::service)
+        .filter(Objects::nonNull)
+        .flatMap(service -> service.writeAccess().unwritableProviders().stream())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private MemberState findNewestState(int shard) {
+    return monitor.getReports().values().stream()
+        .map(report -> report.getState(shard))
+        .max(LOG_ORDER)
+        .orElse(MemberState.EMPTY);
+  }
+
+  /** Returns whether the newest log that a peer reports counts on this gateway's vote. */
+  private boolean isReportedMember(int shard) {
+    MemberState state = findNewestState(shard);
+    return LOG_ORDER.compare(state, statesAtRemoval.getOrDefault(shard, MemberState.EMPTY)) > 0
+        && (state.members().contains(config.gatewayName())
+            || state.oldMembers().contains(config.gatewayName()));
+  }
+
   private void updateGroups() throws IOException {
-    groups.values().removeIf(GroupMember::isRemoved);
+    groups.forEach(
+        (shard, group) -> {
+          if (group.isRemoved()) {
+            statesAtRemoval.put(shard, group.getRemovalState());
+            groups.remove(shard);
+          }
+        });
     for (int shard = 0; shard < config.shardCount().getAsInt(); shard++) {
       if (!groups.containsKey(shard)
           && (config.getDesiredMembers(shard).contains(config.gatewayName())
+              || isReportedMember(shard)
               || Files.exists(GroupStorage.locateGroup(config.directory(), shard).root()))) {
         groups.put(shard, new GroupMember(config, shard, network, monitor, host));
         unopenedGroups.remove(shard);
@@ -261,10 +299,15 @@ public final class ConsensusServer implements AutoCloseable {
   private PeerReport createReport() {
     Map<Integer, MemberState> states = new HashMap<>();
     Set<Integer> warmShards = new HashSet<>();
+    Map<Integer, MemberHealth> health = new HashMap<>();
+    Map<Integer, List<String>> pendingMembers = new HashMap<>();
     unopenedGroups.forEach(shard -> states.put(shard, MemberState.UNKNOWN));
     groups.forEach(
         (shard, group) -> {
+          // Reads the pending members first, so that a change that ends meanwhile is in the state.
+          pendingMembers.put(shard, group.getPendingMembers());
           states.put(shard, group.getState());
+          health.put(shard, group.getHealth());
           if (group.getWarmState().isWarm()) {
             warmShards.add(shard);
           }
@@ -277,6 +320,8 @@ public final class ConsensusServer implements AutoCloseable {
         states,
         warmShards,
         host.isWarmingUp(),
-        host.getProviderRoundTripMillis());
+        host.getProviderRoundTripMillis(),
+        new ServiceReport(
+            health, pendingMembers, host.getUnroutableGateways(), host.getWriteAccess()));
   }
 }

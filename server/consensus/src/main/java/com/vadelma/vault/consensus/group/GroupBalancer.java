@@ -16,16 +16,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Moves a group towards its {@code Placement}: one member at a time, and then the leadership. It
  * also starts the election after a leader has died or become silent, and hands the leadership over
- * when this gateway is cut off from a provider that another member reaches, or is much slower than
- * its successor. Used by the member's thread only.
+ * when this gateway cannot serve, is cut off from a provider that another member reaches, or is
+ * much slower than its successor. Used by the member's thread only.
  *
  * <p>A planned transfer waits until its target is {@linkplain WarmState warm}. The warm member wins
  * an election among equal logs. If its log is shorter, the winner hands the leadership to it at
@@ -44,8 +46,15 @@ final class GroupBalancer {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  /** How long a faulty leader waits for its state machine, which may be stalled, to prepare. */
+  private static final Duration FAULTY_PREPARATION_TIMEOUT = Duration.ofSeconds(1);
+
   /** How long a leader that is leaving the group waits for a member to become warm. */
   private static final Duration MAX_WARMING_TIME = Duration.ofSeconds(60);
+
+  /** A transfer in progress. Completing {@code deadline} ends the wait for its preparation. */
+  private record Transfer(
+      String target, CompletableFuture<Boolean> deadline, CompletableFuture<Boolean> result) {}
 
   private final ConsensusConfig config;
   private final String self;
@@ -53,8 +62,12 @@ final class GroupBalancer {
   private final RatisMember member;
   private final ReplicaHost host;
   private final SuccessorSelector successors;
+  private final HealthMonitor health;
   private final HoldDowns holdDowns = new HoldDowns();
   private final Map<String, Long> readySinceNanos = new HashMap<>();
+  private final Map<String, Long> healthySinceNanos = new HashMap<>();
+  private volatile List<String> pendingMembers = List.of();
+  private @Nullable Transfer transfer;
   private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
   private long nextChangeNanos = System.nanoTime();
 
@@ -63,13 +76,20 @@ final class GroupBalancer {
       int shard,
       RatisMember member,
       ReplicaHost host,
-      SuccessorSelector successors) {
+      SuccessorSelector successors,
+      HealthMonitor health) {
     this.config = config;
     this.self = config.gatewayName();
     this.shard = shard;
     this.member = member;
     this.host = host;
     this.successors = successors;
+    this.health = health;
+  }
+
+  /** Returns the target of the change of members in progress, or an empty list. Thread-safe. */
+  List<String> getPendingMembers() {
+    return pendingMembers;
   }
 
   /** Starts at most one change, without waiting for it. */
@@ -80,6 +100,8 @@ final class GroupBalancer {
       boolean isDraining) {
     holdDowns.updateHoldDowns(
         host.getProviderAccess(), host.getProviderRoundTripMillis(), reports, System.nanoTime());
+    updateHealthyPeers(reports);
+    reviewPendingChange();
     try {
       if (state.role() != Role.LEADER) {
         readySinceNanos.clear();
@@ -112,6 +134,7 @@ final class GroupBalancer {
         reports.values().stream().allMatch(report -> report.membershipVersion() <= version);
     Optional<String> successor =
         findEmergencySuccessor(state, desired, reports, isDraining)
+            .or(() -> findHealthySuccessor(reports))
             .or(() -> successors.findWarmerMember(state, reports))
             .or(
                 () ->
@@ -120,9 +143,7 @@ final class GroupBalancer {
                             .or(() -> findFasterSuccessor(reports))
                         : Optional.empty());
     if (successor.isPresent()) {
-      LOG.info("shard {}: transferring the leadership to {}", shard, successor.get());
-      readySinceNanos.remove(successor.get());
-      pendingChange = member.transferLeadership(successor.get(), successors::flushUpdates);
+      startTransfer(successor.get());
     } else {
       List<String> members = planMembers(state.members(), desired, reports);
       // A leader that is leaving the group changes no members while one of the desired members can
@@ -138,9 +159,75 @@ final class GroupBalancer {
         return;
       }
       LOG.info("shard {}: changing the members from {} to {}", shard, state.members(), members);
+      pendingMembers = List.copyOf(members);
       pendingChange = member.changeMembers(members);
     }
     nextChangeNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+  }
+
+  private void startTransfer(String target) {
+    if (health.requiresHandover()) {
+      LOG.warn("shard {}: this leader cannot serve, because {}", shard, health.getFault());
+      health.recordHandover();
+    }
+    LOG.info("shard {}: transferring the leadership to {}", shard, target);
+    readySinceNanos.remove(target);
+    var deadline = new CompletableFuture<Boolean>();
+    CompletableFuture<Boolean> result =
+        member
+            .transferLeadership(target, successors::flushUpdates, deadline)
+            .handle((reply, failure) -> failure == null && reply.isSuccess());
+    transfer = new Transfer(target, deadline, result);
+    pendingChange = result;
+  }
+
+  private void reviewPendingChange() {
+    if (pendingChange.isDone()) {
+      pendingMembers = List.of();
+    }
+    if (transfer == null) {
+      return;
+    }
+    if (transfer.result().isDone()) {
+      holdDowns.recordTransfer(transfer.target(), transfer.result().join(), System.nanoTime());
+      transfer = null;
+    } else if (health.requiresHandover()) {
+      var _ =
+          transfer
+              .deadline()
+              .completeOnTimeout(
+                  false, FAULTY_PREPARATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void updateHealthyPeers(Map<String, PeerReport> reports) {
+    healthySinceNanos.keySet().retainAll(reports.keySet());
+    reports.forEach(
+        (peer, report) -> {
+          if (report.getHealth(shard) == MemberHealth.HEALTHY) {
+            healthySinceNanos.putIfAbsent(peer, System.nanoTime());
+          } else {
+            healthySinceNanos.remove(peer);
+          }
+        });
+  }
+
+  /** Returns a member that was able to serve for as long as this one was not. */
+  private Optional<String> findHealthySuccessor(Map<String, PeerReport> reports) {
+    Predicate<String> canWrite =
+        peer ->
+            hasReport(reports, peer, report -> report.hasBetterWriteAccess(host.getWriteAccess()));
+    return readySinceNanos.keySet().stream()
+        .filter(peer -> health.requiresHandover() && isHealthy(peer))
+        .filter(
+            peer -> canWrite.test(peer) || readySinceNanos.keySet().stream().noneMatch(canWrite))
+        .filter(peer -> getAccess(reports, peer) == ProviderAccess.CONNECTED)
+        .min(Comparator.comparing(holdDowns::isHeldDown).thenComparing(compareMembers(reports)));
+  }
+
+  private boolean isHealthy(String peer) {
+    long now = System.nanoTime();
+    return now - healthySinceNanos.getOrDefault(peer, now) > MIN_READY_TIME.toNanos();
   }
 
   private void updateReadyPeers(MemberState state, Map<String, PeerReport> reports) {
@@ -166,10 +253,14 @@ final class GroupBalancer {
       Map<String, PeerReport> reports,
       boolean isDraining) {
     boolean isCutOff = host.getProviderAccess() == ProviderAccess.CUT_OFF;
+    Predicate<String> canServe =
+        peer -> hasReport(reports, peer, report -> report.getHealth(shard) != MemberHealth.FAULTY);
     return Stream.concat(desired.stream(), state.members().stream())
         .filter(readySinceNanos::containsKey)
+        .filter(peer -> isDraining || canServe.test(peer))
         .sorted(
-            Comparator.<String, ProviderAccess>comparing(peer -> getAccess(reports, peer))
+            Comparator.comparing(canServe::test)
+                .thenComparing(peer -> getAccess(reports, peer))
                 .thenComparing(peer -> successors.isCurrent(peer) && successors.isSelfWarm())
                 .thenComparing(peer -> isWarm(reports, peer))
                 .reversed())
@@ -182,7 +273,7 @@ final class GroupBalancer {
   private Optional<String> findPreferredSuccessor(
       List<String> desired, Map<String, PeerReport> reports) {
     return findPreferredMember(desired, reports)
-        .filter(peer -> isReadyFor(peer, MIN_READY_TIME))
+        .filter(peer -> isReadyFor(peer, MIN_READY_TIME) && isHealthy(peer))
         .filter(
             peer ->
                 canServeAtOnce(reports, peer)
@@ -197,6 +288,7 @@ final class GroupBalancer {
                     host.getProviderRoundTripMillis(), report.providerRoundTripMillis());
     return readySinceNanos.keySet().stream()
         .filter(peer -> hasReport(reports, peer, isFaster) && !holdDowns.isHeldDown(peer))
+        .filter(this::isHealthy)
         .filter(peer -> isReadyFor(peer, MIN_READY_TIME) && canServeAtOnce(reports, peer))
         .findFirst();
   }
@@ -231,6 +323,7 @@ final class GroupBalancer {
     List<String> candidates =
         readySinceNanos.keySet().stream()
             .filter(peer -> hasReport(reports, peer, PeerReport::acceptsWarmUpdates))
+            .filter(peer -> healthySinceNanos.containsKey(peer) || successors.isCurrent(peer))
             .filter(peer -> !holdDowns.isHeldDown(peer))
             .sorted(compareMembers(reports))
             .toList();
@@ -247,6 +340,7 @@ final class GroupBalancer {
     return desired.stream()
         .takeWhile(peer -> !peer.equals(self))
         .filter(readySinceNanos::containsKey)
+        .filter(healthySinceNanos::containsKey)
         .filter(peer -> getAccess(reports, peer) == ProviderAccess.CONNECTED)
         .filter(peer -> !holdDowns.isHeldDown(peer))
         .filter(

@@ -55,6 +55,7 @@ final class GroupMember {
   private static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(40);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration REMOVAL_CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
   /** How long an override still waits for the peers that are reachable. */
   private static final Duration OVERRIDE_DELAY = Duration.ofSeconds(3);
@@ -77,10 +78,13 @@ final class GroupMember {
   private final StateMachineDriver driver;
   private final SuccessorSelector successors;
   private final AtomicBoolean isOverrideRequested = new AtomicBoolean();
+  private final HealthMonitor health;
   private final Thread thread;
+  private volatile @Nullable GroupBalancer currentBalancer;
   private volatile @Nullable RatisMember member;
   private volatile @Nullable Checkpointer checkpointer;
   private volatile MemberState waitingState = MemberState.UNKNOWN;
+  private volatile MemberState removalState = MemberState.EMPTY;
   private volatile @Nullable String checkpointSource;
   private volatile String detail = "";
   private volatile boolean isDraining;
@@ -90,6 +94,7 @@ final class GroupMember {
   // Used by the member's thread only.
   private boolean needsVoteThreshold = true;
   private long minimumTerm;
+  private long lastLogTerm;
 
   /** The last index that was on disk when Ratis closed. No later entry was acknowledged. */
   private long flushedIndex = -1;
@@ -109,6 +114,7 @@ final class GroupMember {
     reviewer = new ThresholdReviewer(shard, threshold);
     driver = new StateMachineDriver(host.openReplica(shard), host::onFatalError);
     successors = new SuccessorSelector(shard, driver, network);
+    health = new HealthMonitor(config.gatewayName(), host);
     thread = Threads.startDaemon("raft-member-" + shard, this::runLoop);
   }
 
@@ -127,6 +133,16 @@ final class GroupMember {
   MemberState getState() {
     RatisMember current = member;
     return current == null ? waitingState : current.getState();
+  }
+
+  MemberHealth getHealth() {
+    return health.getHealth();
+  }
+
+  /** Returns the target of the change of members that this leader runs, or an empty list. */
+  List<String> getPendingMembers() {
+    GroupBalancer balancer = currentBalancer;
+    return balancer == null ? List.of() : balancer.getPendingMembers();
   }
 
   GroupStatus getStatus() {
@@ -193,6 +209,11 @@ final class GroupMember {
     return isRemoved && !thread.isAlive();
   }
 
+  /** Returns the leader's state that proved the removal. Call only if {@link #isRemoved}. */
+  MemberState getRemovalState() {
+    return removalState;
+  }
+
   void startClosing() {
     isClosed = true;
     driver.close();
@@ -223,6 +244,7 @@ final class GroupMember {
         if (waitUntilStartable()) {
           runMember(contents.checkpoint());
         }
+        isRemoved = isRemoved && confirmRemoval();
         if (isRemoved) {
           LOG.info(
               "shard {}: this gateway is no longer a member; deleting {}", shard, storage.root());
@@ -394,7 +416,8 @@ final class GroupMember {
   /** Returns when Ratis must close, with the header of a downloaded checkpoint if that is why. */
   private Optional<Header> superviseMember(RatisMember running)
       throws IOException, InterruptedException {
-    var balancer = new GroupBalancer(config, shard, running, host, successors);
+    var balancer = new GroupBalancer(config, shard, running, host, successors, health);
+    currentBalancer = balancer;
     reviewer.restartReview();
     while (shouldContinue() && running.isHealthy()) {
       running.recordTick();
@@ -429,6 +452,7 @@ final class GroupMember {
       } else {
         reviewVoteThreshold();
       }
+      health.recordTick(state, reports, running.pollProgress(state));
       balancer.balanceGroup(state, reports, monitor.getStoppedPeers(), isDraining);
       String source = checkpointSource;
       if (source != null) {
@@ -465,19 +489,42 @@ final class GroupMember {
 
   /** Returns false once the server closes, or a leader has committed this member's removal. */
   private boolean shouldContinue() {
-    if (!config.getDesiredMembers(shard).contains(config.gatewayName())) {
-      isRemoved =
-          monitor.getReports().values().stream()
-              .map(report -> report.getState(shard))
-              .anyMatch(
-                  state ->
-                      state.role() == Role.LEADER
-                          && state.isConfigurationStable()
-                          && state.term() >= getState().lastTerm()
-                          && state.commitIndex() >= driver.getSubmittedIndex()
-                          && !state.members().contains(config.gatewayName()));
-    }
+    lastLogTerm = getState().lastTerm();
+    isRemoved = findRemoval(monitor.getReports()).isPresent();
     return !isClosed && !isRemoved;
+  }
+
+  /** Returns the state of a leader that shows this member's removal. */
+  private Optional<MemberState> findRemoval(Map<String, PeerReport> reports) {
+    long version = config.membership().get().version();
+    if (config.getDesiredMembers(shard).contains(config.gatewayName())) {
+      return Optional.empty();
+    }
+    return reports.values().stream()
+        .filter(report -> report.membershipVersion() >= version)
+        .filter(report -> report.excludesMember(shard, config.gatewayName()))
+        .map(report -> report.getState(shard))
+        .filter(state -> state.term() >= lastLogTerm)
+        .filter(state -> state.commitIndex() >= driver.getSubmittedIndex())
+        .findAny();
+  }
+
+  /**
+   * Returns whether a report that is requested after Ratis has closed shows the removal too. An
+   * earlier one may precede a change that made this member a voter. No such change can follow,
+   * because a closed member acknowledges no entry.
+   */
+  private boolean confirmRemoval() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!isClosed && System.nanoTime() - startNanos < REMOVAL_CONFIRMATION_TIMEOUT.toNanos()) {
+      Optional<MemberState> state = findRemoval(monitor.getReportsSince(startNanos));
+      if (state.isPresent()) {
+        removalState = state.get();
+        return true;
+      }
+      Thread.sleep(TICK_INTERVAL);
+    }
+    return false;
   }
 
   private void setDiskFullDetail() {

@@ -3,11 +3,14 @@ package com.vadelma.vault.consensus.group;
 import com.vadelma.vault.consensus.ProviderAccess;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Remembers the gateways that were recently cut off from a provider or much slower than this one.
- * They are no target of a planned transfer, since such a fault tends to return. Not thread-safe.
+ * Remembers the gateways that were recently cut off from a provider or much slower than this one,
+ * or that repeatedly failed to take over. They are no target of a planned transfer, since such a
+ * fault tends to return. Not thread-safe.
  */
 final class HoldDowns {
   private static final Duration CUT_OFF_HOLD_TIME = Duration.ofSeconds(20);
@@ -21,6 +24,7 @@ final class HoldDowns {
   private static final int SLOW_MARGIN_MILLIS = 50;
 
   private final Map<String, Long> endNanosByPeer = new HashMap<>();
+  private final Set<String> failedTransferTargets = new HashSet<>();
 
   /** Compares two values of {@code ReplicaHost#getProviderRoundTripMillis}. */
   static boolean isMuchSlower(long roundTripMillis, long otherMillis) {
@@ -41,6 +45,15 @@ final class HoldDowns {
             extendHoldDown(peer, nowNanos + CUT_OFF_HOLD_TIME.toNanos());
           }
         });
+  }
+
+  /** Holds {@code target} down from its second failure in a row. A short pause can cause one. */
+  void recordTransfer(String target, boolean isSuccess, long nowNanos) {
+    if (isSuccess) {
+      failedTransferTargets.remove(target);
+    } else if (!failedTransferTargets.add(target)) {
+      extendHoldDown(target, nowNanos + CUT_OFF_HOLD_TIME.toNanos());
+    }
   }
 
   private void extendHoldDown(String peer, long endNanos) {

@@ -1,7 +1,10 @@
 package com.vadelma.vault.consensus.group;
 
+import com.vadelma.vault.consensus.GroupStatus.Role;
 import com.vadelma.vault.consensus.ProviderAccess;
+import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.consensus.ratis.MemberState;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param warmShards the shards whose {@code WarmState} is warm; null from release 0.2.0
  * @param isWarmingUp see {@code ReplicaHost#isWarmingUp}
  * @param providerRoundTripMillis see {@code ReplicaHost#getProviderRoundTripMillis}
+ * @param service null from releases before 0.4.0
  */
 record PeerReport(
     long membershipVersion,
@@ -24,7 +28,30 @@ record PeerReport(
     Map<Integer, MemberState> groups,
     @Nullable Set<Integer> warmShards,
     boolean isWarmingUp,
-    long providerRoundTripMillis) {
+    long providerRoundTripMillis,
+    @Nullable ServiceReport service) {
+  MemberHealth getHealth(int shard) {
+    return service == null
+        ? MemberHealth.HEALTHY
+        : service.healthByShard().getOrDefault(shard, MemberHealth.FAULTY);
+  }
+
+  /**
+   * Returns whether the gateway leads {@code shard}, and neither has nor is adding {@code name}.
+   */
+  boolean excludesMember(int shard, String name) {
+    MemberState state = getState(shard);
+    return state.role() == Role.LEADER
+        && state.isConfigurationStable()
+        && !state.members().contains(name)
+        && (service == null
+            || !service.pendingMembersByShard().getOrDefault(shard, List.of()).contains(name));
+  }
+
+  boolean hasBetterWriteAccess(WriteAccess access) {
+    return service != null && access.isWorseThan(service.writeAccess());
+  }
+
   boolean acceptsWarmUpdates() {
     return warmShards != null;
   }

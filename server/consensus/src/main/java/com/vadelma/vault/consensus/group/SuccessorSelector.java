@@ -95,6 +95,7 @@ final class SuccessorSelector implements AutoCloseable {
                   && report != null
                   && report.isWarm(shard)
                   && !report.isDraining()
+                  && report.getHealth(shard) == MemberHealth.HEALTHY
                   && report.providerAccess() == ProviderAccess.CONNECTED
                   && report.getState(shard).role() == Role.FOLLOWER
                   && report.getState(shard).hasAppliedNearly(state.commitIndex());

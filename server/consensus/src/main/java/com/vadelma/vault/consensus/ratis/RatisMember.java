@@ -89,6 +89,9 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
   private long commitProgressNanos = System.nanoTime();
   private long observedCommitIndex = -1;
 
+  // Used by pollProgress only.
+  private long observedFlushIndex = -1;
+
   /** Creates a server that uses {@code initialMembers} until its log names a configuration. */
   public RatisMember(
       ConsensusConfig config,
@@ -183,6 +186,17 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
     long silentNanos = Math.min(now - nonCandidateNanos, now - transport.getLastVoteRequestNanos());
     return silentNanos > STALLED_ELECTION_TIMEOUT.toNanos()
         || now - commitProgressNanos > STALLED_COMMIT_TIMEOUT.toNanos();
+  }
+
+  /**
+   * Returns whether both the log and the state machine are idle or have finished some work since
+   * the last call. Call from one thread.
+   */
+  public boolean pollProgress(MemberState state) {
+    long flushIndex = getLog().getFlushIndex();
+    boolean hasLogProgress = flushIndex >= state.lastIndex() || flushIndex != observedFlushIndex;
+    observedFlushIndex = flushIndex;
+    return driver.pollProgress() && hasLogProgress;
   }
 
   public void recordTick() {
@@ -327,8 +341,11 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
     return division.getInfo().isLeaderReady();
   }
 
+  /** Transfers once the state machine and {@code flush} are done, or {@code deadline} completes. */
   public CompletableFuture<RaftClientReply> transferLeadership(
-      String target, Supplier<CompletableFuture<Boolean>> flush) {
+      String target,
+      Supplier<CompletableFuture<Boolean>> flush,
+      CompletableFuture<Boolean> deadline) {
     var request =
         new TransferLeadershipRequest(
             clientId,
@@ -339,6 +356,7 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
             TRANSFER_TIMEOUT_MILLIS);
     return driver.runTransfer(
         flush,
+        deadline,
         () -> {
           try {
             return server.transferLeadershipAsync(request);

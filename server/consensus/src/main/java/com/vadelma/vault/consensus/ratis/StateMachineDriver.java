@@ -36,6 +36,10 @@ public final class StateMachineDriver {
   private volatile long submittedTerm;
   private volatile boolean isClosed;
   private volatile boolean expectsTransfer;
+  private volatile boolean isProbePending;
+
+  // Used by pollProgress only.
+  private long observedAppliedIndex = -1;
 
   // Written only on the executor. Creating a TermIndex there would at times scan Ratis's table of
   // interned ones, for tens of milliseconds.
@@ -72,6 +76,22 @@ public final class StateMachineDriver {
 
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /**
+   * Returns whether the executor has run the last probe task, or applied an entry since the last
+   * call. A long queue that advances is therefore no stall. Call from one thread.
+   */
+  boolean pollProgress() {
+    long index = appliedIndex;
+    boolean hasApplied = index != observedAppliedIndex;
+    observedAppliedIndex = index;
+    if (isProbePending) {
+      return hasApplied;
+    }
+    isProbePending = true;
+    submitTask(() -> isProbePending = false);
+    return true;
   }
 
   /** Queues a committed entry, and blocks while the queue is full. Call in log order. */
@@ -153,13 +173,16 @@ public final class StateMachineDriver {
 
   /**
    * Runs {@code transfer} on another thread, after the state machine's preparation and {@code
-   * flush}.
+   * flush}, or after {@code deadline} if that completes first.
    */
   <T> CompletableFuture<T> runTransfer(
-      Supplier<CompletableFuture<Boolean>> flush, Supplier<CompletableFuture<T>> transfer) {
+      Supplier<CompletableFuture<Boolean>> flush,
+      CompletableFuture<Boolean> deadline,
+      Supplier<CompletableFuture<T>> transfer) {
     return CompletableFuture.supplyAsync(stateMachine::prepareTransfer, this::submitTask)
         .thenCompose(prepared -> prepared)
         .thenCompose(_ -> flush.get())
+        .applyToEither(deadline, isFlushed -> isFlushed)
         .thenComposeAsync(_ -> transfer.get(), Thread::startVirtualThread)
         .whenComplete((_, _) -> submitTask(stateMachine::finishTransfer));
   }

@@ -41,7 +41,10 @@ class SuccessorTest {
                 .server
                 .getGroup(0)
                 .getRunningMember()
-                .transferLeadership(cold.name, () -> CompletableFuture.completedFuture(true))
+                .transferLeadership(
+                    cold.name,
+                    () -> CompletableFuture.completedFuture(true),
+                    new CompletableFuture<>())
                 .handle((_, _) -> true)
                 .join();
             return cold.getStatus().term() > term;

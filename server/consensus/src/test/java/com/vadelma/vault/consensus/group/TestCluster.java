@@ -11,6 +11,7 @@ import com.vadelma.vault.consensus.ConsensusConfig;
 import com.vadelma.vault.consensus.GroupStatus;
 import com.vadelma.vault.consensus.LogStateMachine;
 import com.vadelma.vault.consensus.ReplicaHost;
+import com.vadelma.vault.consensus.WriteAccess;
 import com.vadelma.vault.consensus.ratis.GroupStorage;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -212,6 +213,10 @@ final class TestCluster implements AutoCloseable {
     volatile ConsensusServer server;
     volatile Duration loadDelay = Duration.ZERO;
     volatile long providerRoundTripMillis = 1;
+    volatile boolean mayLead = true;
+    volatile Set<String> unroutableGateways = Set.of();
+    volatile WriteAccess writeAccess = WriteAccess.UNKNOWN;
+    volatile Set<Integer> suspectedProviders = Set.of();
     private final int port = findFreePort();
     private volatile int advertisedPort = port;
     private final NodeTls tls;
@@ -303,6 +308,26 @@ final class TestCluster implements AutoCloseable {
     @Override
     public long getProviderRoundTripMillis() {
       return providerRoundTripMillis;
+    }
+
+    @Override
+    public boolean mayLead() {
+      return mayLead;
+    }
+
+    @Override
+    public Set<String> getUnroutableGateways() {
+      return unroutableGateways;
+    }
+
+    @Override
+    public WriteAccess getWriteAccess() {
+      return writeAccess;
+    }
+
+    @Override
+    public void setSuspectedProviders(Set<Integer> providers) {
+      suspectedProviders = providers;
     }
 
     @Override

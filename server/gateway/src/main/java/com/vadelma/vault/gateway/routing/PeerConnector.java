@@ -73,6 +73,10 @@ final class PeerConnector {
     return relayTargets.stream().filter(gateway -> findLink(gateway) != null).toList();
   }
 
+  List<String> listUnroutableGateways() {
+    return relayTargets.stream().filter(gateway -> findLink(gateway) == null).toList();
+  }
+
   List<String> listIncompatibleGateways() {
     return relayTargets.stream().filter(incompatibleGateways::contains).toList();
   }

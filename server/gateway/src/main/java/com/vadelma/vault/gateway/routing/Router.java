@@ -55,7 +55,8 @@ public final class Router implements PeerCaller {
   private final long[] servingTerms;
 
   private final BitSet transferringShards = new BitSet();
-  private volatile RouterStatus status = new RouterStatus(Map.of(), Set.of(), List.of(), List.of());
+  private volatile RouterStatus status =
+      new RouterStatus(Map.of(), Set.of(), List.of(), List.of(), List.of());
   private List<RoutedOperation> waitingOperations = new ArrayList<>();
 
   public Router(EventLoop eventLoop, RoutingEnvironment environment) {
@@ -230,6 +231,7 @@ public final class Router implements PeerCaller {
             Map.copyOf(newest),
             transferringShards.stream().boxed().collect(Collectors.toUnmodifiableSet()),
             peers.listRelayedGateways(),
+            peers.listUnroutableGateways(),
             peers.listIncompatibleGateways());
   }
 

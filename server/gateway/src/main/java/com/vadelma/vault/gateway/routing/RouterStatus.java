@@ -10,12 +10,14 @@ import java.util.Set;
  * @param leaders the known leaders, by shard
  * @param transferringShards the shards whose operations wait for a planned transfer
  * @param relayedGateways the gateways that it reaches only through another one
+ * @param unroutableGateways the gateways that it reaches neither directly nor through another one
  * @param incompatibleGateways the gateways whose release uses another format version
  */
 public record RouterStatus(
     Map<Integer, LeaderClaim> leaders,
     Set<Integer> transferringShards,
     List<String> relayedGateways,
+    List<String> unroutableGateways,
     List<String> incompatibleGateways) {
 
   /**

@@ -2,7 +2,6 @@ package com.vadelma.vault.shard.store.nodes;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.core.LeaderContext;
@@ -78,17 +77,15 @@ final class WriteMonitor {
   }
 
   private void sendProbe(StorageNode node, Request.Put.Stream stream, Runnable onFailure) {
-    // All leaders use one extent per node, so each deletion also removes any earlier probe.
-    Label extent = Label.getWriteProbeExtent(node.getId());
-    byte[] share = new byte[context.settings.pageBytes()];
-    context.random.nextBytes(share);
-    var label = new Label(context.random.nextLong(), context.random.nextLong());
+    var put =
+        Request.Put.createWriteProbe(
+            node.getId(), context.settings.pageBytes(), stream, context.random);
     nodes.sendRequest(
         node,
-        new Request.Put(node.getId(), extent, List.of(label), share, stream),
+        put,
         response -> {
           if (response instanceof Response.Done) {
-            nodes.sendRequest(node, new Request.Delete(List.of(extent)), _ -> {});
+            nodes.sendRequest(node, new Request.Delete(List.of(put.extent())), _ -> {});
             node.areWritesSuspended = false;
             node.putsLostSinceNanos.clear();
             nodes.summarizeHealth();

@@ -1,0 +1,18 @@
+package com.vadelma.vault.consensus.group;
+
+import com.vadelma.vault.consensus.WriteAccess;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The part of a {@link PeerReport} that releases before 0.4.0 lack.
+ *
+ * @param pendingMembersByShard the target of each change of members that the gateway runs as leader
+ * @param unroutableGateways see {@code ReplicaHost#getUnroutableGateways}
+ */
+record ServiceReport(
+    Map<Integer, MemberHealth> healthByShard,
+    Map<Integer, List<String>> pendingMembersByShard,
+    Set<String> unroutableGateways,
+    WriteAccess writeAccess) {}
