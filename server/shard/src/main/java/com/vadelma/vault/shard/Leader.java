@@ -324,6 +324,10 @@ final class Leader {
     store.checkMaintainedState();
   }
 
+  boolean mayBackupNeedOlderKeys() {
+    return store.mayBackupNeedOlderKeys();
+  }
+
   LeaderStatus getStatus() {
     RefusalCause cause = findOutage();
     if (cause == null && (phase != Phase.SERVING || !store.isReady())) {

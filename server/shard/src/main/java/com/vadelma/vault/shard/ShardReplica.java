@@ -2,6 +2,7 @@ package com.vadelma.vault.shard;
 
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.consensus.ReplicatedLog;
+import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.crypto.PageCodec;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.Extent;
@@ -28,6 +29,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -198,6 +200,16 @@ public final class ShardReplica implements Shard {
     }
   }
 
+  private int findOldestKeyGeneration() {
+    Keyring keyring = environment.keyring().get();
+    if (leader != null && leader.mayBackupNeedOlderKeys()) {
+      return Collections.min(keyring.getGenerations());
+    }
+    return Math.min(
+        directory.getPages().getTotals().getOldestKeyGeneration(),
+        Math.min(backupTail.getKeyGeneration(), keyring.getCurrentGeneration()));
+  }
+
   private ShardStatus buildStatus() {
     PageTable pages = directory.getPages();
     Extent oldest = pages.findExtentFrom(0);
@@ -207,10 +219,7 @@ public final class ShardReplica implements Shard {
         directory.getRecords().getLiveBytes(),
         pages.getTotals().getWrittenSlotCount(),
         pages.getQuarantinedPageCount(),
-        Math.min(
-            pages.getTotals().getOldestKeyGeneration(),
-            Math.min(
-                backupTail.getKeyGeneration(), environment.keyring().get().getCurrentGeneration())),
+        findOldestKeyGeneration(),
         new ShardStatus.ExtentCounts(
             pages.getTotals().getOldFormatCount(),
             pages.getTotals().getStripedCount(),

@@ -113,6 +113,8 @@ public final class BackupWriter implements DirectoryBackup {
   private long completeNanos;
 
   private long confirmationNanos;
+  private int oldestKeyGeneration;
+  private long keyGenerationPosition = Long.MAX_VALUE;
 
   public BackupWriter(BackupContext backup, Inventory inventory, Proposer proposer) {
     this.backup = backup;
@@ -140,7 +142,20 @@ public final class BackupWriter implements DirectoryBackup {
     context.runPeriodically(PERIOD_NANOS, this::runTick);
   }
 
+  /**
+   * Returns whether the backup has reached the last change of the oldest key generation of the
+   * extents. Until then, a recovery may restore extents of an older generation.
+   */
+  public boolean coversKeyGeneration() {
+    return durablePosition >= keyGenerationPosition;
+  }
+
   public void onLogEntryApplied(LogEntry logEntry) {
+    int generation = context.pages.getTotals().getOldestKeyGeneration();
+    if (generation != oldestKeyGeneration) {
+      oldestKeyGeneration = generation;
+      keyGenerationPosition = tail.getPosition();
+    }
     if (logEntry.commands().stream()
         .anyMatch(command -> !(command instanceof Command.ConfirmBackup))) {
       requiredPosition = tail.getPosition();

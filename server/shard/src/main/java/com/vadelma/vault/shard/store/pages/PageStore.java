@@ -145,6 +145,11 @@ public final class PageStore {
     return backup;
   }
 
+  /** Returns whether the backup may name extents of a key generation that no current extent has. */
+  public boolean mayBackupNeedOlderKeys() {
+    return !backup.coversKeyGeneration();
+  }
+
   public UnreadPages getUnreadPages() {
     return unreadPages;
   }

@@ -1,0 +1,39 @@
+package com.vadelma.vault.shard.store.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.shard.ShardFixture;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyRetirementTest {
+  private static final int RECORD_COUNT = 200;
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1000})
+  void reportedGenerationSufficesForABackupThatLags(int millisAfterRotation) throws Exception {
+    var shard = new ShardFixture(0);
+    IntStream.range(0, RECORD_COUNT).forEach(id -> shard.storeRecord(id, createBody(id)));
+    shard.runFor(Duration.ofSeconds(5));
+    shard.keyring = shard.keyring.addGeneration(shard.random);
+    shard.runFor(Duration.ofMillis(millisAfterRotation));
+    shard.isWriteDropped = _ -> true;
+    shard.runFor(Duration.ofSeconds(60));
+    var status = shard.replica.getStatus();
+    shard.runFor(Duration.ofMillis(1));
+    shard.keyring = shard.keyring.retireGenerationsBefore(status.join().oldestKeyGeneration());
+
+    var restored = shard.restoreShard();
+    shard.isWriteDropped = _ -> false;
+    shard.startReplica(restored.checkpoint());
+
+    IntStream.range(0, RECORD_COUNT)
+        .forEach(id -> assertThat(shard.fetchRecord(id)).isEqualTo(createBody(id)));
+  }
+
+  private static String createBody(int id) {
+    return id + "x".repeat(300);
+  }
+}
