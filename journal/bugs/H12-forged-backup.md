@@ -20,7 +20,7 @@ and an `import` and `restore` that refuse unsigned input unless told that it is 
 
 ## Test
 
-`ExportIntegrityTest.backupThatAnotherWriterEncryptedIsRejected`, an expected failure.
+`ForgedBackupTest`, an expected failure.
 
 ## Cost
 
