@@ -42,7 +42,7 @@ final class DeleteCommand implements Callable<Integer> {
     } else if (id == null && idsFile != null && options.equals(WriteOptions.UNCONDITIONAL)) {
       var deleter = new ListDeleter(idsFile);
       try (var client = new BulkClient(cluster.readClientConfig())) {
-        deleter.deleteRecords(client, System.err);
+        return deleter.deleteRecords(client, System.err) == 0 ? ExitCode.OK : ExitCode.FAILURE;
       }
     } else {
       throw new ConfigException(

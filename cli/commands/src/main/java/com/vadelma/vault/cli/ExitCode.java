@@ -16,7 +16,7 @@ public final class ExitCode {
   /** The request had no effect and never will. */
   static final int REFUSED = 5;
 
-  /** A store or delete may or may not have taken effect. */
+  /** A store or delete may or may not have taken effect, or a command stopped among its writes. */
   static final int OUTCOME_UNKNOWN = 6;
 
   /** The cluster serves requests, but redundancy is incomplete or a stop would be unsafe. */

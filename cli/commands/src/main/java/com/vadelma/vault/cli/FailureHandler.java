@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.cli.transfer.IncompleteRunException;
 import com.vadelma.vault.client.OutcomeUnknownException;
 import com.vadelma.vault.client.PreconditionFailedException;
 import com.vadelma.vault.client.VaultException;
@@ -27,10 +28,14 @@ final class FailureHandler implements CommandLine.IExecutionExceptionHandler {
     while (isWrapper(failure) && failure.getCause() != null) {
       failure = failure.getCause();
     }
+    if (failure instanceof IncompleteRunException
+        && failure.getCause() instanceof Exception cause) {
+      handleExecutionException(cause, command, parseResult);
+    }
     command.getErr().println("vadelma: " + escapeMessage(describeFailure(failure)));
     return switch (failure) {
       case PreconditionFailedException _ -> ExitCode.PRECONDITION_FAILED;
-      case OutcomeUnknownException _ -> ExitCode.OUTCOME_UNKNOWN;
+      case OutcomeUnknownException _, IncompleteRunException _ -> ExitCode.OUTCOME_UNKNOWN;
       case VaultException _, ClusterObserver.UnreachableException _ -> ExitCode.REFUSED;
       case ConfigException _, IllegalArgumentException _, NoSuchFileException _ -> ExitCode.USAGE;
       case IOException _ -> ExitCode.FAILURE;

@@ -44,6 +44,7 @@ final class GetCommand implements Callable<Integer> {
       }
       if (printEtag) {
         System.err.println(record.get().etag());
+        return System.err.checkError() ? ExitCode.FAILURE : ExitCode.OK;
       }
     }
     return ExitCode.OK;

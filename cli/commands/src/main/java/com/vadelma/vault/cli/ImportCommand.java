@@ -1,9 +1,9 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.cli.transfer.BulkClient;
+import com.vadelma.vault.cli.transfer.BundleMode;
 import com.vadelma.vault.cli.transfer.Importer;
 import com.vadelma.vault.client.ClientConfig;
-import com.vadelma.vault.client.WriteOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,6 +54,14 @@ final class ImportCommand implements Callable<Integer> {
       description = "Print at most N rejections (default: ${DEFAULT-VALUE}).")
   private int maxMessageCount = Importer.DEFAULT_MAX_MESSAGE_COUNT;
 
+  @Option(
+      names = "--bundles",
+      paramLabel = "MODE",
+      description =
+          "'keep' stores each Bundle as one record, as an export needs; 'expand' applies its"
+              + " entries. The default, 'auto', rejects an NDJSON line that could mean either.")
+  private BundleMode bundleMode = BundleMode.AUTO;
+
   @Mixin private PrivateKeyOption privateKey = new PrivateKeyOption();
   @Mixin private ClusterOption cluster = new ClusterOption();
 
@@ -63,10 +71,11 @@ final class ImportCommand implements Callable<Integer> {
     try (var client = new BulkClient(config)) {
       var importer =
           new Importer(
-              record -> client.writeRecord(record, WriteOptions.UNCONDITIONAL),
+              record -> client.writeRecord(record, record.condition().options()),
               config.getToken(),
               concurrency,
               System.err);
+      importer.setBundleMode(bundleMode);
       importer.setIdPrefix(idPrefix);
       importer.setMaxMessageCount(maxMessageCount);
       importer.setPrivateKey(privateKey.readKey());

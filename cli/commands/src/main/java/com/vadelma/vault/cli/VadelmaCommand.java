@@ -94,6 +94,7 @@ public final class VadelmaCommand {
     var usageHandler = commandLine.getParameterExceptionHandler();
     return commandLine
         .setExpandAtFiles(false)
+        .setExecutionStrategy(VadelmaCommand::executeParsed)
         .setParameterExceptionHandler(
             (mistake, given) -> {
               String message = String.valueOf(mistake.getMessage());
@@ -106,6 +107,25 @@ public final class VadelmaCommand {
             })
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler(new FailureHandler());
+  }
+
+  /**
+   * Refuses a help option within a longer argument. Picocli reads an id such as {@code -Vx3} as
+   * clustered options, and a help option suppresses its errors.
+   */
+  private static int executeParsed(CommandLine.ParseResult parsed) {
+    for (var level = parsed; level != null; level = level.subcommand()) {
+      for (CommandLine.Model.OptionSpec option : level.matchedOptions()) {
+        if ((option.usageHelp() || option.versionHelp())
+            && Arrays.stream(option.names()).noneMatch(parsed.originalArgs()::contains)) {
+          throw new CommandLine.ParameterException(
+              level.commandSpec().commandLine(),
+              "Unknown option that starts with '%s'; put -- before an id that starts with a hyphen"
+                  .formatted(option.shortestName()));
+        }
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** The JVM replaces invalid bytes with U+FFFD, which would map distinct ids to one record. */

@@ -80,6 +80,23 @@ public final class BulkClient implements AutoCloseable {
     return submitOperation(vault -> vault.deleteAsync(id, options).thenApply(_ -> true));
   }
 
+  /**
+   * Returns a future that runs {@code handler} and succeeds after a refusal with {@code status}.
+   */
+  static CompletableFuture<?> handleRefusal(
+      CompletableFuture<?> operation, int status, Runnable handler) {
+    return operation
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure -> {
+              if (!isRefusal(failure, status)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              handler.run();
+              return CompletableFuture.completedFuture(false);
+            });
+  }
+
   /** Returns whether the {@code failure} of a future is a refusal with {@code status}. */
   static boolean isRefusal(Throwable failure, int status) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;

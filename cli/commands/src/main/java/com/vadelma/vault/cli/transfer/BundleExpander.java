@@ -22,22 +22,28 @@ final class BundleExpander {
 
   private static final Pattern REFERENCE =
       Pattern.compile("(?:[^?]*/)?(?<type>[A-Z][A-Za-z]*)/(?<id>[^/?]+)");
+  private static final Pattern OPERATION_URL =
+      Pattern.compile("(?:[^?]*/)?(?:\\$|%24|_(?:search|history)(?:[/?]|$))");
   private static final String UUID_PREFIX = "urn:uuid:";
 
   private final InputParser.Listener listener;
 
-  BundleExpander(InputParser.Listener listener) {
+  private final BundleMode mode;
+  private final boolean hasNdjsonName;
+
+  BundleExpander(InputParser.Listener listener, BundleMode mode, boolean hasNdjsonName) {
     this.listener = listener;
+    this.mode = mode;
+    this.hasNdjsonName = hasNdjsonName;
   }
 
   /**
    * Passes the entries of a Bundle to the listener, or skips metadata. Returns false, and does
    * nothing, if {@code value} is to be stored as one record.
    *
-   * @param keepsCollection whether a Bundle of type collection is one record
+   * @param isLine whether {@code value} is a line of NDJSON
    */
-  boolean expandValue(JsonSlice value, boolean keepsCollection)
-      throws IOException, BadLineException {
+  boolean expandValue(JsonSlice value, boolean isLine) throws IOException, BadLineException {
     JsonSlice.Fields fields = value.readFields();
     String resourceType = fields.readText(RecordLine.TYPE_KEY);
     if (!resourceType.equals(RecordLine.BUNDLE_TYPE)) {
@@ -45,9 +51,17 @@ final class BundleExpander {
           && METADATA_KEYS.stream().anyMatch(fields.values().keySet()::containsAll);
     }
     String type = fields.readText("type");
-    if (UNIT_TYPES.contains(type)
-        || (keepsCollection && (type.equals("collection") || type.isEmpty()))) {
+    boolean mayBeRecord = isLine && mode == BundleMode.AUTO;
+    if (mode == BundleMode.KEEP
+        || UNIT_TYPES.contains(type)
+        || (mayBeRecord && hasNdjsonName && (type.equals("collection") || type.isEmpty()))) {
       return false;
+    }
+    // Releases before 0.3.0 exported a stored Bundle as such a line.
+    if (mayBeRecord && !fields.readText("id").isEmpty()) {
+      throw new BadLineException(
+          "a Bundle with an id may be a record of an export; add '--bundles keep' to store it as"
+              + " one record, or '--bundles expand' to apply its entries");
     }
     if (type.equals("history")) {
       throw new BadLineException(
@@ -70,10 +84,22 @@ final class BundleExpander {
 
   private static RecordLine parseEntry(JsonSlice.Fields entry) throws BadLineException {
     JsonSlice.Fields request = entry.getValue("request").readFields();
+    if (OPERATION_URL.matcher(request.readText("url")).lookingAt()) {
+      throw new BadLineException(
+          "the Bundle entry's 'url' names an operation, a search or a history; remove the entry");
+    }
+    RecordLine record = parseWrite(entry, request);
+    return record.withCondition(EntryCondition.parseRequest(request, record));
+  }
+
+  private static RecordLine parseWrite(JsonSlice.Fields entry, JsonSlice.Fields request)
+      throws BadLineException {
     String method = request.readText("method");
     Matcher reference = REFERENCE.matcher(request.readText("url"));
-    if (method.equals("DELETE") && reference.matches()) {
-      return RecordLine.ofDeletion(reference.group("type") + "/" + reference.group("id"));
+    String targetId =
+        reference.matches() ? reference.group("type") + "/" + reference.group("id") : null;
+    if (method.equals("DELETE") && targetId != null) {
+      return RecordLine.ofDeletion(targetId);
     }
     if (!List.of("", "POST", "PUT").contains(method) || entry.getValue("resource").isAbsent()) {
       throw new BadLineException(
@@ -81,7 +107,14 @@ final class BundleExpander {
     }
     String fullUrl = entry.readText("fullUrl");
     String uuid = fullUrl.startsWith(UUID_PREFIX) ? fullUrl.substring(UUID_PREFIX.length()) : "";
-    return RecordLine.parseResource(
-        entry.getValue("resource").copyBytes(), reference.matches() ? reference.group("id") : uuid);
+    RecordLine record =
+        RecordLine.parseResource(
+            entry.getValue("resource").copyBytes(),
+            reference.matches() ? reference.group("id") : uuid);
+    if (method.equals("PUT") && targetId != null && !targetId.equals(record.id())) {
+      throw new BadLineException(
+          "the Bundle entry's 'url' and its resource differ in type or id; correct one of them");
+    }
+    return record;
   }
 }

@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.output.CloseShieldOutputStream;
@@ -56,6 +57,7 @@ public final class Exporter {
   private final PrintStream messages;
   private final Progress progress;
   private final Set<String> unreadableIdHashes = ConcurrentHashMap.newKeySet();
+  private final Semaphore largeLinePermits = LargeLinePermit.createSemaphore();
   private Instant startTime = Instant.now();
   private boolean envelopesOnly;
   private @Nullable PublicKey publicKey;
@@ -114,6 +116,13 @@ public final class Exporter {
           }
           return unreadable != null;
         });
+    if (!unreadableIdHashes.isEmpty()) {
+      output.writeLine(
+          Json.toBytes(
+              Map.of(
+                  RecordLine.INCOMPLETE_EXPORT_KEY,
+                  "unreadable records: " + unreadableIdHashes.size())));
+    }
     output.finishOutput();
   }
 
@@ -255,17 +264,33 @@ public final class Exporter {
 
   private List<String> copyRecords(LineReader reader, Set<String> writtenIds, LineWriter output)
       throws IOException, BadLineException {
-    for (byte[] line = reader.readLine(); line != null; line = reader.readLine()) {
-      if (isEndLine(line)) {
-        return parseEndLine(line, reader.getLineNumber() - 1);
-      }
-      RecordLine record = RecordLine.parseLine(line);
-      if (writtenIds.add(record.id())) {
-        writeLine(output, envelopesOnly ? record.formatEnvelope() : record.formatLine());
-        progress.countRecord();
+    while (true) {
+      try (var permit = new LargeLinePermit(largeLinePermits)) {
+        List<String> unreadable = copyLine(reader, permit, writtenIds, output);
+        if (unreadable != null) {
+          return unreadable;
+        }
       }
     }
-    throw new IOException("the stream ended before its last line");
+  }
+
+  /** Returns null after a record, and the unreadable records' id hashes after the last line. */
+  private @Nullable List<String> copyLine(
+      LineReader reader, LargeLinePermit permit, Set<String> writtenIds, LineWriter output)
+      throws IOException, BadLineException {
+    byte[] line = reader.readLine(permit::acquirePermit);
+    if (line == null) {
+      throw new IOException("the stream ended before its last line");
+    }
+    if (isEndLine(line)) {
+      return parseEndLine(line, reader.getLineNumber() - 1);
+    }
+    RecordLine record = RecordLine.parseLine(line);
+    if (writtenIds.add(record.id())) {
+      writeLine(output, envelopesOnly ? record.formatEnvelope() : record.formatLine());
+      progress.countRecord();
+    }
+    return null;
   }
 
   /** A gateway sends spaces while it has no line to send. */

@@ -7,6 +7,7 @@ import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -35,7 +36,7 @@ public final class Importer {
   private static final int WINDOW_LINES_PER_STORE = 8;
 
   /** Refusals that concern one line; any other failure stops the import. */
-  private static final Set<Integer> LINE_REFUSAL_STATUSES = Set.of(400, 403, 413);
+  private static final Set<Integer> LINE_REFUSAL_STATUSES = Set.of(400, 403, 412, 413);
 
   private final Function<RecordLine, CompletableFuture<?>> store;
   private final String tokenFingerprint;
@@ -53,6 +54,8 @@ public final class Importer {
   private ImportReport rejections;
   private long deletionCount;
   private long bundleCount;
+  private long existingCount;
+  private BundleMode bundleMode = BundleMode.AUTO;
   private @Nullable Path resumeFile;
   private ResumePosition position =
       new ResumePosition(ResumePosition.FORMAT_VERSION, List.of(), 0, 0, 0);
@@ -106,6 +109,10 @@ public final class Importer {
     privateKey = key;
   }
 
+  public void setBundleMode(BundleMode mode) {
+    bundleMode = mode;
+  }
+
   public void setMaxMessageCount(int count) {
     maxMessageCount = count;
     rejections = new ImportReport(messages, count);
@@ -114,17 +121,42 @@ public final class Importer {
   /** Returns the number of rejected lines and files, including those before the resume position. */
   public long importFiles(List<Path> inputFiles, @Nullable Path resumeFile) throws IOException {
     this.resumeFile = resumeFile;
-    try (var inputs = new InputFiles()) {
-      for (Path argument : inputFiles) {
-        inputs.addArgument(argument);
-      }
-      if (inputs.files.isEmpty()) {
+    try (var inputs = new InputFiles(resumeFile)) {
+      List<ImportInput> sources;
+      try {
+        sources = prepareInputs(inputs, inputFiles);
+      } catch (IOException | UncheckedIOException e) {
         throw new ConfigException(
-            ExportManifest.FILE_NAME + " holds no records; name its directory");
+            "nothing is stored, because an input cannot be listed or --checkpoint cannot be"
+                + " written: "
+                + (e instanceof UncheckedIOException ? e.getCause() : e),
+            e);
       }
-      files = inputs.files;
-      return storeFiles() + reportOmissions(inputs);
+      try {
+        return storeFiles(sources) + reportOmissions(inputs);
+      } catch (IOException | RuntimeException e) {
+        throw new IncompleteRunException("the import stopped, and some lines may be stored", e);
+      }
     }
+  }
+
+  private List<ImportInput> prepareInputs(InputFiles inputs, List<Path> arguments)
+      throws IOException {
+    for (Path argument : arguments) {
+      inputs.addArgument(argument);
+    }
+    if (inputs.files.isEmpty()) {
+      throw new ConfigException(ExportManifest.FILE_NAME + " holds no records; name its directory");
+    }
+    files = inputs.files;
+    List<ImportInput> sources =
+        files.stream().map(file -> new ImportInput(file, privateKey)).toList();
+    if (resumeFile != null) {
+      String options = idPrefix + (bundleMode == BundleMode.AUTO ? "" : " --bundles " + bundleMode);
+      position = ResumePosition.load(resumeFile, files, tokenFingerprint, options);
+      savePosition();
+    }
+    return sources;
   }
 
   /** Returns the number of exports that lack records. */
@@ -134,6 +166,10 @@ public final class Importer {
         file ->
             skips.printMessage(
                 file.toString(), "skipped, since it is not named .ndjson, .jsonl or .json"));
+    inputs.hiddenFiles.forEach(
+        file ->
+            skips.printMessage(
+                file.toString(), "skipped, since a name in its path starts with a dot"));
     int partialCount = 0;
     for (var export : inputs.manifestsByDirectory.entrySet()) {
       int unreadableCount = export.getValue().countUnreadableRecords();
@@ -149,13 +185,7 @@ public final class Importer {
     return partialCount;
   }
 
-  private long storeFiles() throws IOException {
-    List<ImportInput> inputs =
-        files.stream().map(file -> new ImportInput(file, privateKey)).toList();
-    if (resumeFile != null) {
-      position = ResumePosition.load(resumeFile, files, tokenFingerprint, idPrefix);
-      savePosition();
-    }
+  private long storeFiles(List<ImportInput> inputs) throws IOException {
     ResumePosition start = position;
     if (start.lineNumber() > 0) {
       messages.println(
@@ -176,11 +206,12 @@ public final class Importer {
     progress.printLine(
         describeCount("deletions among them", deletionCount)
             + describeCount("Bundles stored as one record", bundleCount)
+            + describeCount("existing records kept for ifNoneExist", existingCount)
             + describeCount("rejected lines and files", position.rejectedCount()));
     return position.rejectedCount();
   }
 
-  private static String describeCount(String label, long count) {
+  static String describeCount(String label, long count) {
     return count == 0 ? "" : "; " + label + ": " + count;
   }
 
@@ -193,7 +224,7 @@ public final class Importer {
       return;
     }
     try (input) {
-      new InputParser(files.get(listener.fileIndex), listener).parseInput(input);
+      new InputParser(files.get(listener.fileIndex), bundleMode, listener).parseInput(input);
     }
   }
 
@@ -238,7 +269,13 @@ public final class Importer {
     storePermits.acquireUninterruptibly();
     CompletableFuture<?> previous = latestStoreById.get(record.id());
     CompletableFuture<?> result =
-        previous == null ? store.apply(record) : previous.thenCompose(_ -> store.apply(record));
+        previous == null
+            ? store.apply(record)
+            : previous
+                .handle((_, failure) -> failure == null || concernsOneLine(failure))
+                .thenCompose(
+                    mayContinue ->
+                        (mayContinue ? store.apply(record) : previous).thenApply(_ -> true));
     result = result.whenComplete((_, _) -> storePermits.release());
     latestStoreById.put(record.id(), result);
     return result;
@@ -259,15 +296,17 @@ public final class Importer {
     PendingLine line = window.remove();
     windowBytes -= line.countBytes();
     try {
-      line.result().join();
+      boolean isWritten = awaitWrite(line);
       RecordLine record = Objects.requireNonNull(line.parsed());
-      if (record.isDeletion()) {
+      if (!isWritten) {
+        existingCount++;
+      } else if (record.isDeletion()) {
         deletionCount++;
       } else if (record.hasBundleId()) {
         bundleCount++;
       }
       position = position.withFinishedLine(line.fileIndex(), line.getLastFinishedLine(), false);
-      if (progress.countRecord()) {
+      if (isWritten && progress.countRecord()) {
         savePosition();
       }
     } catch (CompletionException e) {
@@ -289,10 +328,25 @@ public final class Importer {
     latestStoreById.remove(line.id(), line.result());
   }
 
+  /** Returns false if {@code line} is a conditional create whose record exists. */
+  private static boolean awaitWrite(PendingLine line) {
+    try {
+      line.result().join();
+      return true;
+    } catch (CompletionException e) {
+      RecordLine record = line.parsed();
+      if (record != null
+          && record.condition().isConditionalCreate()
+          && BulkClient.isRefusal(e, 412)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   private static boolean concernsOneLine(Throwable failure) {
     return failure instanceof BadLineException
-        || (failure instanceof RefusedException refusal
-            && LINE_REFUSAL_STATUSES.contains(refusal.getStatus()));
+        || LINE_REFUSAL_STATUSES.stream().anyMatch(status -> BulkClient.isRefusal(failure, status));
   }
 
   private void savePosition() throws IOException {

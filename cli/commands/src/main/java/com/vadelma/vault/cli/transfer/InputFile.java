@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record InputFile(Path path, boolean isExportPart, @Nullable String sha256) {
   private static final Pattern NDJSON_NAME = Pattern.compile("(?is)-|.*\\.(ndjson|jsonl)(\\.gz)?");
+  private static final Pattern JSON_NAME = Pattern.compile("(?is).*\\.json(\\.gz)?");
 
   boolean isZipMember() {
     return !path.getFileSystem().equals(FileSystems.getDefault());
@@ -21,6 +22,10 @@ record InputFile(Path path, boolean isExportPart, @Nullable String sha256) {
 
   boolean isEncrypted() {
     return path.toString().endsWith(BackupEncryption.FILE_SUFFIX);
+  }
+
+  boolean hasJsonName() {
+    return JSON_NAME.matcher(path.toString()).matches();
   }
 
   boolean hasNdjsonName() {

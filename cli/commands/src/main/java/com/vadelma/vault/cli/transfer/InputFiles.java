@@ -11,13 +11,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Expands the arguments of an import into its files, and finds their manifests. */
 final class InputFiles implements Closeable {
@@ -29,8 +34,17 @@ final class InputFiles implements Closeable {
   /** The visible files in directories and archives whose names are not those of JSON. */
   final List<InputFile> skippedFiles = new ArrayList<>();
 
+  /** The data files below a name that starts with a dot, except AppleDouble metadata. */
+  final List<InputFile> hiddenFiles = new ArrayList<>();
+
   final Map<Path, ExportManifest> manifestsByDirectory = new LinkedHashMap<>();
   private final List<FileSystem> archives = new ArrayList<>();
+  private final @Nullable Path resumeFile;
+
+  /** {@code resumeFile} is not an input, even if an input directory contains it. */
+  InputFiles(@Nullable Path resumeFile) {
+    this.resumeFile = resumeFile;
+  }
 
   /** Throws ConfigException if {@code argument} has no data, or belongs to an unfinished export. */
   void addArgument(Path argument) throws IOException {
@@ -45,6 +59,7 @@ final class InputFiles implements Closeable {
     }
     try {
       archives.add(FileSystems.newFileSystem(argument));
+      checkUniqueNames(argument);
     } catch (ZipException | ProviderNotFoundException e) {
       throw new ConfigException(
           "the zip archive %s cannot be read (%s); unpack it, or replace it with an intact copy"
@@ -52,6 +67,27 @@ final class InputFiles implements Closeable {
           e);
     }
     addTree(argument, archives.getLast().getPath("/"));
+  }
+
+  /** The zip file system shows only one member for each normalized name. */
+  private static void checkUniqueNames(Path archive) throws IOException {
+    var names = new HashSet<Path>();
+    try (var zip = new ZipFile(archive.toFile())) {
+      for (ZipEntry member : Collections.list(zip.entries())) {
+        if (!member.isDirectory() && !names.add(Path.of("/", member.getName()))) {
+          throw new ConfigException(
+              "the zip archive %s has several members named %s; unpack them under different names"
+                  .formatted(archive, member.getName()));
+        }
+      }
+    }
+  }
+
+  private boolean isResumeFile(Path file) throws IOException {
+    return resumeFile != null
+        && Files.exists(resumeFile)
+        && Files.exists(file)
+        && Files.isSameFile(resumeFile, file);
   }
 
   private static boolean isZipArchive(Path file) throws IOException {
@@ -68,10 +104,15 @@ final class InputFiles implements Closeable {
     int previousCount = files.size();
     try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
       for (Path file : paths.filter(path -> !Files.isDirectory(path)).sorted().toList()) {
-        if (("/" + root.relativize(file)).contains("/.")) {
+        if (isResumeFile(file)) {
           continue;
         }
-        if (DATA_NAME.matcher(file.toString()).matches()) {
+        boolean hasDataName = DATA_NAME.matcher(file.toString()).matches();
+        if (("/" + root.relativize(file)).contains("/.")) {
+          if (hasDataName && !String.valueOf(file.getFileName()).startsWith("._")) {
+            hiddenFiles.add(new InputFile(file, false, null));
+          }
+        } else if (hasDataName) {
           addFile(file);
         } else {
           skippedFiles.add(new InputFile(file, false, null));

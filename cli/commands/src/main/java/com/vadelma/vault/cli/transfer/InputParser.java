@@ -5,11 +5,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.io.input.BOMInputStream;
-import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.TeeInputStream;
 
 /** Finds the records in one input, which is NDJSON or a JSON document. */
@@ -30,13 +27,13 @@ final class InputParser {
   private final Listener listener;
   private final BundleExpander expander;
   private final boolean expandsBundles;
-  private final boolean keepsCollections;
+  private final InputFile file;
 
-  InputParser(InputFile file, Listener listener) {
+  InputParser(InputFile file, BundleMode bundleMode, Listener listener) {
     expandsBundles = !file.isExportPart();
-    keepsCollections = file.hasNdjsonName();
+    this.file = file;
     this.listener = listener;
-    expander = new BundleExpander(listener);
+    expander = new BundleExpander(listener, bundleMode, file.hasNdjsonName());
   }
 
   /** Reads {@code source} to its end, and throws only what the listener throws. */
@@ -48,7 +45,10 @@ final class InputParser {
       InputFormat.checkJson(head);
       InputStream whole = prependBytes(head, source);
       var inspected = new ByteArrayOutputStream();
-      boolean isDocument = expandsBundles && isDocument(new TeeInputStream(whole, inspected));
+      boolean isDocument =
+          expandsBundles
+              && InputLayout.detectLayout(file, new TeeInputStream(whole, inspected))
+                  == InputLayout.DOCUMENT;
       input = prependBytes(inspected.toByteArray(), whole);
       documentValues = isDocument ? readDocument(input) : null;
     } catch (BadLineException | IOException e) {
@@ -61,8 +61,12 @@ final class InputParser {
     }
     for (JsonSlice value : documentValues) {
       try {
-        if (!expander.expandValue(value, false)) {
-          listener.acceptRecord(value.lineNumber(), false, RecordLine.parseLine(value.copyBytes()));
+        if (value.isArray()) {
+          for (JsonSlice element : value.readElements()) {
+            parseValue(element, false);
+          }
+        } else {
+          parseValue(value, documentValues.size() > 1 && value.isSingleLine());
         }
       } catch (BadLineException e) {
         listener.acceptRejection(value.lineNumber(), false, e);
@@ -70,59 +74,21 @@ final class InputParser {
     }
   }
 
+  private void parseValue(JsonSlice value, boolean isLine) throws IOException {
+    try {
+      if (!expander.expandValue(value, isLine)) {
+        listener.acceptRecord(value.lineNumber(), false, RecordLine.parseLine(value.copyBytes()));
+      }
+    } catch (BadLineException e) {
+      listener.acceptRejection(value.lineNumber(), false, e);
+    }
+  }
+
   private static InputStream prependBytes(byte[] bytes, InputStream rest) {
     return new SequenceInputStream(new ByteArrayInputStream(bytes), rest);
   }
 
-  /**
-   * Returns whether the input starts with an array, or with an object that does not end on its
-   * line. If the second line is a record, the first is taken as a damaged line of NDJSON instead.
-   */
-  private static boolean isDocument(InputStream input) throws IOException {
-    var reader =
-        new LineReader(
-            BoundedInputStream.builder()
-                .setInputStream(input)
-                .setMaxCount(2L * LineReader.MAX_LINE_BYTES)
-                .get());
-    try {
-      byte[] firstLine = readNonBlankLine(reader);
-      String start = new String(firstLine, StandardCharsets.ISO_8859_1).stripLeading();
-      if (!start.startsWith("{")) {
-        return start.startsWith("[");
-      }
-      return !isJson(firstLine) && !isRecord(readNonBlankLine(reader));
-    } catch (BadLineException lineTooLong) {
-      return true;
-    }
-  }
-
-  private static byte[] readNonBlankLine(LineReader reader) throws IOException, BadLineException {
-    byte[] line = reader.readLine();
-    while (line != null && RecordLine.isBlank(line)) {
-      line = reader.readLine();
-    }
-    return line == null ? new byte[0] : line;
-  }
-
-  private static boolean isJson(byte[] line) {
-    try {
-      return new JsonSlice(line, 0, line.length, 1).readValues().size() == 1;
-    } catch (BadLineException _) {
-      return false;
-    }
-  }
-
-  private static boolean isRecord(byte[] line) {
-    try {
-      RecordLine.parseLine(line);
-      return true;
-    } catch (BadLineException _) {
-      return false;
-    }
-  }
-
-  /** Returns the top-level values, with the elements of an array in its position. */
+  /** Returns the top-level values. */
   private static List<JsonSlice> readDocument(InputStream input)
       throws IOException, BadLineException {
     byte[] bytes =
@@ -132,11 +98,7 @@ final class InputParser {
           "it is a JSON document of over %d MiB; split it, or convert it to NDJSON, which has no limit"
               .formatted(MAX_DOCUMENT_BYTES >> 20));
     }
-    var values = new ArrayList<JsonSlice>();
-    for (JsonSlice value : new JsonSlice(bytes, 0, bytes.length, 1).readValues()) {
-      values.addAll(value.isArray() ? value.readElements() : List.of(value));
-    }
-    return values;
+    return new JsonSlice(bytes, 0, bytes.length, 1).readValues();
   }
 
   private void parseLines(LineReader reader) throws IOException {
@@ -171,14 +133,14 @@ final class InputParser {
       try {
         record = RecordLine.parseLine(line.bytes());
       } catch (BadLineException notRecord) {
-        if (expandsBundles && isJson(line.bytes()) && expander.expandValue(line, false)) {
+        if (expandsBundles
+            && InputLayout.isObject(line.bytes())
+            && expander.expandValue(line, true)) {
           return;
         }
         throw notRecord;
       }
-      if (!expandsBundles
-          || !record.hasBundleId()
-          || !expander.expandValue(line, keepsCollections)) {
+      if (!expandsBundles || !record.hasBundleId() || !expander.expandValue(line, true)) {
         listener.acceptRecord(line.lineNumber(), true, record);
       }
     } catch (BadLineException e) {

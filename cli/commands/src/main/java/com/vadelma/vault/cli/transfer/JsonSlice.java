@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,16 @@ record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
 
   boolean isAbsent() {
     return start == end;
+  }
+
+  boolean isAbsentOrNull() {
+    return isAbsent() || bytes[start] == 'n';
+  }
+
+  /** Returns whether the range starts a line and has no line break. */
+  boolean isSingleLine() {
+    return (start == 0 || bytes[start - 1] == '\n')
+        && IntStream.range(start, end).noneMatch(index -> bytes[index] == '\n');
   }
 
   boolean isArray() {

@@ -14,12 +14,13 @@ final class LineReader {
   /** Holds the largest record in Base64. */
   static final int MAX_LINE_BYTES = 23 << 20;
 
+  static final int LARGE_LINE_BYTES = 256 << 10;
+
   private static final int BUFFER_BYTES = 1 << 16;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
   private final InputStream input;
   private final byte[] buffer = new byte[BUFFER_BYTES];
-  private final ByteArrayOutputStream line = new ByteArrayOutputStream();
   private int position;
   private int limit;
   private long lineNumber;
@@ -40,12 +41,20 @@ final class LineReader {
    * @throws BadLineException if the line is too long; the next call reads the following line
    */
   byte @Nullable [] readLine() throws IOException, BadLineException {
-    line.reset();
+    return readLine(() -> {});
+  }
+
+  /** Runs {@code onLargeLine} before each append that exceeds {@link #LARGE_LINE_BYTES}. */
+  byte @Nullable [] readLine(Runnable onLargeLine) throws IOException, BadLineException {
+    var line = new ByteArrayOutputStream();
     boolean terminated = false;
     while (!terminated && fillBuffer()) {
       int end = position;
       while (end < limit && buffer[end] != '\n') {
         end++;
+      }
+      if (line.size() + end - position > LARGE_LINE_BYTES) {
+        onLargeLine.run();
       }
       if (line.size() <= MAX_LINE_BYTES) {
         line.write(buffer, position, end - position);

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 
 /** Deletes the records whose ids a file lists, one on each line. */
@@ -53,36 +54,46 @@ public final class ListDeleter {
     return id;
   }
 
-  /** Deletes every id, and names the lines that had no record, since those may be misspelt. */
-  public void deleteRecords(BulkClient client, PrintStream messages) {
+  /**
+   * Deletes every id, and names the lines that had no record, since those may be misspelt. Returns
+   * the number of ids that the credential may not delete.
+   */
+  public int deleteRecords(BulkClient client, PrintStream messages) {
     var progress = new Progress(messages, "deleted");
     Set<Long> absentLines = new ConcurrentSkipListSet<>();
+    Set<Long> forbiddenLines = new ConcurrentSkipListSet<>();
     var window = new OperationWindow();
-    lineNumbers.forEach(
-        (id, lineNumber) ->
-            window.addOperation(
-                deleteRecord(client, id)
-                    .thenAccept(
-                        wasAbsent -> {
-                          if (wasAbsent) {
-                            absentLines.add(lineNumber);
-                          } else {
-                            progress.countRecord();
-                          }
-                        }),
-                0));
-    window.awaitAll();
-    absentLines.stream()
+    try {
+      lineNumbers.forEach(
+          (id, lineNumber) ->
+              window.addOperation(
+                  BulkClient.handleRefusal(
+                      deleteRecord(client, id)
+                          .thenApply(
+                              wasAbsent ->
+                                  wasAbsent ? absentLines.add(lineNumber) : progress.countRecord()),
+                      403,
+                      () -> forbiddenLines.add(lineNumber)),
+                  0));
+      window.awaitAll();
+    } catch (CompletionException e) {
+      throw new IncompleteRunException(
+          "a part of the list may be deleted; run the same command again", e);
+    } finally {
+      printLines(absentLines, "no record had this id; ids are compared byte for byte", messages);
+      printLines(
+          forbiddenLines, "not deleted; check the credential's rights and id prefix", messages);
+      progress.printLine(
+          Importer.describeCount("ids without a record", absentLines.size())
+              + Importer.describeCount("refused ids", forbiddenLines.size()));
+    }
+    return forbiddenLines.size();
+  }
+
+  private void printLines(Set<Long> lines, String message, PrintStream messages) {
+    lines.stream()
         .limit(Importer.DEFAULT_MAX_MESSAGE_COUNT)
-        .forEach(
-            lineNumber ->
-                messages.println(
-                    file
-                        + ":"
-                        + lineNumber
-                        + ": no record had this id; ids are compared byte for byte"));
-    progress.printLine(
-        absentLines.isEmpty() ? "" : "; ids without a record: " + absentLines.size());
+        .forEach(lineNumber -> messages.println(file + ":" + lineNumber + ": " + message));
   }
 
   /**

@@ -30,7 +30,15 @@ import org.jspecify.annotations.Nullable;
  * @param isDeletion whether this stands for the DELETE entry of a Bundle, and has only an id
  */
 public record RecordLine(
-    String id, byte[] body, @Nullable String mediaType, @Nullable String etag, boolean isDeletion) {
+    String id,
+    byte[] body,
+    @Nullable String mediaType,
+    @Nullable String etag,
+    boolean isDeletion,
+    EntryCondition condition) {
+  /** The only key of the last line of a stream export that lacks records. */
+  static final String INCOMPLETE_EXPORT_KEY = "vadelma_incomplete_export";
+
   static final String BUNDLE_TYPE = "Bundle";
   static final String TYPE_KEY = "resourceType";
   private static final String ID_KEY = "id";
@@ -38,7 +46,7 @@ public record RecordLine(
   private static final String MEDIA_TYPE_KEY = "media_type";
   private static final String ETAG_KEY = "etag";
   private static final String RESOURCE_MEDIA_TYPE = "application/fhir+json";
-  private static final Set<String> KEYS = Set.of(TYPE_KEY, ID_KEY, BODY_KEY);
+  private static final Set<String> KEYS = Set.of(TYPE_KEY, ID_KEY, BODY_KEY, INCOMPLETE_EXPORT_KEY);
   private static final Pattern TYPE_PATTERN = Pattern.compile("\\w+");
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -50,17 +58,23 @@ public record RecordLine(
 
   static RecordLine parseLine(byte[] line) throws BadLineException {
     Map<String, String> values = readValues(line, KEYS);
+    if (values.size() == 1 && values.containsKey(INCOMPLETE_EXPORT_KEY)) {
+      throw new BadLineException("the input lacks records that its export could not read");
+    }
     if (values.containsKey(TYPE_KEY) || !values.containsKey(BODY_KEY)) {
       return ofResource(requireType(values) + "/" + requireValue(values, ID_KEY), line);
     }
     // Takes a pass of its own, since a resource may use these keys freely.
     values.putAll(readValues(line, Set.of(MEDIA_TYPE_KEY, ETAG_KEY)));
+    // Surrounding white space is not part of an HTTP field value (RFC 9110, section 5.5).
+    values.computeIfPresent(MEDIA_TYPE_KEY, (_, mediaType) -> mediaType.strip());
     return new RecordLine(
             requireValue(values, ID_KEY),
             decodeBase64(values.getOrDefault(BODY_KEY, "")),
             values.get(MEDIA_TYPE_KEY),
             values.get(ETAG_KEY),
-            false)
+            false,
+            EntryCondition.NONE)
         .checkLimits();
   }
 
@@ -72,17 +86,22 @@ public record RecordLine(
   }
 
   private static RecordLine ofResource(String id, byte[] body) throws BadLineException {
-    return new RecordLine(id, body, RESOURCE_MEDIA_TYPE, null, false).checkLimits();
+    return new RecordLine(id, body, RESOURCE_MEDIA_TYPE, null, false, EntryCondition.NONE)
+        .checkLimits();
   }
 
   static RecordLine ofDeletion(String id) throws BadLineException {
-    return new RecordLine(id, new byte[0], null, null, true).checkLimits();
+    return new RecordLine(id, new byte[0], null, null, true, EntryCondition.NONE).checkLimits();
   }
 
   RecordLine withIdPrefix(String prefix) throws BadLineException {
     return prefix.isEmpty()
         ? this
-        : new RecordLine(prefix + id, body, mediaType, etag, isDeletion).checkLimits();
+        : new RecordLine(prefix + id, body, mediaType, etag, isDeletion, condition).checkLimits();
+  }
+
+  RecordLine withCondition(EntryCondition newCondition) {
+    return new RecordLine(id, body, mediaType, etag, isDeletion, newCondition);
   }
 
   private RecordLine checkLimits() throws BadLineException {

@@ -78,6 +78,9 @@ public final class Restorer {
   public List<RestoreStep> planSteps(AuditQuery selection) throws IOException {
     readSelectedWrites(selection);
     if (histories.isEmpty()) {
+      // Matches nothing, but reports the gaps, which may hold all of the selected writes.
+      searchAudit(
+          AuditQuery.ofWrites(Set.of(), backupStart.minus(CLOCK_TOLERANCE)), auditGaps, _ -> {});
       return List.of();
     }
     readBackupEtags();
@@ -226,13 +229,7 @@ public final class Restorer {
 
   private static CompletableFuture<?> collectConflict(
       CompletableFuture<?> write, RestoreStep step, Set<RestoreStep> skippedSteps) {
-    return write
-        .thenApply(_ -> false)
-        .exceptionallyCompose(
-            failure ->
-                BulkClient.isRefusal(failure, 412)
-                    ? CompletableFuture.completedFuture(skippedSteps.add(step))
-                    : CompletableFuture.failedFuture(failure));
+    return BulkClient.handleRefusal(write, 412, () -> skippedSteps.add(step));
   }
 
   /** Calls {@code consumer} from several threads. */

@@ -12,7 +12,7 @@ import java.util.List;
  * A position in an import's input up to which every line is stored or reported. Saved as JSON, in
  * the file that the option {@code --checkpoint} names.
  *
- * @param inputs the token's fingerprint and the id prefix, then each file's path, size and
+ * @param inputs the token's fingerprint and the options, then each file's path, size and
  *     modification time
  * @param lineNumber the last finished line of the file with {@code fileIndex}
  */
@@ -22,9 +22,9 @@ record ResumePosition(
 
   /** Reads {@code resumeFile}, or returns the start of {@code files} if it does not exist. */
   static ResumePosition load(
-      Path resumeFile, List<InputFile> files, String tokenFingerprint, String idPrefix)
+      Path resumeFile, List<InputFile> files, String tokenFingerprint, String options)
       throws IOException {
-    var inputs = new ArrayList<>(List.of(tokenFingerprint + idPrefix));
+    var inputs = new ArrayList<>(List.of(tokenFingerprint + options));
     for (InputFile input : files) {
       Path file = input.path();
       if (!Files.isRegularFile(file)) {
@@ -44,8 +44,8 @@ record ResumePosition(
     if (saved.formatVersion != FORMAT_VERSION || !saved.inputs.equals(inputs)) {
       throw new ConfigException(
           resumeFile
-              + " belongs to another token or --id-prefix or to other input files, or they have"
-              + " changed; delete it to start again");
+              + " belongs to another token, --id-prefix or --bundles or to other input files, or"
+              + " they have changed; delete it to start again");
     }
     return saved;
   }

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /** The command line's inputs and output, as bytes. */
 public final class StandardStreams {
@@ -74,10 +75,16 @@ public final class StandardStreams {
   }
 
   /**
-   * Replaces {@code file} atomically, with mode 0600, or writes to it if it is a pipe or device.
+   * Replaces {@code file} atomically, with mode 0600, or writes to it if it is a pipe, a device or
+   * the name of an open file descriptor.
    */
   public static void writePrivateFile(Path file, byte[] content) throws IOException {
-    if (Files.isRegularFile(file)) {
+    Path descriptor = findDescriptor(file);
+    if (descriptor != null && descriptor.endsWith("1")) {
+      openStandardOutput().write(content);
+    } else if (descriptor != null) {
+      Files.write(file, content, StandardOpenOption.APPEND);
+    } else if (Files.isRegularFile(file)) {
       DurableFiles.writeAtomically(file.toRealPath(), content);
     } else if (Files.exists(file)) {
       Files.write(file, content, StandardOpenOption.WRITE);
@@ -85,6 +92,20 @@ public final class StandardStreams {
       Path directory = file.toAbsolutePath().resolveSibling("").toRealPath();
       DurableFiles.writeAtomically(directory.resolve(file.getFileName()), content);
     }
+  }
+
+  /** Returns the entry of {@code /dev/fd} to which {@code file} leads, or null. */
+  private static @Nullable Path findDescriptor(Path file) throws IOException {
+    // Files.exists is false for a loop of symbolic links.
+    for (Path link = file.toAbsolutePath(); Files.exists(link) && Files.isSymbolicLink(link); ) {
+      Path directory = link.resolveSibling("").toRealPath();
+      if (directory.startsWith("/proc/" + ProcessHandle.current().pid())
+          && directory.endsWith("fd")) {
+        return link;
+      }
+      link = directory.resolve(Files.readSymbolicLink(link));
+    }
+    return null;
   }
 
   static void checkInput(Path file) {

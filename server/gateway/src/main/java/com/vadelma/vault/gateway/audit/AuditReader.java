@@ -136,6 +136,10 @@ public final class AuditReader {
                 .formatted(file, scan.partialBlockOffset()));
       }
     }
+    int nextIndex = files.isEmpty() ? 0 : allFiles.indexOf(files.getLast()) + 1;
+    if (nextIndex < allFiles.size()) {
+      checkNextFile(allFiles.get(nextIndex));
+    }
     if (head == null) {
       errors.add(
           "the directory holds no authentic block; check the path, the bundle and the gateway"
@@ -148,7 +152,18 @@ public final class AuditReader {
         eventCount, AuditLog.formatHead(head == null ? Head.EMPTY : head), errors, warnings);
   }
 
-  private void readBlock(Path file, Block block) throws IOException {
+  /** Only the block after the range shows a removed file, a truncation or a crash at its end. */
+  private void checkNextFile(Path file) throws IOException {
+    Block block = AuditFiles.readFirstBlock(file, chain);
+    if (block == null) {
+      errors.add(file + ": the block at byte 0 is not authentic");
+      return;
+    }
+    checkContinuity(file, block);
+    reportGapBefore(AuditEvent.readFrom(chain.openEvents(block), block.getFormatVersion()));
+  }
+
+  private void checkContinuity(Path file, Block block) {
     Head before = block.getHeadBefore();
     long expectedNumber = head == null ? firstNumber : head.nextNumber();
     if (before.nextNumber() != expectedNumber || (head != null && !head.matches(before))) {
@@ -156,6 +171,10 @@ public final class AuditReader {
           "%s: block %d does not continue the chain at block %d; blocks were removed or reordered"
               .formatted(file, before.nextNumber(), expectedNumber));
     }
+  }
+
+  private void readBlock(Path file, Block block) throws IOException {
+    checkContinuity(file, block);
     head = block.getHeadAfter();
     if (unseenHead != null && unseenHead.equals(AuditLog.formatHead(head))) {
       unseenHead = null;
@@ -177,9 +196,11 @@ public final class AuditReader {
   private void reportGapBefore(AuditEvent event) {
     if (previousEvent == null) {
       if (firstNumber > 0) {
-        warnings.add(
-            "the log starts at block %d, at %s; older files are elsewhere"
-                .formatted(firstNumber, Instant.ofEpochMilli(event.timeMillis())));
+        boolean isRangeIncomplete = filter.fromMillis > 0 || event.timeMillis() >= filter.toMillis;
+        (isRangeIncomplete ? errors : warnings)
+            .add(
+                "the log starts at block %d, at %s; older files are elsewhere"
+                    .formatted(firstNumber, Instant.ofEpochMilli(event.timeMillis())));
       } else if (filter.fromMillis > 0) {
         warnings.add("the log was created at " + Instant.ofEpochMilli(event.timeMillis()));
       }

@@ -1,0 +1,99 @@
+package com.vadelma.vault.cli.transfer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import org.apache.commons.io.input.BoundedInputStream;
+
+/** How the JSON values of an input are delimited. */
+enum InputLayout {
+  NDJSON,
+  /** Values that may span lines, or the only line of a {@code .json} file. */
+  DOCUMENT;
+
+  private static final int MAX_INSPECTED_LINES = 1000;
+
+  /** Replaces a line of over {@link LineReader#MAX_LINE_BYTES}. */
+  private static final byte[] UNTERMINATED_OBJECT = {'{'};
+
+  /** Reads the first lines of {@code input}. Bad lines at the start of NDJSON do not hide it. */
+  static InputLayout detectLayout(InputFile file, InputStream input) throws IOException {
+    var reader =
+        new LineReader(
+            BoundedInputStream.builder()
+                .setInputStream(input)
+                .setMaxCount(2L * LineReader.MAX_LINE_BYTES)
+                .get());
+    boolean hasNdjsonSuffix =
+        file.hasNdjsonName() && !file.path().equals(StandardStreams.STANDARD_INPUT);
+    byte[] firstLine;
+    try {
+      firstLine = readNonBlankLine(reader);
+    } catch (BadLineException lineTooLong) {
+      if (hasNdjsonSuffix) {
+        return NDJSON;
+      }
+      firstLine = UNTERMINATED_OBJECT;
+    }
+    boolean isArray = startsWith(firstLine, '[');
+    if (!isArray && !startsWith(firstLine, '{')) {
+      return NDJSON;
+    }
+    if (isObject(firstLine)) {
+      return file.hasJsonName() && readBoundedLine(reader).length == 0 ? DOCUMENT : NDJSON;
+    }
+    if (isArray && !hasNdjsonSuffix) {
+      return DOCUMENT;
+    }
+    return hasObjectLine(reader, file.hasNdjsonName() ? MAX_INSPECTED_LINES : 1)
+        ? NDJSON
+        : DOCUMENT;
+  }
+
+  /** Ignores an object that a comma or closing bracket follows, since that is a nested value. */
+  private static boolean hasObjectLine(LineReader reader, int maxLineCount) throws IOException {
+    byte[] line = readBoundedLine(reader);
+    for (int lineCount = 0; lineCount < maxLineCount && line.length > 0; lineCount++) {
+      byte[] nextLine = readBoundedLine(reader);
+      if (isObject(line) && ",]}".chars().noneMatch(token -> startsWith(nextLine, token))) {
+        return true;
+      }
+      line = nextLine;
+    }
+    return false;
+  }
+
+  private static byte[] readBoundedLine(LineReader reader) throws IOException {
+    try {
+      return readNonBlankLine(reader);
+    } catch (BadLineException lineTooLong) {
+      return UNTERMINATED_OBJECT;
+    }
+  }
+
+  private static byte[] readNonBlankLine(LineReader reader) throws IOException, BadLineException {
+    byte[] line = reader.readLine();
+    while (line != null && RecordLine.isBlank(line)) {
+      line = reader.readLine();
+    }
+    return line == null ? new byte[0] : line;
+  }
+
+  private static boolean startsWith(byte[] line, int token) {
+    for (byte value : line) {
+      if (!Character.isWhitespace(value)) {
+        return value == token;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code line} is exactly one JSON object. */
+  static boolean isObject(byte[] line) {
+    try {
+      return startsWith(line, '{')
+          && new JsonSlice(line, 0, line.length, 1).readValues().size() == 1;
+    } catch (BadLineException _) {
+      return false;
+    }
+  }
+}
