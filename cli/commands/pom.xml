@@ -41,6 +41,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.vadelma.vault</groupId>
+      <artifactId>vadelma-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

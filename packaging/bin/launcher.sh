@@ -79,6 +79,8 @@ run_vadelma() {
     # One compiler thread saves a quarter of the CPU time on a machine with many cores.
     options+=(-XX:CICompilerCount=1)
   fi
+  # The JVM would reuse a closed descriptor 0 for its own files. Reads of this one fail with EBADF.
+  { true 3<&0; } 2>/dev/null || exec 0>/dev/null
   # Files that libraries and the JVM create, such as Raft logs and crash reports, hold secrets too.
   umask 077
   # The JVM decodes arguments and file names in the locale's encoding, and ids are UTF-8.

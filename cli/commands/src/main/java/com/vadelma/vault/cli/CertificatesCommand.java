@@ -32,8 +32,8 @@ final class CertificatesCommand {
       description = {
         "Make all members refuse the present and earlier certificates of each NAME, and write a new"
             + " key and certificate into its bundle.",
-        "Exit code: 0 if all other members confirm it, 7 if some do not, 5 if no gateway takes the"
-            + " list."
+        "Exit code: 0 if all other members confirm it, 7 if some do not, 1 if only the bundles have"
+            + " the list."
       })
   int revokeCertificates(
       @Mixin DirectoryOption directory,
@@ -64,8 +64,16 @@ final class CertificatesCommand {
             "Copy the files in each directory to its node, unless the node runs from this"
                 + " directory.");
       }
-      return reportDistribution(
-          publisher.publishList().stream().filter(name -> !names.contains(name)).toList());
+      try {
+        return reportDistribution(
+            publisher.publishList().stream().filter(name -> !names.contains(name)).toList());
+      } catch (VaultException e) {
+        throw new IOException(
+            "the bundles have the revocation, but no gateway confirmed it; run 'vadelma"
+                + " certificates publish': "
+                + e.getMessage(),
+            e);
+      }
     }
   }
 

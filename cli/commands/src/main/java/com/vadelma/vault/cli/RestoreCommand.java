@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
       "Undo one credential's writes in a time range, from a backup. Later edits and others' deletes"
           + " stay.",
       "Prints the plan as lines of JSON, and changes nothing without --apply. Exit code 1 means"
-          + " that some records cannot be restored."
+          + " that some records cannot be restored, or that the audit log has gaps."
     })
 final class RestoreCommand implements Callable<Integer> {
   @Parameters(
@@ -70,7 +70,10 @@ final class RestoreCommand implements Callable<Integer> {
       } else {
         System.err.println("nothing is changed; add --apply to execute the plan");
       }
-      return counts.containsKey(RestoreStep.Action.UNRESTORABLE) ? ExitCode.FAILURE : ExitCode.OK;
+      boolean hasGaps = !acceptAuditGaps && !restorer.getAuditGaps().isEmpty();
+      return hasGaps || counts.containsKey(RestoreStep.Action.UNRESTORABLE)
+          ? ExitCode.FAILURE
+          : ExitCode.OK;
     }
   }
 

@@ -5,8 +5,9 @@ package com.vadelma.vault.directory;
  *
  * @param version the version that a store created; for a repeated request, the first one's
  * @param repeated whether an idempotency key supplied this result and nothing changed
+ * @param previousVersion the version that the command replaced or deleted; otherwise 0
  */
-public record Result(Status status, long version, boolean repeated) {
+public record Result(Status status, long version, boolean repeated, long previousVersion) {
   static final Result APPLIED = new Result(Status.APPLIED, 0, false);
   static final Result REJECTED = new Result(Status.REJECTED, 0, false);
 
@@ -20,6 +21,10 @@ public record Result(Status status, long version, boolean repeated) {
     DELETED,
     PRECONDITION_FAILED,
     IDEMPOTENCY_CONFLICT
+  }
+
+  public Result(Status status, long version, boolean repeated) {
+    this(status, version, repeated, Precondition.ABSENT);
   }
 
   /** Returns whether this command, not an earlier one with its key, stored or deleted a record. */

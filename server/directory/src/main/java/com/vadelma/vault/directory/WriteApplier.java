@@ -99,12 +99,13 @@ final class WriteApplier {
       return new Result(Status.PRECONDITION_FAILED, 0, false);
     }
     if (newVersion == Precondition.ABSENT) {
-      return new Result(Status.DELETED, 0, false);
+      return new Result(Status.DELETED, 0, false, currentVersion);
     }
     return new Result(
         currentVersion == Precondition.ABSENT ? Status.CREATED : Status.REPLACED,
         newVersion,
-        false);
+        false,
+        currentVersion);
   }
 
   private Result saveResult(@Nullable IdempotencyKey key, Result result) {

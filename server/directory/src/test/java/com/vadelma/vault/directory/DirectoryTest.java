@@ -164,7 +164,7 @@ class DirectoryTest {
             applyCommand(new Command.Delete(TAG, Precondition.NONE, new IdempotencyKey(5, 6, 800))))
         .isEqualTo(Status.IDEMPOTENCY_CONFLICT);
     assertThat(applyAfter(IdempotencyKey.RETENTION_MILLIS, repeat))
-        .isEqualTo(new Result(Status.REPLACED, 2, false));
+        .isEqualTo(new Result(Status.REPLACED, 2, false, 1));
   }
 
   @Test
@@ -181,10 +181,10 @@ class DirectoryTest {
                 new UnwrittenStore(TAG, 6, createIfMatch(2), null)))
         .containsExactly(
             new Result(Status.CREATED, 1, false),
-            new Result(Status.REPLACED, 2, false),
+            new Result(Status.REPLACED, 2, false, 1),
             new Result(Status.PRECONDITION_FAILED, 0, false),
             new Result(Status.PRECONDITION_FAILED, 0, false),
-            new Result(Status.REPLACED, 5, false),
+            new Result(Status.REPLACED, 5, false, 2),
             new Result(Status.PRECONDITION_FAILED, 0, false));
     assertThat(applyAfter(0, createStore(7, getPage(1), Precondition.NONE, key)))
         .isEqualTo(new Result(Status.CREATED, 1, true));
@@ -213,7 +213,7 @@ class DirectoryTest {
       assertThat(directory.getRecords().findVersion(TAG)).isEqualTo(1);
     }
     assertThat(applyCommands(0, unwritten, createStore(4, getPage(1), Precondition.NONE, key)))
-        .containsExactly(Result.REJECTED, new Result(Status.REPLACED, 4, false));
+        .containsExactly(Result.REJECTED, new Result(Status.REPLACED, 4, false, 1));
   }
 
   @Test
@@ -227,7 +227,7 @@ class DirectoryTest {
         .containsExactly(
             new Result(Status.CREATED, 1, false),
             Result.REJECTED,
-            new Result(Status.REPLACED, 3, false));
+            new Result(Status.REPLACED, 3, false, 1));
     assertThat(directory.getRecords().findVersion(TAG)).isEqualTo(3);
   }
 

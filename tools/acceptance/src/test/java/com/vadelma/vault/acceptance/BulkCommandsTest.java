@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.cli.transfer.AuditSearch;
 import com.vadelma.vault.cli.transfer.BackupEncryption;
 import com.vadelma.vault.cli.transfer.BulkClient;
 import com.vadelma.vault.cli.transfer.RestoreStep;
@@ -14,6 +15,7 @@ import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.gateway.audit.AuditQuery;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -176,13 +179,7 @@ class BulkCommandsTest {
       var restorer =
           new Restorer(
               client, backup, BackupEncryption.readPrivateKey(directory.resolve("key.pem")));
-      List<RestoreStep> steps =
-          restorer.planSteps(
-              new AuditQuery(Set.of(id), null, "stolen", null, null, null, null, true));
-      assertThat(steps).extracting(RestoreStep::action).containsExactly(RestoreStep.Action.RESTORE);
-      cluster.client.delete(id);
-
-      assertThat(restorer.applySteps(steps)).isEqualTo(steps);
+      eraseBetweenPlanAndApply(restorer, id, "stolen");
     }
     assertThat(cluster.client.get(id)).isEmpty();
   }
@@ -209,6 +206,81 @@ class BulkCommandsTest {
               .max(Comparator.comparingLong(file -> file.toFile().length()))
               .orElseThrow());
     }
+  }
+
+  @Test
+  void importHonoursConditionsAndSendsTheLineAfterARefusedOne() throws IOException {
+    String etag = cluster.client.put("conditions/Basic/1", "current".getBytes(UTF_8)).etag();
+    String conditionalCreate = "'ifNoneExist':'identifier=urn:example|7'";
+
+    importEntry("1", conditionalCreate).assertSuccess();
+    importEntry("1", "'ifNoneMatch':'*'").assertExitCode(1);
+    assertThat(cluster.client.get("conditions/Basic/1").orElseThrow().etag()).isEqualTo(etag);
+    String ifMatch = "'ifMatch':'W/" + etag.replace("\"", "\\\"") + "'";
+    importEntry("1", ifMatch).assertSuccess();
+    importEntry("1", ifMatch).assertExitCode(1);
+    importEntry("2", conditionalCreate).assertSuccess();
+    assertThat(cluster.client.get("conditions/Basic/2")).isPresent();
+
+    String envelope = "{\"id\":\"conditions/scan\",\"media_type\":\"%s\",\"body_base64\":\"\"}\n";
+    byte[] lines =
+        (envelope.formatted("PDF") + envelope.formatted(" application/pdf")).getBytes(UTF_8);
+    cluster.runCli(lines, "import", "-").assertExitCode(1);
+    assertThat(cluster.client.get("conditions/scan").orElseThrow().mediaType())
+        .isEqualTo("application/pdf");
+  }
+
+  private CommandResult importEntry(String id, String condition) throws IOException {
+    String bundle =
+        """
+        {'resourceType':'Bundle','type':'batch','entry':[{'request':{%s},'resource':{
+          'resourceType':'Basic','id':'%s','identifier':[{'system':'urn:example','value':'7'}]}}]}
+        """
+            .formatted(condition, id);
+    return cluster.runCli(
+        bundle.replace('\'', '"').getBytes(UTF_8), "import", "-", "--id-prefix=conditions/");
+  }
+
+  @Test
+  void idThatStartsLikeAHelpOptionIsAUsageError() throws IOException {
+    cluster.runCli("delete", "-Vx3kdQ_9w").assertExitCode(2);
+    cluster.runCli("get", "-hQ9zLm0aA").assertExitCode(2);
+    cluster.runCli("get", "-h").assertSuccess();
+  }
+
+  @Test
+  @ExpectedFailure(issue = "L9", message = "writes of the erased record")
+  void restoreNeverStoresARecordThatIsErasedAfterThePlan() throws IOException {
+    String id = "window/1";
+    cluster.client.put(id, new byte[1]);
+    Path tokenFile = issueCredential("window --rights=export,delete --id-prefix=window/");
+    Path backup = directory.resolve("backup");
+    cluster
+        .runCli(
+            "export", "--envelopes", "--output-directory=" + backup, "--token-file=" + tokenFile)
+        .assertSuccess();
+    cluster.runCli("delete", id, "--token-file=" + tokenFile).assertSuccess();
+    var etags = new HashSet<String>();
+    try (var client =
+        new BulkClient(ClientConfig.readClusterFile(cluster.nodes.getClusterFile()))) {
+      eraseBetweenPlanAndApply(new Restorer(client, backup, null), id, "window");
+      AuditSearch.searchLogs(
+          cluster.client,
+          AuditQuery.ofWrites(Set.of(id), Instant.EPOCH),
+          write -> etags.add(write.etag()));
+    }
+    etags.remove(null);
+    assertThat(etags).as("writes of the erased record").hasSize(1);
+  }
+
+  private void eraseBetweenPlanAndApply(Restorer restorer, String id, String caller)
+      throws IOException {
+    List<RestoreStep> steps =
+        restorer.planSteps(new AuditQuery(Set.of(id), null, caller, null, null, null, null, true));
+    assertThat(steps).extracting(RestoreStep::action).containsExactly(RestoreStep.Action.RESTORE);
+    cluster.client.delete(id);
+
+    assertThat(restorer.applySteps(steps)).isEqualTo(steps);
   }
 
   @Test
@@ -243,5 +315,12 @@ class BulkCommandsTest {
                 .errorText())
         .contains("deleted 50 records", "-:52: no record had this id");
     assertThat(cluster.client.getAll(ids)).containsOnlyKeys(ids.subList(50, ids.size()));
+    byte[] partlyForbidden = "north/1\nsouth/Basic/50".getBytes(UTF_8);
+    assertThat(
+            cluster
+                .runCli(partlyForbidden, "delete", "--ids-file=-", tokenOption)
+                .assertExitCode(1)
+                .errorText())
+        .contains("deleted 1 record", "-:1: not deleted");
   }
 }

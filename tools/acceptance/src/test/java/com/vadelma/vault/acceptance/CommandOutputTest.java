@@ -75,6 +75,17 @@ class CommandOutputTest {
         .isEqualTo("rwx------");
   }
 
+  @Test
+  void outputToADescriptorAppends() throws IOException {
+    cluster.client.put("descriptor", new byte[] {'b'});
+    Path file = Files.writeString(directory.resolve("appended"), "a");
+
+    runInShell("get descriptor --output /dev/stdout >> appended").assertSuccess();
+    runInShell("get descriptor --output /dev/fd/7 7>> appended").assertSuccess();
+
+    assertThat(file).hasContent("abb");
+  }
+
   /** Runs {@code vadelma} with umask 022; {@code shellWords} may contain redirections. */
   private CommandResult runInShell(String shellWords) throws IOException {
     ProcessBuilder builder = TestCluster.buildCommand(List.of()).directory(directory.toFile());

@@ -150,6 +150,15 @@ class PackageTest {
   }
 
   @Test
+  void closedStandardInputStoresNothing(TestCluster cluster) throws IOException {
+    CommandResult result =
+        runScript("\"$1\" put closed-input --cluster \"$2\" <&-", cluster.nodes.getClusterFile());
+
+    assertThat(result.assertExitCode(1).errorText()).contains("Bad file descriptor");
+    assertThat(cluster.client.get("closed-input")).isEmpty();
+  }
+
+  @Test
   void systemdCommandsRunNodesUntilSigterm(TestCluster cluster) throws Exception {
     for (String name : List.of("g1", "p1-n1")) {
       var node = cluster.nodes.getNode(name);

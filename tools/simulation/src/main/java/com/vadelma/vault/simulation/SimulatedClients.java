@@ -249,7 +249,7 @@ final class SimulatedClients {
               gateway);
       case Outcome.Metadata metadata -> createAnswer(Status.FOUND, metadata.version(), gateway);
       case Outcome.NotModified(long version) -> createAnswer(Status.NOT_MODIFIED, version, gateway);
-      case Outcome.Stored(long version, boolean created) ->
+      case Outcome.Stored(long version, boolean created, _) ->
           createAnswer(created ? Status.CREATED : Status.REPLACED, version, gateway);
       case Outcome.NotFound _ -> Answer.of(Status.NOT_FOUND);
       case Outcome.Deleted _ -> Answer.of(Status.DELETED);

@@ -67,13 +67,17 @@ public final class BulkClient implements AutoCloseable {
 
   /** Stores {@code record}, or deletes it if it is a deletion. */
   public CompletableFuture<?> writeRecord(RecordLine record, WriteOptions options) {
-    return record.isDeletion() ? deleteRecord(record.id(), options) : storeRecord(record, options);
+    return record.isDeletion()
+        ? deleteRecord(record.id(), options)
+        : storeRecord(record, options, null);
   }
 
-  CompletableFuture<StoreResult> storeRecord(RecordLine record, WriteOptions options) {
+  CompletableFuture<StoreResult> storeRecord(
+      RecordLine record, WriteOptions options, @Nullable String endUser) {
     return submitOperation(
         vault ->
-            vault.putAsync(record.id(), record.body(), options.withMediaType(record.mediaType())));
+            (endUser == null ? vault : vault.withEndUser(endUser))
+                .putAsync(record.id(), record.body(), options.withMediaType(record.mediaType())));
   }
 
   public CompletableFuture<?> deleteRecord(String id, WriteOptions options) {

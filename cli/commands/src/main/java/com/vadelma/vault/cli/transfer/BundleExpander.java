@@ -73,10 +73,12 @@ final class BundleExpander {
       throw new BadLineException("the value of the Bundle's 'entry' must be an array");
     }
     for (JsonSlice entry : entries.readElements()) {
+      // The JSON parser also counts a bare CR, which does not end a line of NDJSON.
+      long lineNumber = isLine ? value.lineNumber() : entry.lineNumber();
       try {
-        listener.acceptRecord(entry.lineNumber(), false, parseEntry(entry.readFields()));
+        listener.acceptRecord(lineNumber, false, parseEntry(entry.readFields()));
       } catch (BadLineException e) {
-        listener.acceptRejection(entry.lineNumber(), false, e);
+        listener.acceptRejection(lineNumber, false, e);
       }
     }
     return true;

@@ -4,21 +4,26 @@ import com.vadelma.vault.cli.transfer.RestoreStep.Action;
 import com.vadelma.vault.gateway.audit.AuditEntry;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of one record that the selected credential wrote. It decides how to undo the
  * writes.
  *
- * <p>Wherever it can, it compares ETags, which never repeat, instead of times, which come from
- * several clocks. The backup's version is written only if it is the last one that anyone else
- * stored.
+ * <p>Writes are ordered only by their positions, and each must have replaced the version of the one
+ * before. Writes without a position allow a step only if it is right in every order.
  */
 final class RecordHistory {
+  /** Starts the end user of a store that recreates a record. The plan's last position follows. */
+  private static final String RECREATION_PREFIX = "vadelma-restore-after:";
+
   private final String id;
   private final Set<AuditEntry> selectedWrites = new HashSet<>();
   private final Set<String> selectedEtags = new HashSet<>();
@@ -26,6 +31,9 @@ final class RecordHistory {
 
   /** Null if the backup lacks the record, or its ETag. */
   @Nullable String backupEtag;
+
+  /** Whether the audit log shows {@link #backupEtag} before the selected time range. */
+  boolean isBackupVersionEarlier;
 
   /** Null if the record is absent. */
   volatile @Nullable String currentEtag;
@@ -50,61 +58,188 @@ final class RecordHistory {
 
   /** Returns the number of deletes that {@link #addWrite} has added. */
   long countOtherDeletes() {
-    return otherWrites.stream().filter(RecordHistory::isDelete).count();
+    return otherWrites.stream()
+        .filter(write -> isDelete(write) && write.repeated() == null)
+        .count();
   }
 
   void clearOtherWrites() {
     otherWrites.clear();
   }
 
+  /** Returns the end user that lets a later run find the deletes that this plan did not see. */
+  String formatRecreationMarker() {
+    return RECREATION_PREFIX
+        + listWrites().stream()
+            .map(RecordHistory::getPosition)
+            .max(Comparator.naturalOrder())
+            .orElse("");
+  }
+
   RestoreStep planStep(Instant backupStart) {
-    AuditEntry lastOther = findLastOtherWrite();
-    boolean isDeletedByOther = lastOther != null && isDelete(lastOther);
-    if (currentEtag == null
-        && (isDeletedByOther || selectedWrites.stream().noneMatch(RecordHistory::isDelete))) {
-      return createStep(
-          Action.KEEP, lastOther == null ? "it is absent" : "deleted by " + lastOther.caller());
-    }
     if (currentEtag != null && !isSelectedVersion(currentEtag)) {
       return planForOtherVersion(currentEtag);
     }
-    if (lastOther != null && lastOther.status() == 504) {
-      return createStep(
-          Action.UNRESTORABLE,
-          "the outcome of the write by %s at %s is unknown"
-              .formatted(lastOther.caller(), lastOther.time()));
+    List<AuditEntry> writes = listWrites();
+    return writes.stream().allMatch(write -> write.position() != null)
+        ? planForOrderedWrites(writes)
+        : planForUnorderedWrites(writes, backupStart);
+  }
+
+  /** Returns the writes, last position first, without repetitions of those that are listed. */
+  private List<AuditEntry> listWrites() {
+    var writes = new ArrayList<>(selectedWrites);
+    writes.addAll(otherWrites);
+    Set<String> originals =
+        writes.stream()
+            .filter(write -> write.position() != null)
+            .map(RecordHistory::describeRequest)
+            .collect(Collectors.toSet());
+    writes.removeIf(
+        write -> write.repeated() != null && originals.contains(describeRequest(write)));
+    writes.sort(Comparator.comparing(RecordHistory::getPosition).reversed());
+    return writes;
+  }
+
+  private static String describeRequest(AuditEntry write) {
+    return write.caller() + " " + write.etag();
+  }
+
+  /** Follows the replaced versions from the current one to the last that is not selected. */
+  private RestoreStep planForOrderedWrites(List<AuditEntry> writes) {
+    String etag = currentEtag;
+    AuditEntry lastOther = null;
+    for (AuditEntry write : writes) {
+      if (etag != null && !isSelectedVersion(etag)) {
+        break;
+      }
+      if (!Objects.equals(etag, write.etag())) {
+        return createStep(
+            Action.UNRESTORABLE, "it changed during the plan, or the audit log lacks a write");
+      }
+      if (!selectedWrites.contains(write)) {
+        lastOther = write;
+        break;
+      }
+      etag = write.previousEtag();
     }
-    AuditEntry firstSelected = Collections.min(selectedWrites, AuditEntry.TIME_ORDER);
-    if (isDeletedByOther || (lastOther == null && firstSelected.status() == 201)) {
-      return createStep(
-          currentEtag == null ? Action.KEEP : Action.DELETE, "it did not exist before");
+    if (etag != null) {
+      return planForEarlierVersion(etag);
     }
-    if (lastOther != null && (backupEtag == null || !backupEtag.equals(lastOther.etag()))) {
-      return createStep(
-          Action.UNRESTORABLE,
-          "the backup lacks the version that %s stored at %s"
-              .formatted(lastOther.caller(), lastOther.time()));
+    if (currentEtag == null && lastOther != null) {
+      return createStep(Action.KEEP, "deleted by " + lastOther.caller());
     }
-    if (lastOther == null
-        && (isSelectedVersion(backupEtag)
-            || Instant.parse(firstSelected.time()).isBefore(backupStart))) {
+    return hasUnselectedBackupVersion()
+            && writes.stream().noneMatch(write -> Objects.equals(backupEtag, write.previousEtag()))
+        ? createStep(
+            Action.UNRESTORABLE, "the audit log does not show who removed the backup's version")
+        : planForAbsence();
+  }
+
+  private RestoreStep planForEarlierVersion(String etag) {
+    if (etag.equals(currentEtag)) {
+      return createStep(Action.KEEP, "the credential only repeated an earlier store");
+    }
+    if (etag.equals(backupEtag)) {
+      return createStep(Action.RESTORE, currentEtag == null ? "it was deleted" : "it was replaced");
+    }
+    return createStep(
+        Action.UNRESTORABLE,
+        findOtherStore(etag)
+            .map(
+                write ->
+                    "the backup lacks the version that %s stored at %s"
+                        .formatted(write.caller(), write.time()))
+            .orElse(
+                "the backup lacks the version before; use this cluster's last one before the"
+                    + " write"));
+  }
+
+  /** Handles writes with an unknown outcome, and those that a release before 0.4.0 served. */
+  private RestoreStep planForUnorderedWrites(List<AuditEntry> writes, Instant backupStart) {
+    List<AuditEntry> others =
+        writes.stream().filter(write -> !selectedWrites.contains(write)).toList();
+    if (currentEtag == null && selectedWrites.stream().noneMatch(RecordHistory::isDelete)) {
+      return createStep(Action.KEEP, "the credential did not delete it");
+    }
+    for (AuditEntry write : others) {
+      if (write.status() == 504 || !Objects.equals(backupEtag, write.etag())) {
+        return createStep(
+            Action.UNRESTORABLE,
+            "the outcome or order of the %s by %s at %s is unknown"
+                .formatted(write.action(), write.caller(), write.time()));
+      }
+    }
+    if (!others.isEmpty()) {
+      return backupEtag == null ? planForAbsence() : planForEarlierVersion(backupEtag);
+    }
+    if (isSelectedVersion(backupEtag)
+        || writes.stream().anyMatch(write -> Instant.parse(write.time()).isBefore(backupStart))) {
       return createStep(
           Action.UNRESTORABLE, "the backup is newer than the write; use an older one");
     }
-    return backupEtag == null
-        ? createStep(
-            Action.UNRESTORABLE, "the backup has no version of it, and it may never have existed")
-        : createStep(Action.RESTORE, currentEtag == null ? "it was deleted" : "it was replaced");
+    return planForSelectedWrites(writes);
+  }
+
+  /** Handles unordered {@code writes} that are all selected, and logged after the backup began. */
+  private RestoreStep planForSelectedWrites(List<AuditEntry> writes) {
+    long unloggedVersionCount =
+        writes.stream()
+            .map(AuditEntry::previousEtag)
+            .filter(etag -> etag != null && !etag.equals(backupEtag) && !isSelectedVersion(etag))
+            .count();
+    if (unloggedVersionCount > countUnknownStores()) {
+      return createStep(
+          Action.UNRESTORABLE, "the backup and the audit log lack a replaced version");
+    }
+    if (backupEtag != null) {
+      return mayBackupHoldUnknownStore()
+          ? planForUnknownStore()
+          : planForEarlierVersion(backupEtag);
+    }
+    long creationCount =
+        writes.stream()
+            .filter(write -> write.status() == 201)
+            .map(AuditEntry::etag)
+            .distinct()
+            .count();
+    return creationCount > writes.stream().filter(RecordHistory::isDelete).count()
+        ? planForAbsence()
+        : createStep(
+            Action.UNRESTORABLE, "the backup has no version of it, and it may never have existed");
+  }
+
+  private long countUnknownStores() {
+    return selectedWrites.stream()
+        .filter(write -> write.status() == 504 && !isDelete(write))
+        .count();
+  }
+
+  private boolean mayBackupHoldUnknownStore() {
+    return backupEtag != null
+        && countUnknownStores() > 0
+        && !isBackupVersionEarlier
+        && findOtherStore(backupEtag).isEmpty();
+  }
+
+  private RestoreStep planForUnknownStore() {
+    return createStep(
+        Action.UNRESTORABLE,
+        "the backup may hold a store whose outcome is unknown; use an older one");
+  }
+
+  private RestoreStep planForAbsence() {
+    return createStep(currentEtag == null ? Action.KEEP : Action.DELETE, "it did not exist before");
   }
 
   private RestoreStep planForOtherVersion(String etag) {
     if (etag.equals(backupEtag)) {
-      return createStep(Action.KEEP, "it is unchanged since the backup");
+      return mayBackupHoldUnknownStore()
+          ? planForUnknownStore()
+          : createStep(Action.KEEP, "it is unchanged since the backup");
     }
-    return otherWrites.stream()
-        .filter(write -> etag.equals(write.etag()))
-        .findFirst()
-        .map(write -> createStep(Action.KEEP, "stored later by " + write.caller()))
+    return findOtherStore(etag)
+        .map(this::planForLaterStore)
         .orElseGet(
             () ->
                 createStep(
@@ -112,17 +247,36 @@ final class RecordHistory {
                     "the audit log does not show who stored the current version"));
   }
 
-  /** A store that is repeated with its Idempotency-Key is logged again, and counts only once. */
-  private @Nullable AuditEntry findLastOtherWrite() {
-    var seenEtags = new HashSet<String>();
-    AuditEntry last = null;
-    otherWrites.sort(AuditEntry.TIME_ORDER);
-    for (AuditEntry write : otherWrites) {
-      if (write.etag() == null || seenEtags.add(write.etag())) {
-        last = write;
+  /** Keeps {@code store} unless a restore made it, and the record was deleted after that plan. */
+  private RestoreStep planForLaterStore(AuditEntry store) {
+    String marker = store.endUser();
+    if (store.status() == 201 && marker != null && marker.startsWith(RECREATION_PREFIX)) {
+      String planPosition = marker.substring(RECREATION_PREFIX.length());
+      for (AuditEntry write : listWrites()) {
+        if (isDelete(write) && getPosition(write).compareTo(planPosition) > 0) {
+          return createStep(
+              Action.DELETE, "deleted by " + write.caller() + " during an earlier restore");
+        }
+        if (isDelete(write) && write.position() == null && !selectedWrites.contains(write)) {
+          return createStep(
+              Action.UNRESTORABLE,
+              "an earlier restore may have undone the delete by " + write.caller());
+        }
       }
     }
-    return last;
+    return createStep(Action.KEEP, "stored later by " + store.caller());
+  }
+
+  private Optional<AuditEntry> findOtherStore(String etag) {
+    return otherWrites.stream().filter(write -> etag.equals(write.etag())).findFirst();
+  }
+
+  private static String getPosition(AuditEntry write) {
+    return Objects.requireNonNullElse(write.position(), "");
+  }
+
+  private boolean hasUnselectedBackupVersion() {
+    return backupEtag != null && !isSelectedVersion(backupEtag);
   }
 
   private boolean isSelectedVersion(@Nullable String etag) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,7 @@ public record RecordLine(
     // Takes a pass of its own, since a resource may use these keys freely.
     values.putAll(readValues(line, Set.of(MEDIA_TYPE_KEY, ETAG_KEY)));
     // Surrounding white space is not part of an HTTP field value (RFC 9110, section 5.5).
-    values.computeIfPresent(MEDIA_TYPE_KEY, (_, mediaType) -> mediaType.strip());
+    values.computeIfPresent(MEDIA_TYPE_KEY, (_, mediaType) -> StringUtils.strip(mediaType, " \t"));
     return new RecordLine(
             requireValue(values, ID_KEY),
             decodeBase64(values.getOrDefault(BODY_KEY, "")),

@@ -17,7 +17,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Undoes one credential's writes with the audit log and a backup. Confined to one thread. */
@@ -42,6 +42,7 @@ public final class Restorer {
   private final Instant backupStart;
   private final List<ImportInput> parts = new ArrayList<>();
   private final Map<String, RecordHistory> histories = new TreeMap<>();
+  private final Set<String> unknownOutcomeIds = new HashSet<>();
   private final Set<String> auditGaps = new LinkedHashSet<>();
   private final Set<String> earlierAuditGaps = new LinkedHashSet<>();
 
@@ -84,6 +85,7 @@ public final class Restorer {
       return List.of();
     }
     readBackupEtags();
+    findEarlierBackupVersions(Instant.ofEpochMilli(selection.parseFromMillis()));
     var window = new OperationWindow();
     histories.forEach(
         (id, history) ->
@@ -109,6 +111,9 @@ public final class Restorer {
           } else {
             credentialIds.add(write.credentialId());
             histories.computeIfAbsent(write.id(), RecordHistory::new).addSelectedWrite(write);
+            if (write.status() == 504) {
+              unknownOutcomeIds.add(write.id());
+            }
           }
         });
     if (credentialIds.size() > 1) {
@@ -131,30 +136,59 @@ public final class Restorer {
     parts.retainAll(neededParts);
   }
 
+  /**
+   * A store with an unknown outcome has no ETag in the log, so the backup may hold its version,
+   * unless the export read the record before {@code from}.
+   */
+  private void findEarlierBackupVersions(Instant from) throws IOException {
+    if (!backupStart.isBefore(from)) {
+      return;
+    }
+    String start = backupStart.minus(CLOCK_TOLERANCE).toString();
+    String end = from.minus(CLOCK_TOLERANCE).toString();
+    for (Set<String> ids : partitionIds(unknownOutcomeIds)) {
+      searchAudit(
+          new AuditQuery(ids, null, null, null, null, start, end, false),
+          auditGaps,
+          entry -> {
+            RecordHistory history = entry.id() == null ? null : histories.get(entry.id());
+            if (history != null && Objects.equals(entry.etag(), history.backupEtag)) {
+              history.isBackupVersionEarlier = true;
+            }
+          });
+    }
+  }
+
   private void readAllWrites(Set<String> allIds) throws IOException {
-    var ids = new HashSet<String>();
-    int queryBytes = 0;
-    for (Iterator<String> remaining = allIds.iterator(); remaining.hasNext(); ) {
-      String id = remaining.next();
-      getHistory(id).clearOtherWrites();
-      ids.add(id);
-      queryBytes += Json.toBytes(id).length + 1;
-      if (queryBytes > MAX_QUERY_BYTES || !remaining.hasNext()) {
-        searchAudit(
-            AuditQuery.ofWrites(ids, backupStart.minus(CLOCK_TOLERANCE)),
-            auditGaps,
-            write -> {
-              RecordHistory history = write.id() == null ? null : histories.get(write.id());
-              if (history == null) {
-                auditGaps.add(describeOldEntry(write));
-              } else {
-                history.addWrite(write);
-              }
-            });
-        ids.clear();
+    allIds.forEach(id -> getHistory(id).clearOtherWrites());
+    for (Set<String> ids : partitionIds(allIds)) {
+      searchAudit(
+          AuditQuery.ofWrites(ids, backupStart.minus(CLOCK_TOLERANCE)),
+          auditGaps,
+          write -> {
+            RecordHistory history = write.id() == null ? null : histories.get(write.id());
+            if (history == null) {
+              auditGaps.add(describeOldEntry(write));
+            } else {
+              history.addWrite(write);
+            }
+          });
+    }
+  }
+
+  /** Splits {@code ids} into sets of about {@link #MAX_QUERY_BYTES}. */
+  private static List<Set<String>> partitionIds(Set<String> ids) {
+    var partitions = new ArrayList<Set<String>>();
+    int queryBytes = MAX_QUERY_BYTES;
+    for (String id : ids) {
+      if (queryBytes >= MAX_QUERY_BYTES) {
+        partitions.add(new HashSet<>());
         queryBytes = 0;
       }
+      partitions.getLast().add(id);
+      queryBytes += Json.toBytes(id).length + 1;
     }
+    return partitions;
   }
 
   private RecordHistory getHistory(String id) {
@@ -177,6 +211,26 @@ public final class Restorer {
    */
   public List<RestoreStep> applySteps(List<RestoreStep> steps) throws IOException {
     Set<RestoreStep> skippedSteps = ConcurrentHashMap.newKeySet();
+    var recreatedEtags = new ConcurrentHashMap<RestoreStep, String>();
+    try {
+      try {
+        writeRecords(steps, skippedSteps, recreatedEtags);
+      } finally {
+        deleteErasedRecords(skippedSteps, recreatedEtags);
+      }
+    } catch (IOException | RuntimeException e) {
+      throw new IncompleteRunException(
+          "a part of the plan may be applied; run the same command again, which also deletes the"
+              + " records that were erased meanwhile",
+          e);
+    }
+    return List.copyOf(skippedSteps);
+  }
+
+  private void writeRecords(
+      List<RestoreStep> steps,
+      Set<RestoreStep> skippedSteps,
+      Map<RestoreStep, String> recreatedEtags) {
     var window = new OperationWindow();
     var restorations = new HashMap<String, RestoreStep>();
     for (RestoreStep step : steps) {
@@ -188,33 +242,46 @@ public final class Restorer {
         restorations.put(step.id(), step);
       }
     }
-    var recreatedEtags = new ConcurrentHashMap<String, String>();
+    // Computed first: after a failure, deleteErasedRecords changes the histories concurrently.
+    var markers = new HashMap<String, String>();
+    restorations.values().stream()
+        .filter(step -> step.etag() == null)
+        .forEach(step -> markers.put(step.id(), getHistory(step.id()).formatRecreationMarker()));
     readParts(
         (_, record) -> {
           RestoreStep step = restorations.get(record.id());
           if (step != null) {
-            CompletableFuture<?> store = storeRecord(record, step, recreatedEtags);
-            window.addOperation(collectConflict(store, step, skippedSteps), record.body().length);
+            String marker = markers.get(step.id());
+            CompletableFuture<StoreResult> store =
+                client.storeRecord(record, step.toCondition(), marker);
+            CompletableFuture<?> write =
+                marker == null
+                    ? store
+                    : store.thenAccept(result -> recreatedEtags.put(step, result.etag()));
+            window.addOperation(collectConflict(write, step, skippedSteps), record.body().length);
           }
         });
     window.awaitAll();
-    for (String id : findErasedSincePlan(recreatedEtags.keySet())) {
-      RestoreStep step = Objects.requireNonNull(restorations.get(id));
-      WriteOptions condition = WriteOptions.ifMatch(Objects.requireNonNull(recreatedEtags.get(id)));
-      skippedSteps.add(step);
-      window.addOperation(
-          collectConflict(client.deleteRecord(id, condition), step, skippedSteps), 0);
-    }
-    window.awaitAll();
-    return List.copyOf(skippedSteps);
   }
 
-  private CompletableFuture<?> storeRecord(
-      RecordLine record, RestoreStep step, Map<String, String> recreatedEtags) {
-    CompletableFuture<StoreResult> store = client.storeRecord(record, step.toCondition());
-    return step.etag() == null
-        ? store.thenAccept(result -> recreatedEtags.put(step.id(), result.etag()))
-        : store;
+  private void deleteErasedRecords(
+      Set<RestoreStep> skippedSteps, Map<RestoreStep, String> recreatedEtags) throws IOException {
+    Set<String> erasedIds =
+        Set.copyOf(
+            findErasedSincePlan(
+                recreatedEtags.keySet().stream().map(RestoreStep::id).collect(Collectors.toSet())));
+    var window = new OperationWindow();
+    recreatedEtags.forEach(
+        (step, etag) -> {
+          if (erasedIds.contains(step.id())) {
+            skippedSteps.add(step);
+            window.addOperation(
+                collectConflict(
+                    client.deleteRecord(step.id(), WriteOptions.ifMatch(etag)), step, skippedSteps),
+                0);
+          }
+        });
+    window.awaitAll();
   }
 
   /** A delete of an absent record fails no condition, so only the audit log shows it. */

@@ -18,7 +18,7 @@ import java.util.List;
  */
 record ResumePosition(
     int formatVersion, List<String> inputs, int fileIndex, long lineNumber, long rejectedCount) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   /** Reads {@code resumeFile}, or returns the start of {@code files} if it does not exist. */
   static ResumePosition load(
@@ -44,8 +44,8 @@ record ResumePosition(
     if (saved.formatVersion != FORMAT_VERSION || !saved.inputs.equals(inputs)) {
       throw new ConfigException(
           resumeFile
-              + " belongs to another token, --id-prefix or --bundles or to other input files, or"
-              + " they have changed; delete it to start again");
+              + " belongs to another token, release, --id-prefix or --bundles or to other input"
+              + " files, or they have changed; delete it to start again");
     }
     return saved;
   }

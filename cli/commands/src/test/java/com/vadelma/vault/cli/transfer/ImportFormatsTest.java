@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.vadelma.vault.common.ConfigException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportFormatsTest {
   private static final String PATIENT =
@@ -87,8 +89,8 @@ class ImportFormatsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "a.ndjson, transaction, Patient/1",
-    "a.ndjson, searchset, Patient/1",
+    "a.json, transaction, Patient/1",
+    "a.json, searchset, Patient/1",
     "a.json, collection, Patient/1",
     "a.ndjson, collection, Bundle/b",
     "a.json, document, Bundle/b"
@@ -102,14 +104,103 @@ class ImportFormatsTest {
         .isEqualTo(expectedId.equals("Bundle/b"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a.ndjson, transaction",
+    "a.ndjson, searchset",
+    "backup, collection",
+    "a.json, batch"
+  })
+  void bundleLineThatMayBeAnExportedRecordNeedsAMode(String fileName, String type)
+      throws IOException {
+    String bundle = formatBundle(type, PATIENT);
+    String lines = bundle + "\n" + bundle;
+    assertThat(importText(fileName, lines)).isEqualTo(2);
+    assertThat(importer.records).isEmpty();
+    assertThat(importer.getMessages()).contains("--bundles keep");
+
+    importer.customizer = created -> created.setBundleMode(BundleMode.KEEP);
+    assertThat(importText(fileName, lines)).isZero();
+    assertThat(importer.records).isEqualTo(Map.of("Bundle/b", bundle));
+
+    importer.customizer = created -> created.setBundleMode(BundleMode.EXPAND);
+    assertThat(importText(fileName, lines)).isZero();
+    assertThat(importer.records).isEqualTo(Map.of("Patient/1", PATIENT));
+  }
+
+  private static String formatBatch(String request, String resource) {
+    return formatJson(
+        "{'resourceType':'Bundle','type':'batch','entry':[{'request':{%s},'resource':%s}]}",
+        request.replace('\'', '"'), resource);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'method':'POST','url':'Patient/$validate'",
+        "'method':'POST','url':'Patient/1/%24validate'",
+        "'method':'POST','url':'Patient/_search'",
+        "'method':'PUT','url':'Patient/2'",
+        "'method':'PUT','url':'Patient?name=Aino'",
+        "'method':'POST','url':'Patient','ifNoneExist':'name=Aino'",
+        "'method':'PUT','url':'Patient/1','ifMatch':7",
+        "'method':'DELETE','url':'Patient/1','ifNoneMatch':'*'"
+      })
+  void entryThatCannotBeHonouredChangesNothing(String request) throws IOException {
+    importer.records.put("Patient/1", "current");
+
+    assertThat(
+            importer.importFiles(
+                Files.writeString(directory.resolve("a.json"), formatBatch(request, PATIENT))))
+        .isOne();
+
+    assertThat(importer.records).isEqualTo(Map.of("Patient/1", "current"));
+  }
+
+  @Test
+  void badFirstLinesDoNotChangeHowTheOthersAreRead() throws IOException {
+    String validLines =
+        formatBatch("", PATIENT.replace("1", "2")) + "\n" + formatBundle("collection", PATIENT);
+    String oversizedLine = PATIENT.replace("237", '"' + "A".repeat(24 << 20) + '"');
+    for (String badLines : List.of("{\"a\":", "{\n{\n{", "[1,", oversizedLine)) {
+      assertThat(importText("a.ndjson", badLines + "\n" + validLines))
+          .isEqualTo(badLines.lines().count());
+      assertThat(importer.records).containsOnlyKeys("Patient/2", "Bundle/b");
+    }
+  }
+
+  @Test
+  void carriageReturnsDoNotAdvanceTheLineNumberOfNdjson() throws IOException {
+    assertThat(importText("a.ndjson", formatBatch("", "{}").replace("[", "[\r\r\r"))).isOne();
+
+    assertThat(importer.getMessages()).contains("a.ndjson:1:");
+  }
+
+  @Test
+  void zipWithARepeatedNameIsRefused() throws IOException {
+    Path archive = writeZip(Map.of("a.ndjson", PATIENT, "b.ndjson", PATIENT));
+    Files.writeString(
+        archive, Files.readString(archive, ISO_8859_1).replace("b.ndjson", "a.ndjson"), ISO_8859_1);
+
+    assertThatThrownBy(() -> importer.importFiles(archive))
+        .hasMessageContaining("several members named a.ndjson");
+  }
+
+  @Test
+  void directoryThatCannotBeListedIsAUsageError() throws IOException {
+    Files.createSymbolicLink(directory.resolve("latest"), Path.of("."));
+
+    assertThatThrownBy(() -> importer.importFiles(directory))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("nothing is stored");
+  }
+
   @Test
   void importResumesWithinABundleOnOneLine() throws IOException {
-    List<Path> files =
-        List.of(
-            Files.writeString(
-                directory.resolve("a.json"),
-                formatBundle("batch", PATIENT, PATIENT.replace("1", "2"))));
-    Path checkpoint = directory.resolve("checkpoint");
+    Files.writeString(
+        directory.resolve("a.json"), formatBundle("batch", PATIENT, PATIENT.replace("1", "2")));
+    List<Path> files = List.of(directory);
+    Path checkpoint = directory.resolve("checkpoint.json");
     var failing =
         new Importer(
             record ->
@@ -119,7 +210,9 @@ class ImportFormatsTest {
             "token",
             1,
             importer.messages);
-    assertThatThrownBy(() -> failing.importFiles(files, checkpoint)).hasRootCauseMessage("outage");
+    assertThatThrownBy(() -> failing.importFiles(files, checkpoint))
+        .isInstanceOf(IncompleteRunException.class)
+        .hasRootCauseMessage("outage");
 
     new Importer(importer::writeRecord, "token", 1, importer.messages)
         .importFiles(files, checkpoint);

@@ -10,13 +10,17 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordHistoryTest {
   private static final String BACKUP_ETAG = "backup";
 
   /** Compares each plan with a model: the record's state after the last write of another caller. */
-  @Test
-  void stepLeadsToTheLastStateThatOthersWroteOrIsUnrestorable() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 100})
+  void stepLeadsToTheLastStateThatOthersWroteOrIsUnrestorable(int unorderedPercent) {
     var random = new Random(1);
     var seenActions = EnumSet.noneOf(RestoreStep.Action.class);
     for (int trial = 0; trial < 5000; trial++) {
@@ -30,7 +34,18 @@ class RecordHistoryTest {
         String etag = random.nextBoolean() ? "v" + second : null;
         int status = etag == null ? 204 : current == null ? 201 : 200;
         String caller = random.nextBoolean() ? "intruder" : "other";
-        writes.add(createWrite(second, caller, etag, status));
+        // Times are random: they come from several clocks, and from the response, not the effect.
+        int time = 10 * random.nextInt(10) + second;
+        if (random.nextInt(100) >= unorderedPercent) {
+          writes.add(createWrite(time, caller, etag, status, "p" + second, current, null, null));
+        } else if (random.nextBoolean()) {
+          writes.add(createWrite(time, caller, etag, status));
+        } else {
+          writes.add(createWrite(time, caller, etag, 504));
+        }
+        if (random.nextInt(4) == 0) {
+          writes.add(createWrite(100 + second, caller, etag, status, null, null, true, null));
+        }
         current = etag;
         expected = caller.equals("other") ? etag : expected;
         history.backupEtag = second <= backupSecond ? etag : history.backupEtag;
@@ -53,14 +68,12 @@ class RecordHistoryTest {
         case RESTORE -> assertion.isEqualTo(history.backupEtag);
         case DELETE -> assertion.isNull();
         case KEEP -> assertion.isEqualTo(current);
-        case UNRESTORABLE -> {
-          // A delete's entry does not show whether the record existed.
-          boolean isAbsenceUnknown =
-              selected.size() == writes.size() && selected.getFirst().etag() == null;
-          assertThat(expected == null ? isAbsenceUnknown : !expected.equals(history.backupEtag))
-              .as("trial %d: %s", trial, step)
-              .isTrue();
-        }
+        case UNRESTORABLE ->
+            assertThat(
+                    unorderedPercent > 0
+                        || (expected != null && !expected.equals(history.backupEtag)))
+                .as("trial %d: %s", trial, step)
+                .isTrue();
       }
     }
     assertThat(seenActions).containsOnly(RestoreStep.Action.values());
@@ -79,19 +92,71 @@ class RecordHistoryTest {
     assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(RestoreStep.Action.UNRESTORABLE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"backup, RESTORE", "unlogged, UNRESTORABLE"})
+  void versionBetweenSelectedWritesIsNotSkipped(String replacedEtag, RestoreStep.Action expected) {
+    var history = new RecordHistory("id");
+    history.backupEtag = BACKUP_ETAG;
+    history.currentEtag = "v3";
+    history.addSelectedWrite(createWrite(1, "intruder", "v1", 201, "p1", null, null, null));
+    history.addSelectedWrite(
+        createWrite(30, "intruder", "v3", 200, "p3", replacedEtag, null, null));
+
+    assertThat(history.planStep(Instant.ofEpochSecond(20)).action()).isEqualTo(expected);
+  }
+
+  @Test
+  void recordWhoseErasureIsMissingFromTheLogIsNotRecreated() {
+    var history = new RecordHistory("id");
+    history.backupEtag = BACKUP_ETAG;
+    history.addSelectedWrite(createWrite(1, "intruder", null, 204, "p2", null, null, null));
+
+    assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(RestoreStep.Action.UNRESTORABLE);
+  }
+
+  @Test
+  void secondRunDeletesARecordThatWasErasedDuringTheFirst() {
+    var history = new RecordHistory("id");
+    history.backupEtag = BACKUP_ETAG;
+    history.addSelectedWrite(createWrite(1, "intruder", null, 204, "p1", BACKUP_ETAG, null, null));
+    history.addWrite(
+        createWrite(3, "operator", "v3", 201, "p3", null, null, history.formatRecreationMarker()));
+    history.currentEtag = "v3";
+    assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(RestoreStep.Action.KEEP);
+
+    history.addWrite(createWrite(2, "other", null, 204, "p2", null, null, null));
+
+    assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(RestoreStep.Action.DELETE);
+  }
+
   private static AuditEntry createWrite(int second, String caller, String etag, int status) {
+    return createWrite(second, caller, etag, status, null, null, null, null);
+  }
+
+  private static AuditEntry createWrite(
+      int second,
+      String caller,
+      String etag,
+      int status,
+      String position,
+      String previousEtag,
+      Boolean repeated,
+      String endUser) {
     return new AuditEntry(
         Instant.ofEpochSecond(second).toString(),
         "g0",
         caller,
         caller,
         null,
-        null,
+        endUser,
         etag == null ? "delete" : "store",
         "id",
         "0a",
-        etag,
+        status == 504 ? null : etag,
         status,
-        null);
+        null,
+        position,
+        previousEtag,
+        repeated);
   }
 }

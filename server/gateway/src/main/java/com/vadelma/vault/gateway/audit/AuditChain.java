@@ -21,12 +21,12 @@ import java.util.zip.InflaterInputStream;
  * format version (4) | event bytes (4) | number (8) | previous MAC (32) | events | MAC (32)
  * </pre>
  *
- * <p>In format 2 the events are compressed with zlib and then encrypted by {@link AuditCipher},
- * once for the whole block. In format 1 they are plain.
+ * <p>In formats 2 and 3 the events are compressed with zlib and then encrypted by {@link
+ * AuditCipher}, once for the whole block. In format 1 they are plain.
  */
 final class AuditChain {
   static final int PLAIN_FORMAT_VERSION = 1;
-  private static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final int MAC_BYTES = 32;
   static final int HEADER_BYTES = 16 + MAC_BYTES;
   static final int MAX_EVENT_BYTES = 16 << 20;
@@ -78,7 +78,7 @@ final class AuditChain {
   }
 
   static boolean isKnownFormat(int formatVersion) {
-    return formatVersion == FORMAT_VERSION || formatVersion == PLAIN_FORMAT_VERSION;
+    return formatVersion >= PLAIN_FORMAT_VERSION && formatVersion <= FORMAT_VERSION;
   }
 
   Block sealBlock(Head head, ByteBuffer plainEvents) {

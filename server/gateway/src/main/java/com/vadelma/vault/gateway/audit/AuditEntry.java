@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.http.EntityTags;
 import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.api.WriteEffect;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param idHash the record's tag in hexadecimal
  * @param count the number of requests for which a {@code lost} or {@code unauthenticated} entry
  *     stands
+ * @param position sorts a record's writes in the order of their effects; null if that is unknown
+ * @param previousEtag the version that a write with a {@code position} replaced or deleted
+ * @param repeated true if the write only got the result of an earlier one with its idempotency key
  */
 public record AuditEntry(
     String time,
@@ -32,12 +36,16 @@ public record AuditEntry(
     @Nullable String idHash,
     @Nullable String etag,
     int status,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long count) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long count,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String position,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String previousEtag,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean repeated) {
   public static final Comparator<AuditEntry> TIME_ORDER =
       Comparator.comparing(entry -> Instant.parse(entry.time()));
 
   static AuditEntry fromEvent(String gateway, AuditEvent event, RecordLocator locator) {
     String idHash = omitEmpty(computeIdHash(event, locator));
+    WriteEffect effect = event.effect();
     return new AuditEntry(
         Instant.ofEpochMilli(event.timeMillis()).toString(),
         gateway,
@@ -51,7 +59,12 @@ public record AuditEntry(
         idHash == null || event.version() == 0 ? null : EntityTags.formatTag(event.version()),
         event.status(),
         // An event without a record keeps its count in the version field.
-        idHash == null && event.version() != 0 ? Long.valueOf(event.version()) : null);
+        idHash == null && event.version() != 0 ? Long.valueOf(event.version()) : null,
+        effect == null || effect.repeated() ? null : effect.formatPosition(),
+        effect == null || effect.previousVersion() == 0
+            ? null
+            : EntityTags.formatTag(effect.previousVersion()),
+        effect != null && effect.repeated() ? Boolean.TRUE : null);
   }
 
   public static String formatIdHash(RecordTag tag) {

@@ -1,6 +1,7 @@
 package com.vadelma.vault.gateway.audit;
 
 import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.api.WriteEffect;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * event:            time (8) | action (1) | status (2) | version (8) | rest
+ * rest in format 3: as in format 2 | effect present (1) | {@link WriteEffect}
  * rest in format 2: caller | credential id | address | end user | id, each as length (2) | UTF-8
  * rest in format 1: tag (12) | caller length (1) | caller
  * </pre>
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param tag the keyed hash that stands for the id in format 1; otherwise null
  * @param version the record version that was returned or created; otherwise 0
  * @param status the HTTP status of the response
+ * @param effect null unless this is a successful write in format 3 whose leader reported it
  */
 public record AuditEvent(
     long timeMillis,
@@ -26,7 +29,8 @@ public record AuditEvent(
     String id,
     @Nullable RecordTag tag,
     long version,
-    int status) {
+    int status,
+    @Nullable WriteEffect effect) {
   static final int MAX_BYTES = 1024;
   private static final RecordTag NO_TAG = new RecordTag(0, 0);
   private static final Action[] ACTIONS = Action.values();
@@ -57,6 +61,21 @@ public record AuditEvent(
     SEARCH_AUDIT
   }
 
+  public AuditEvent(
+      long timeMillis,
+      Action action,
+      Actor actor,
+      String id,
+      @Nullable RecordTag tag,
+      long version,
+      int status) {
+    this(timeMillis, action, actor, id, tag, version, status, null);
+  }
+
+  public AuditEvent withEffect(@Nullable WriteEffect newEffect) {
+    return new AuditEvent(timeMillis, action, actor, id, tag, version, status, newEffect);
+  }
+
   /** Creates an event that happens now. */
   public static AuditEvent createEvent(
       Action action, Actor actor, String id, long version, int status) {
@@ -82,6 +101,10 @@ public record AuditEvent(
     writeText(actor.address(), output);
     writeText(actor.endUser(), output);
     writeText(id, output);
+    output.put((byte) (effect == null ? 0 : 1));
+    if (effect != null) {
+      output.put(effect.toBytes());
+    }
   }
 
   static AuditEvent readFrom(ByteBuffer input, int formatVersion) {
@@ -96,7 +119,17 @@ public record AuditEvent(
           timeMillis, action, actor, "", tag.equals(NO_TAG) ? null : tag, version, status);
     }
     var actor = new Actor(readText(input), readText(input), readText(input), readText(input));
-    return new AuditEvent(timeMillis, action, actor, readText(input), null, version, status);
+    String id = readText(input);
+    boolean hasEffect = formatVersion == AuditChain.FORMAT_VERSION && input.get() != 0;
+    return new AuditEvent(
+        timeMillis,
+        action,
+        actor,
+        id,
+        null,
+        version,
+        status,
+        hasEffect ? WriteEffect.readFrom(input) : null);
   }
 
   private static void writeText(String text, ByteBuffer output) {

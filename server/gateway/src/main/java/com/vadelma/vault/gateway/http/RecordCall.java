@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.access.Caller;
+import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.routing.ClusterDeadline;
 import com.vadelma.vault.gateway.routing.ClusterTime;
@@ -14,6 +15,7 @@ import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.WriteDeadline;
+import com.vadelma.vault.shard.api.WriteEffect;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -44,6 +46,7 @@ class RecordCall extends ApiCall {
   private MediaType mediaType = MediaType.NONE;
   private WriteDeadline deadline = WriteDeadline.NONE;
   private int shard = -1;
+  private @Nullable WriteEffect writeEffect;
 
   RecordCall(LoopContext context, RequestHead head) {
     this(context, head, head.method);
@@ -221,9 +224,14 @@ class RecordCall extends ApiCall {
           Reply.ofRecord(version, size, Reply.NO_BODY, storedType);
       case Outcome.NotModified(long version) -> Reply.ofVersion(304, version);
       case Outcome.NotFound() -> Reply.ofProblem(Problem.RECORD_NOT_FOUND);
-      case Outcome.Stored(long version, boolean created) ->
-          Reply.ofVersion(created ? 201 : 200, version);
-      case Outcome.Deleted() -> Reply.NO_CONTENT;
+      case Outcome.Stored(long version, boolean created, var effect) -> {
+        writeEffect = effect;
+        yield Reply.ofVersion(created ? 201 : 200, version);
+      }
+      case Outcome.Deleted(var effect) -> {
+        writeEffect = effect;
+        yield Reply.NO_CONTENT;
+      }
       case Outcome.PreconditionFailed() ->
           head.ifMatch != null && head.ifMatch.contains("W/")
               ? WEAK_TAG_FAILED
@@ -238,7 +246,14 @@ class RecordCall extends ApiCall {
 
   @Override
   void recordReply(Reply reply) {
-    appendAuditEvent(action, id, reply);
+    if (writeEffect == null) {
+      appendAuditEvent(action, id, reply);
+    } else {
+      String idText = new String(id, StandardCharsets.UTF_8);
+      var event =
+          AuditEvent.createEvent(action, getActor(), idText, reply.version(), reply.status());
+      context.getEnvironment().auditLog().appendEvent(event.withEffect(writeEffect));
+    }
     context
         .getEnvironment()
         .metrics()

@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.WriteDeadline;
+import com.vadelma.vault.shard.api.WriteEffect;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.charset.StandardCharsets;
@@ -138,9 +139,12 @@ final class OperationCodec {
       case Outcome.NotModified(long version) ->
           writeEnum(output, OutcomeKind.NOT_MODIFIED).writeLong(version);
       case Outcome.NotFound() -> writeEnum(output, OutcomeKind.NOT_FOUND);
-      case Outcome.Stored(long version, boolean created) ->
-          writeEnum(output, OutcomeKind.STORED).writeLong(version).writeBoolean(created);
-      case Outcome.Deleted() -> writeEnum(output, OutcomeKind.DELETED);
+      case Outcome.Stored(long version, boolean created, var effect) ->
+          writeEffect(
+              writeEnum(output, OutcomeKind.STORED).writeLong(version).writeBoolean(created),
+              effect);
+      case Outcome.Deleted(var effect) ->
+          writeEffect(writeEnum(output, OutcomeKind.DELETED), effect);
       case Outcome.PreconditionFailed() -> writeEnum(output, OutcomeKind.PRECONDITION_FAILED);
       case Outcome.IdempotencyConflict() -> writeEnum(output, OutcomeKind.IDEMPOTENCY_CONFLICT);
       case Outcome.Refused(var cause) -> writeEnum(writeEnum(output, OutcomeKind.REFUSED), cause);
@@ -157,13 +161,26 @@ final class OperationCodec {
               input.readLong(), input.readInt(), input.readBoolean() ? readMediaType(input) : null);
       case NOT_MODIFIED -> new Outcome.NotModified(input.readLong());
       case NOT_FOUND -> new Outcome.NotFound();
-      case STORED -> new Outcome.Stored(input.readLong(), input.readBoolean());
-      case DELETED -> new Outcome.Deleted();
+      case STORED -> new Outcome.Stored(input.readLong(), input.readBoolean(), readEffect(input));
+      case DELETED -> new Outcome.Deleted(readEffect(input));
       case PRECONDITION_FAILED -> new Outcome.PreconditionFailed();
       case IDEMPOTENCY_CONFLICT -> new Outcome.IdempotencyConflict();
       case REFUSED -> new Outcome.Refused(readEnum(input, Outcome.RefusalCause.values()));
       case UNKNOWN -> new Outcome.Unknown();
     };
+  }
+
+  /** Writes an optional last field, which release 0.3.0 skips with the rest of the frame. */
+  private static void writeEffect(ByteBuf output, @Nullable WriteEffect effect) {
+    if (effect != null) {
+      output.writeBytes(effect.toBytes());
+    }
+  }
+
+  private static @Nullable WriteEffect readEffect(ByteBuf input) {
+    return input.isReadable()
+        ? WriteEffect.readFrom(input.readSlice(WriteEffect.BYTES).nioBuffer())
+        : null;
   }
 
   static void writeBytes(ByteBuf output, byte[] bytes) {

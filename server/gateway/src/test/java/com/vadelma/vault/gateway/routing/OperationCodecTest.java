@@ -8,6 +8,7 @@ import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.WriteEffect;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -80,6 +81,8 @@ class OperationCodecTest {
               new Outcome.NotFound(),
               new Outcome.Stored(random.nextLong(), random.nextBoolean()),
               new Outcome.Deleted(),
+              new Outcome.Deleted(new WriteEffect(false, 1, 2, 3, 4)),
+              new Outcome.Stored(5, true, WriteEffect.REPEATED),
               new Outcome.PreconditionFailed(),
               new Outcome.IdempotencyConflict(),
               new Outcome.Refused(cause),

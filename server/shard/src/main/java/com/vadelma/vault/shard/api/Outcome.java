@@ -26,11 +26,19 @@ public sealed interface Outcome {
   /** The record does not exist. */
   record NotFound() implements Outcome {}
 
-  /** The store took effect. */
-  record Stored(long version, boolean created) implements Outcome {}
+  /** The store took effect. {@code effect} is null from a leader of a release before 0.4.0. */
+  record Stored(long version, boolean created, @Nullable WriteEffect effect) implements Outcome {
+    public Stored(long version, boolean created) {
+      this(version, created, null);
+    }
+  }
 
-  /** The delete took effect. */
-  record Deleted() implements Outcome {}
+  /** The delete took effect. {@code effect} is null from a leader of a release before 0.4.0. */
+  record Deleted(@Nullable WriteEffect effect) implements Outcome {
+    public Deleted() {
+      this(null);
+    }
+  }
 
   /** The precondition does not hold. No effect. */
   record PreconditionFailed() implements Outcome {}

@@ -4,6 +4,7 @@ import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
+import com.vadelma.vault.shard.api.WriteEffect;
 import com.vadelma.vault.shard.core.LeaderContext;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ public class OperationTracker {
   private final ReferenceLinkedOpenHashSet<PendingOperation> pending =
       new ReferenceLinkedOpenHashSet<>();
   private long lastArrivalNanos;
+  private long appliedWriteCount;
 
   public OperationTracker(LeaderContext context) {
     this.context = context;
@@ -59,14 +61,28 @@ public class OperationTracker {
     }
   }
 
+  /** Gives a write its position. Call it when {@code result} is applied, in the log's order. */
+  void recordEffect(PendingOperation operation, Result result) {
+    if (result.changesRecord()) {
+      operation.effect =
+          new WriteEffect(
+              false,
+              context.shard,
+              context.getClockMillis(),
+              appliedWriteCount++,
+              result.previousVersion());
+    }
+  }
+
   /** Answers a store or delete with the directory's result. */
   void finishOperation(PendingOperation operation, Result result) {
+    WriteEffect effect = result.repeated() ? WriteEffect.REPEATED : operation.effect;
     finishOperation(
         operation,
         switch (result.status()) {
-          case CREATED -> new Outcome.Stored(result.version(), true);
-          case REPLACED -> new Outcome.Stored(result.version(), false);
-          case DELETED -> new Outcome.Deleted();
+          case CREATED -> new Outcome.Stored(result.version(), true, effect);
+          case REPLACED -> new Outcome.Stored(result.version(), false, effect);
+          case DELETED -> new Outcome.Deleted(effect);
           case PRECONDITION_FAILED -> new Outcome.PreconditionFailed();
           case IDEMPOTENCY_CONFLICT -> new Outcome.IdempotencyConflict();
           case APPLIED, REJECTED ->

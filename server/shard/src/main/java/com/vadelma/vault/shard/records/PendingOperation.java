@@ -4,6 +4,7 @@ import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.OperationTrace;
 import com.vadelma.vault.shard.api.OperationTrace.Stage;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.WriteEffect;
 import com.vadelma.vault.shard.core.Invariants;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ public final class PendingOperation {
   boolean passedBarrier;
 
   @Nullable Outcome outcome;
+
+  /** Set when the directory has changed the record for this operation. */
+  @Nullable WriteEffect effect;
 
   /** Releases what the operation holds if it is refused or its outcome is unknown. */
   @Nullable Runnable onAbandoned;

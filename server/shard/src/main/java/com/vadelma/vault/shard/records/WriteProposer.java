@@ -100,6 +100,7 @@ final class WriteProposer {
           if (key != null) {
             unappliedKeys.remove(key.withoutFingerprint());
           }
+          tracker.recordEffect(pending, result);
           callback.accept(result);
         });
   }
