@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ final class RecordHistory {
   private final Set<AuditEntry> selectedWrites = new HashSet<>();
   private final Set<String> selectedEtags = new HashSet<>();
   private final List<AuditEntry> otherWrites = new ArrayList<>();
+
+  private final List<AuditEntry> earlierWrites = new ArrayList<>();
 
   /** Null if the backup lacks the record, or its ETag. */
   @Nullable String backupEtag;
@@ -63,6 +66,16 @@ final class RecordHistory {
         .count();
   }
 
+  /** Returns whether a repeated request's first entry is missing. */
+  boolean hasUnmatchedRepetition() {
+    return listWrites().stream().anyMatch(write -> write.repeated() != null);
+  }
+
+  /** Adds a write from before the backup, which serves only to match its repetitions. */
+  void addEarlierWrite(AuditEntry write) {
+    earlierWrites.add(write);
+  }
+
   void clearOtherWrites() {
     otherWrites.clear();
   }
@@ -91,7 +104,7 @@ final class RecordHistory {
     var writes = new ArrayList<>(selectedWrites);
     writes.addAll(otherWrites);
     Set<String> originals =
-        writes.stream()
+        Stream.concat(writes.stream(), earlierWrites.stream())
             .filter(write -> write.position() != null)
             .map(RecordHistory::describeRequest)
             .collect(Collectors.toSet());

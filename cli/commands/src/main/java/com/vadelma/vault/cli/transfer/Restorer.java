@@ -36,6 +36,9 @@ public final class Restorer {
   /** Covers the differences between the gateways' clocks, one of which dated the backup. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(5);
 
+  /** Exceeds the time for which an idempotency key lasts. */
+  private static final Duration REPETITION_WINDOW = Duration.ofMinutes(30);
+
   private static final int MAX_QUERY_BYTES = 8 << 20;
 
   private final BulkClient client;
@@ -97,6 +100,7 @@ public final class Restorer {
     window.awaitAll();
     // Reads the log last, so that it has the writer of each version that was just seen.
     readAllWrites(histories.keySet());
+    readFirstRequests();
     return histories.values().stream().map(history -> history.planStep(backupStart)).toList();
   }
 
@@ -171,6 +175,22 @@ public final class Restorer {
               auditGaps.add(describeOldEntry(write));
             } else {
               history.addWrite(write);
+            }
+          });
+    }
+  }
+
+  /** Ignores audit gaps, which only leave a repetition unmatched and so without an order. */
+  private void readFirstRequests() throws IOException {
+    var unmatchedIds = new HashSet<>(histories.keySet());
+    unmatchedIds.removeIf(id -> !getHistory(id).hasUnmatchedRepetition());
+    for (Set<String> ids : partitionIds(unmatchedIds)) {
+      AuditSearch.searchLogs(
+          client.getClient(),
+          AuditQuery.ofWrites(ids, backupStart.minus(REPETITION_WINDOW)),
+          write -> {
+            if (write.id() != null) {
+              getHistory(write.id()).addEarlierWrite(write);
             }
           });
     }

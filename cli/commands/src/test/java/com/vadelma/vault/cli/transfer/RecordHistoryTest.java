@@ -115,6 +115,19 @@ class RecordHistoryTest {
   }
 
   @Test
+  void repetitionOfADeleteFromBeforeTheBackupIsIgnored() {
+    var history = new RecordHistory("id");
+    history.backupEtag = BACKUP_ETAG;
+    history.addSelectedWrite(createWrite(9, "intruder", null, 204, "p3", BACKUP_ETAG, null, null));
+    history.addWrite(createWrite(8, "other", null, 204, null, null, true, null));
+    assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(RestoreStep.Action.UNRESTORABLE);
+
+    history.addEarlierWrite(createWrite(1, "other", null, 204, "p1", "draft", null, null));
+
+    assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(RestoreStep.Action.RESTORE);
+  }
+
+  @Test
   void secondRunDeletesARecordThatWasErasedDuringTheFirst() {
     var history = new RecordHistory("id");
     history.backupEtag = BACKUP_ETAG;
