@@ -21,7 +21,7 @@ A help option must be a whole argument. Descriptors are appended to. The launche
 
 ## Test
 
-`BulkCommandsTest`, `CommandOutputTest`.
+`BulkCommandsTest`, `CommandOutputTest`, `PackageTest.closedStandardInputStoresNothing`.
 
 ## Cost
 

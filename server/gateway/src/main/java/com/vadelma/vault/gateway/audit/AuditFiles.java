@@ -68,13 +68,17 @@ final class AuditFiles {
       long blockCount = 0;
       long damageOffset = -1;
       long lastBlockEnd = 0;
+      long lastRewindOffset = 0;
       for (long offset = 0; offset < fileBytes; ) {
         Block block = readBlock(channel, offset, fileBytes);
         if (block == null || !chain.isAuthentic(block)) {
-          offset = findHeader(channel, offset + 1, fileBytes);
+          // The zeros that start a header can complete a preceding block whose MAC was truncated.
+          boolean followsBlock = offset == lastBlockEnd && offset > lastRewindOffset;
+          lastRewindOffset = lastBlockEnd;
+          offset = findHeader(channel, offset + 1 - (followsBlock ? Integer.BYTES : 0), fileBytes);
           continue;
         }
-        if (offset > lastBlockEnd && damageOffset < 0) {
+        if (offset != lastBlockEnd && damageOffset < 0) {
           damageOffset = lastBlockEnd;
         }
         visitor.visitBlock(block);

@@ -62,7 +62,6 @@ class AuditGapTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "N-audit-block-overlap", message = "expected: 2L")
   void blockWhoseFirstByteCompletesATruncatedBlockIsFound() throws IOException {
     var chain = new AuditChain(keyring, "g0");
     AuditChain.Block block;
