@@ -21,8 +21,8 @@ import java.util.zip.InflaterInputStream;
  * format version (4) | event bytes (4) | number (8) | previous MAC (32) | events | MAC (32)
  * </pre>
  *
- * <p>In formats 2 and 3 the events are compressed with zlib and then encrypted by {@link
- * AuditCipher}, once for the whole block. In format 1 they are plain.
+ * <p>In formats 2 and 3 the events are in a zlib stream, which is encrypted by {@link AuditCipher},
+ * once for the whole block. In format 1 they are plain.
  */
 final class AuditChain {
   static final int PLAIN_FORMAT_VERSION = 1;

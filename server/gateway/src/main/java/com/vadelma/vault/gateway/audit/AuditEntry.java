@@ -60,11 +60,11 @@ public record AuditEntry(
         event.status(),
         // An event without a record keeps its count in the version field.
         idHash == null && event.version() != 0 ? Long.valueOf(event.version()) : null,
-        effect == null || effect.repeated() ? null : effect.formatPosition(),
-        effect == null || effect.previousVersion() == 0
+        (effect == null || effect.repeated()) ? null : effect.formatPosition(),
+        (effect == null || effect.previousVersion() == 0)
             ? null
             : EntityTags.formatTag(effect.previousVersion()),
-        effect != null && effect.repeated() ? Boolean.TRUE : null);
+        (effect != null && effect.repeated()) ? Boolean.TRUE : null);
   }
 
   public static String formatIdHash(RecordTag tag) {
