@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * How many nodes of one provider hold an extent, and how many of them suffice to read it.
@@ -46,6 +49,21 @@ public record Redundancy(int width, int nodeCount) {
   public static boolean sharesMachines(List<StorageMember> activeNodes) {
     return PeerGroup.listEligibleGroups(activeNodes).stream()
         .anyMatch(group -> group.countMissingMachines(1) > 0);
+  }
+
+  /**
+   * Returns the sums of {@code bytes} over the units that each hold at most one piece of an extent:
+   * the machines of {@code nodes}, or the nodes themselves if there are too few machines.
+   */
+  public long[] sumByFailureDomain(List<StorageMember> nodes, ToLongFunction<StorageMember> bytes) {
+    Function<StorageMember, String> getDomain =
+        PeerGroup.countMachines(nodes) < nodeCount ? StorageMember::name : StorageMember::machine;
+    return nodes.stream()
+        .collect(Collectors.groupingBy(getDomain, Collectors.summingDouble(bytes::applyAsLong)))
+        .values()
+        .stream()
+        .mapToLong(Double::longValue)
+        .toArray();
   }
 
   /** Returns how many nodes must sync a write, so that it survives the loss of any one. */

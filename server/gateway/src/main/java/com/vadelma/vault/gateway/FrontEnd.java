@@ -174,7 +174,6 @@ final class FrontEnd {
                 shards,
                 routerList.getFirst(),
                 callHandlers));
-    routes.add(splitter.getRoute());
     var membershipRoutes =
         new MembershipRoutes(
             config,

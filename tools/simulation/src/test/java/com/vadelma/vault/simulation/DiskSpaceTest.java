@@ -73,6 +73,20 @@ class DiskSpaceTest {
   }
 
   @Test
+  void twoLargeNodesOnOneMachineDoNotFillTheOtherMachines() {
+    createCluster(64, 4);
+    cluster.limitMachineCount(3);
+    cluster.startNodes();
+    List<SimulatedStorageNode> nodes = cluster.getProviderNodes(0);
+    List<SimulatedStorageNode> smallNodes = nodes.subList(1, 3);
+    nodes.forEach(node -> setCapacity(node, (smallNodes.contains(node) ? 1 : 4) * CAPACITY_BYTES));
+
+    loadUntilRefused();
+
+    assertThat(smallNodes).noneMatch(SimulatedStorageNode::isLowOnSpace);
+  }
+
+  @Test
   void stalledWritesAtOneProviderDoNotFillTheOthers() {
     startCluster(64);
     var clients = new SimulatedClients(cluster, recorder, "r");
@@ -94,13 +108,19 @@ class DiskSpaceTest {
   }
 
   private void startCluster(int minPadPoolSize) {
+    createCluster(minPadPoolSize, 3);
+    cluster.startNodes();
+    cluster.storageNodes.forEach(node -> setCapacity(node, CAPACITY_BYTES));
+  }
+
+  private void createCluster(int minPadPoolSize, int nodesPerProvider) {
     var settings = new ShardSettings(4608, 3, 2000, 86_400, 60, minPadPoolSize, 16);
     var scenario =
         new Scenario(
             Scenario.Kind.SURVIVABLE_FAULTS,
             settings,
             3,
-            3,
+            nodesPerProvider,
             100,
             8,
             0,
@@ -108,19 +128,18 @@ class DiskSpaceTest {
             MILLISECONDS.toNanos(20));
     cluster = new SimulatedCluster(1, _ -> scenario);
     recorder = new HistoryRecorder(1, cluster.events::getNowNanos);
-    cluster.startNodes();
-    for (SimulatedStorageNode node : cluster.storageNodes) {
-      node.crash();
-      node.setSettings(
-          new StorageSettings(
-              CAPACITY_BYTES / 64,
-              CAPACITY_BYTES,
-              CAPACITY_BYTES / 32,
-              Duration.ofMinutes(10),
-              1 << 18,
-              8 << 20));
-      node.start();
-    }
+  }
+
+  /** Restarts {@code node} with 64 segments that total {@code capacityBytes}. */
+  static void setCapacity(SimulatedStorageNode node, int capacityBytes) {
+    node.crash();
+    node.setSettings(createSettings(capacityBytes / 64, capacityBytes));
+    node.start();
+  }
+
+  private static StorageSettings createSettings(int segmentBytes, int capacityBytes) {
+    return new StorageSettings(
+        segmentBytes, capacityBytes, 2L * segmentBytes, Duration.ofMinutes(10), 1 << 18, 8 << 20);
   }
 
   private List<SimulatedClients> loadUntilRefused() {

@@ -15,12 +15,15 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
+import com.vadelma.vault.shard.api.ShardStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +66,32 @@ class ErasureDeadlineTest {
         .hasOnlyElementsOfType(Outcome.Stored.class);
     // The nodes have the last quarter to overwrite the bytes.
     assertThat(maxExtentAgeNanos).isLessThan(SECONDS.toNanos(DEADLINE_SECONDS) * 3 / 4);
+  }
+
+  /** Each cycle, of half the deadline, fences all extents and so discards the pad pool. */
+  @Test
+  void quietShardReplenishesItsPadsInEveryErasureCycle() {
+    ShardReplica leader =
+        shard.startLeader(
+            new ShardSettings(512, 3, 6000, DEADLINE_SECONDS, 60, 1024, 1000),
+            0,
+            Set.of(),
+            ShardMetrics.NONE,
+            ShardObserver.NONE,
+            transport -> transport);
+    storeRecords(leader, 1, 100);
+
+    long replenishedNanos = shard.getNowNanos();
+    for (int tick = 0; tick < 10 * 20 * DEADLINE_SECONDS; tick++) {
+      CompletableFuture<ShardStatus> status = leader.getStatus();
+      shard.runFor(MILLISECONDS.toNanos(100));
+      if (status.join().leader().padPoolSize() > 1024 / 4) {
+        replenishedNanos = shard.getNowNanos();
+      }
+      assertThat(shard.getNowNanos() - replenishedNanos)
+          .as("nanoseconds without available pads at tick %d", tick)
+          .isLessThan(SECONDS.toNanos(1));
+    }
   }
 
   private void storeRecords(ShardReplica leader, int storesPerMillisecond, long durationMillis) {

@@ -11,6 +11,7 @@ import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -152,6 +153,21 @@ class RejectedWritesTest {
     assertServiceResumesWithin(5);
   }
 
+  @Test
+  @ExpectedFailure(issue = "A16", message = "the growth of a healthy node")
+  void diskUseStopsGrowingWhileAProviderKeepsReportingLosses() {
+    startCluster(3);
+    reportLossesRepeatedly();
+    fetchOncePerSecond(20);
+    long initialBytes = cluster.storageNodes.getFirst().getShareBytes();
+
+    fetchOncePerSecond(40);
+
+    assertThat(cluster.storageNodes.getFirst().getShareBytes() - initialBytes)
+        .as("the growth of a healthy node, against two pad pools")
+        .isLessThan(2 << 20);
+  }
+
   private void reportLossesRepeatedly() {
     cluster
         .getProviderNodes(FAULTY_PROVIDER)
@@ -182,6 +198,25 @@ class RejectedWritesTest {
     assertThat(cluster.getCommittedDirectory().getPages().getDataExtents())
         .allSatisfy(
             extent -> assertThat(extent.getReplicas(FAULTY_PROVIDER)).doesNotContain(nodeId));
+  }
+
+  @Test
+  void spareTakesOverFromANodeThatReturnsEmptyOnAFullDisk() {
+    var shard = new RepairFixture(4, 4);
+    assertThat(shard.countExtentsOn(1)).isPositive();
+    SimulatedStorageNode node = shard.getNode(1);
+    node.crash();
+    shard.runForSeconds(5);
+    node.wipeDisk();
+    node.setDiskFull(true);
+    node.start();
+
+    shard.runForSeconds(30);
+    assertThat(shard.getBacklog()).as("before node_replacement_seconds").isPositive();
+    shard.runForSeconds(50);
+
+    assertThat(shard.getBacklog()).isZero();
+    shard.assertAllRecordsAreReadable();
   }
 
   @Test

@@ -4,10 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.directory.Directory;
+import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.Shard;
+import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.testing.ExpectedFailure;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,26 +33,31 @@ class SplitAvailabilityTest {
   /** Enough for several slices of the directory, and more than a scan copies at once. */
   private static final int RECORD_COUNT = 2000;
 
-  private final SimulatedCluster root = new SimulatedCluster(1, _ -> createScenario());
+  private static final int LARGE_RECORD_BYTES = 20_000;
+
+  private final SimulatedCluster root =
+      new SimulatedCluster(1, _ -> createScenario(Scenario.Kind.NO_FAULTS));
   private final HistoryRecorder recorder = new HistoryRecorder(1, root.events::getNowNanos);
   private boolean isChildReachable = true;
+  private long delayNanosPerByte;
   private final SplitCluster cluster =
       new SplitCluster(
           root,
           transport ->
               (child, request) ->
                   isChildReachable
-                      ? transport.sendRequest(child, request)
+                      ? delayRequest(request)
+                          .thenCompose(_ -> transport.sendRequest(child, request))
                       : new CompletableFuture<>());
   private final SimulatedClients clients =
       new SimulatedClients(root, recorder, "r", cluster::listOwners);
 
-  private static Scenario createScenario() {
+  private static Scenario createScenario(Scenario.Kind kind) {
     var settings =
         new ShardSettings(
             512, 3, 6000, 86_400, 60, 64, 16, 0, 1, ShardSettings.DEFAULT_PAD_POOL_FRACTION);
     return new Scenario(
-        Scenario.Kind.NO_FAULTS,
+        kind,
         settings,
         3,
         3,
@@ -76,6 +90,107 @@ class SplitAvailabilityTest {
     assertThat(clients.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
     assertThat(HistoryChecker.findViolations(recorder.getHistory())).isEmpty();
     cluster.checkRecordPlacement();
+  }
+
+  private CompletableFuture<Void> delayRequest(byte[] request) {
+    if (delayNanosPerByte == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var delay = new CompletableFuture<Void>();
+    root.events.schedule(delayNanosPerByte * request.length, () -> delay.complete(null));
+    return delay;
+  }
+
+  /** Each copy of the record takes 1.5 s, and a client replaces it twice a second. */
+  @Test
+  void splitFinishesWhileAClientKeepsStoringALargeRecord() {
+    delayNanosPerByte = TimeUnit.MILLISECONDS.toNanos(1500) / LARGE_RECORD_BYTES;
+    root.events.runFor(TimeUnit.SECONDS.toNanos(1));
+    cluster.startSplit();
+    var locator = new RecordLocator(root.getKeyring());
+    byte[] id =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> ("large" + index).getBytes(StandardCharsets.UTF_8))
+            .filter(
+                each ->
+                    cluster
+                        .listOwners(locator.computeTag(each))
+                        .getLast()
+                        .equals(cluster.shards.get(2)))
+            .findFirst()
+            .orElseThrow();
+    var store =
+        new Operation.Store(
+            locator.computeTag(id), Precondition.NONE, null, id, new byte[LARGE_RECORD_BYTES]);
+
+    for (int count = 0; count < 120 && !cluster.isSplitFinished(); count++) {
+      root.drawLeader().submitOperation(store, _ -> {});
+      root.events.runFor(TimeUnit.MILLISECONDS.toNanos(500));
+    }
+
+    assertThat(cluster.isSplitFinished()).isTrue();
+    assertThat(cluster.shards.get(2).getCommittedDirectory().getRecordCount()).isOne();
+  }
+
+  @Test
+  void splitFinishesOnDisksThatAreMoreThanHalfFull() {
+    splitOntoSharedDisks();
+  }
+
+  /** An active shard may grow only by its share of the spare space, which a new one outgrows. */
+  @Test
+  @ExpectedFailure(issue = "A7", message = "the child's refusal")
+  void childAcceptsStoresOnDisksThatAreMoreThanHalfFull() {
+    splitOntoSharedDisks();
+
+    CompletableFuture<ShardStatus> status =
+        cluster.shards.get(2).drawLeader().getReplica().getStatus();
+    assertThat(root.events.runUntil(TIMEOUT_NANOS, status::isDone)).isTrue();
+    assertThat(status.join().leader().refusalCause())
+        .as("the child's refusal")
+        .isNotEqualTo(Outcome.RefusalCause.DISK_FULL);
+  }
+
+  /** Other shards take 18 of the 32 MiB of a child's nodes, and the rest suffices for its copy. */
+  private void splitOntoSharedDisks() {
+    assertThat(clients.storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    cluster.startSplit();
+    for (SimulatedStorageNode node : cluster.shards.get(2).getProviderNodes(0)) {
+      DiskSpaceTest.setCapacity(node, 32 << 20);
+      for (int index = 0; index < 18 * 16; index++) {
+        var put =
+            new Request.Put(
+                -1,
+                new Label(-1, -1),
+                List.of(new Label(-1, index)),
+                new byte[64 << 10],
+                Request.Put.Stream.DATA);
+        node.handleRequest(put, false, _ -> {});
+      }
+    }
+
+    assertThat(root.events.runUntil(TimeUnit.SECONDS.toNanos(60), cluster::isSplitFinished))
+        .isTrue();
+    cluster.checkRecordPlacement();
+  }
+
+  @Test
+  @ExpectedFailure(issue = "A10", message = "the split is finished")
+  void splitFinishesDespiteQuarantinedPages() {
+    var parent = new SimulatedCluster(1, _ -> createScenario(Scenario.Kind.PROVIDER_DATA_LOSS));
+    var shards = new SplitCluster(parent, transport -> transport);
+    var loader =
+        new SimulatedClients(parent, new HistoryRecorder(1, parent.events::getNowNanos), "r");
+    assertThat(loader.storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    parent
+        .getProviderNodes(0)
+        .forEach(node -> node.loseData(() -> RepairFixture.replaceDisk(node)));
+    shards.startSplit();
+
+    parent.events.runUntil(TimeUnit.SECONDS.toNanos(20), shards::isSplitFinished);
+
+    assertThat(parent.getCommittedDirectory().getPages().getQuarantinedPageCount()).isPositive();
+    assertThat(shards.isSplitFinished()).as("the split is finished").isTrue();
   }
 
   @Test

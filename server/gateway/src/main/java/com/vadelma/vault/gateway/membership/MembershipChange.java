@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -106,12 +107,21 @@ public record MembershipChange(Membership current, Membership next) {
 
   /** Returns why this step is malformed or unsafe in the state {@code report}. */
   List<String> listObstacles(ClusterReport report, int replicaCount) {
-    return listObstacles(
-        name ->
-            report.findGateway(name).filter(GatewayReport::drained).isPresent()
-                || report.findNode(name).filter(NodeReport::drained).isPresent(),
-        name -> report.findNode(name).filter(NodeReport::inService).isPresent(),
-        replicaCount);
+    List<String> obstacles =
+        listObstacles(
+            name ->
+                report.findGateway(name).filter(GatewayReport::drained).isPresent()
+                    || report.findNode(name).filter(NodeReport::drained).isPresent(),
+            name -> report.findNode(name).filter(NodeReport::inService).isPresent(),
+            replicaCount);
+    if (!obstacles.isEmpty()) {
+      return obstacles;
+    }
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .filter(this::startsDrain)
+        .mapToObj(provider -> new SpaceCheck(report).findObstacle(next, provider, 1))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private List<String> listObstacles(
@@ -208,11 +218,9 @@ public record MembershipChange(Membership current, Membership next) {
    */
   private void checkProvider(Predicate<String> isInService, int provider, List<String> obstacles) {
     List<StorageMember> active = next.listActiveNodes(provider);
-    boolean startsDrain =
-        !subtractByName(current.listActiveNodes(provider), active, StorageMember::name).isEmpty();
     List<StorageMember> serving =
         active.stream().filter(node -> isInService.test(node.name())).toList();
-    if (startsDrain && PeerGroup.listEligibleGroups(serving).isEmpty()) {
+    if (startsDrain(provider) && PeerGroup.listEligibleGroups(serving).isEmpty()) {
       long servingCount =
           serving.stream()
               .mapToLong(node -> serving.stream().filter(node::isPeerOf).count())
@@ -222,6 +230,12 @@ public record MembershipChange(Membership current, Membership next) {
           "provider %d would keep only %d nodes in service with one operator; add or start nodes first"
               .formatted(provider, servingCount));
     }
+  }
+
+  private boolean startsDrain(int provider) {
+    return !subtractByName(
+            current.listActiveNodes(provider), next.listActiveNodes(provider), StorageMember::name)
+        .isEmpty();
   }
 
   private static List<Object> listFixedValues(StorageMember node) {

@@ -58,6 +58,7 @@ public final class MembershipRoutes {
   public List<Route> getRoutes() {
     return List.of(
         Route.ofMonitoring("/v1/cluster", _ -> Reply.ofJson(200, inspector.inspectCluster())),
+        splitter.getRoute(inspector),
         splitter.getMapRoute(),
         Route.ofAdmin(
             "PUT",

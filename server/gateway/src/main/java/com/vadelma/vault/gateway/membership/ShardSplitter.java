@@ -102,16 +102,17 @@ public final class ShardSplitter implements AutoCloseable {
     return shardMap.get();
   }
 
-  public Route getRoute() {
+  Route getRoute(ClusterInspector inspector) {
     return Route.ofAdmin(
         "PUT",
         "shards",
         Action.CHANGE_MEMBERSHIP,
-        request -> Reply.ofJson(200, requestSplit(request.parseBody(Target.class))));
+        request -> Reply.ofJson(200, requestSplit(request.parseBody(Target.class), inspector)));
   }
 
   /** Repeating a successful request succeeds. */
-  private Target requestSplit(Target target) throws InterruptedException {
+  private Target requestSplit(Target target, ClusterInspector inspector)
+      throws InterruptedException {
     if (shardMap.get().countShards() == target.shardCount()) {
       return target;
     }
@@ -122,6 +123,12 @@ public final class ShardSplitter implements AutoCloseable {
               + " Run 'vadelma status'.");
     }
     checkMapIsComplete();
+    ShardMap plan = planSplit(shardMap.get(), target.shardCount());
+    List<String> obstacles = new SpaceCheck(inspector.inspectCluster()).listSplitObstacles(plan);
+    if (!obstacles.isEmpty()) {
+      throw new ProblemException(
+          Problem.CONFLICT, "The split is refused: " + String.join("; ", obstacles) + ".");
+    }
     shardMap.updateValue(current -> planSplit(current, target.shardCount()));
     return target;
   }

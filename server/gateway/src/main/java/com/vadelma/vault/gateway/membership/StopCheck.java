@@ -11,6 +11,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -165,17 +166,18 @@ public final class StopCheck {
             report
                 .findNode(member.name())
                 .filter(node -> node.inService() && !stoppingNodes.contains(node));
-    List<NodeSpace> spaces =
-        PeerGroup.listEligibleNodes(activeNodes).stream()
-            .flatMap(member -> findRemainingNode.apply(member).stream())
-            .map(
-                node ->
-                    new NodeSpace(
-                        Objects.requireNonNullElse(node.usedBytes(), 0L),
-                        Objects.requireNonNullElse(node.spareBytes(), 0L)))
-            .toList();
-    double spareRatio =
-        NodeSpace.computeSpareRatio(spaces, Redundancy.forStripes(activeNodes).getWriteQuorum());
+    var spaces = new LinkedHashMap<StorageMember, NodeSpace>();
+    for (StorageMember member : PeerGroup.listEligibleNodes(activeNodes)) {
+      findRemainingNode
+          .apply(member)
+          .map(
+              node ->
+                  new NodeSpace(
+                      Objects.requireNonNullElse(node.usedBytes(), 0L),
+                      Objects.requireNonNullElse(node.spareBytes(), 0L)))
+          .ifPresent(space -> spaces.put(member, space));
+    }
+    double spareRatio = NodeSpace.computeSpareRatio(spaces, Redundancy.forStripes(activeNodes));
     Predicate<StorageMember> hasSpace =
         member -> findRemainingNode.apply(member).filter(node -> !node.lowSpace()).isPresent();
     return !PeerGroup.listGroupsWithQuorum(activeNodes, hasSpace).isEmpty()

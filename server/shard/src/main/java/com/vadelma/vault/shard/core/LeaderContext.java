@@ -39,6 +39,7 @@ public final class LeaderContext {
   private final Queue<Runnable> batchedEvents = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isBatchScheduled = new AtomicBoolean();
   private Runnable afterEvent = () -> {};
+  private boolean isReceivingHandover;
   private boolean active = true;
 
   public LeaderContext(
@@ -74,6 +75,15 @@ public final class LeaderContext {
   /** Drops all later events of this leader. */
   public void deactivate() {
     active = false;
+  }
+
+  /** Returns whether the shard is a child that its parent has yet to activate. */
+  public boolean isReceivingHandover() {
+    return isReceivingHandover;
+  }
+
+  public void setReceivingHandover(boolean isReceiving) {
+    isReceivingHandover = isReceiving;
   }
 
   public long nanoTime() {

@@ -13,6 +13,9 @@ public interface ProviderHealth {
   /** Returns whether some provider has only its reserve for relocation left. */
   boolean isSpaceLow();
 
+  /** Returns when a node last replied after a restart or an outage. */
+  long getLastNodeReturnNanos();
+
   /**
    * Sends a request that moves no data to each provider that has had none since the last waiter
    * joined the barrier.

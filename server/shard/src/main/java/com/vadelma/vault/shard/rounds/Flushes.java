@@ -36,6 +36,7 @@ final class Flushes {
    * entry of the present event would otherwise wait.
    */
   void sendDueFlushes() {
+    writer.resumeReplenishment();
     boolean isBlocked = maySendFlush && !trySendFlush();
     maySendFlush = false;
     if (!isBlocked && !isFlushTaskScheduled && findCapacity() != null) {

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * therefore activate the child only in a session that its successor's has not yet ended.
  */
 final class HandoverAttempt {
-  private static final long MAX_BLOCKING_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_BLOCKING_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_BLOCKING_NANOS = TimeUnit.SECONDS.toNanos(32);
   private static final long CUTOVER_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private enum Phase {
@@ -59,6 +60,14 @@ final class HandoverAttempt {
 
   /** When the present cutover began, or while copying, when the next may begin. */
   private long cutoverNanos;
+
+  /** Doubles after each cutover that ran out of time although no copy failed. */
+  private long blockingTimeoutNanos = MIN_BLOCKING_NANOS;
+
+  /**
+   * Whether the child has answered the probe at the start of this cutover, and failed no later one.
+   */
+  private boolean hasChildReplied;
 
   private boolean isChildReachable;
   private boolean isCommitting;
@@ -166,6 +175,8 @@ final class HandoverAttempt {
     if (phase == Phase.COPYING && isNearlyComplete && now - cutoverNanos >= 0) {
       phase = Phase.BLOCKING;
       cutoverNanos = now;
+      hasChildReplied = false;
+      session.sendRequest(new PutResults(List.of()), _ -> hasChildReplied = true, () -> {});
     }
     if (phase == Phase.BLOCKING && !operations.hasPendingWrite(handover.hashClass())) {
       phase = Phase.SETTLING;
@@ -173,10 +184,20 @@ final class HandoverAttempt {
     } else if (phase == Phase.DRAINING && isComplete && isChildReachable) {
       phase = Phase.FREEZING;
       commitState(Handover.State.FROZEN, () -> operations.awaitBackup(this::activateChild));
-    } else if ((phase == Phase.BLOCKING || phase == Phase.DRAINING)
-        && now - cutoverNanos > MAX_BLOCKING_NANOS) {
+    } else if (phase == Phase.BLOCKING || phase == Phase.DRAINING) {
+      abortOverdueCutover(now);
+    }
+  }
+
+  /** A large record may need more than the least timeout. A faulty child never gets more. */
+  private void abortOverdueCutover(long now) {
+    boolean isHealthy = hasChildReplied && getFailedRecordCount() == 0;
+    if (now - cutoverNanos > (isHealthy ? blockingTimeoutNanos : MIN_BLOCKING_NANOS)) {
       phase = Phase.COPYING;
       cutoverNanos = now + CUTOVER_RETRY_NANOS;
+      if (isHealthy) {
+        blockingTimeoutNanos = Math.min(2 * blockingTimeoutNanos, MAX_BLOCKING_NANOS);
+      }
     }
   }
 
@@ -184,7 +205,8 @@ final class HandoverAttempt {
   private void beginDraining() {
     phase = Phase.DRAINING;
     isChildReachable = false;
-    session.sendRequest(new PutResults(List.of()), _ -> isChildReachable = true, () -> {});
+    session.sendRequest(
+        new PutResults(List.of()), _ -> isChildReachable = true, () -> hasChildReplied = false);
   }
 
   private void activateChild() {

@@ -98,6 +98,7 @@ public final class SplitService {
   }
 
   public void runTick() {
+    context.setReceivingHandover(!environment.isActive(ownership));
     if (current == null) {
       current = findNextHandover();
     }

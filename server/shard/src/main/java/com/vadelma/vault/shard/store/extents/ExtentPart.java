@@ -46,6 +46,9 @@ final class ExtentPart {
     /** The label digest of a stripe's column, if it was known at the last listing. */
     @Nullable Long expectedDigest;
 
+    /** Since when recopies have failed despite enough complete sources; null after a success. */
+    @Nullable Long recopyFailingSinceNanos;
+
     Copy(int nodeId) {
       this.nodeId = nodeId;
     }

@@ -52,6 +52,9 @@ public class PadPool {
   private int flushSuspensionCount;
   private boolean isFlushOnHealthyExtents;
 
+  /** The pads that fences have removed from the pool, and that no flush has replaced yet. */
+  private int fencedPadCount;
+
   /** How often the pads of an extent were dropped while a flush had one of them. */
   private long dropCountInFlight;
 
@@ -247,8 +250,19 @@ public class PadPool {
    * slots would make the sweep fence more extents.
    */
   public boolean prepareFence(Extent extent) {
+    int initialSize = size();
     pads.forEach(queue -> queue.removeExtent(extent));
+    fencedPadCount = Math.min(fencedPadCount + initialSize - size(), 2 * targetSize);
     return !isLoading() && !padCountsInFlight.containsKey(extent.getNumber());
+  }
+
+  /**
+   * Returns how many of {@code padCount} new pads replace fenced ones, each of which counts once.
+   */
+  public int claimFencedPads(int padCount) {
+    int claimedCount = Math.min(padCount, fencedPadCount);
+    fencedPadCount -= claimedCount;
+    return claimedCount;
   }
 
   /** Returns whether a page with this pad may be proposed now. */

@@ -38,11 +38,12 @@ import java.util.stream.Stream;
  * the leader only says which, so repair cannot bring back an extent that the directory has
  * released.
  *
- * <p>A copy with a gap is recopied. A node that drains, has left, stays away or shares its machine
- * with another of the extent is replaced by a spare from {@link ReplicaSet}, which receives its
- * copy before the directory names it. The sweep rewrites what no node can repair: an extent that
- * lacks a spare to drain or spread to, one with too few nodes, one that has lost shares, and one
- * whose sources disagree, since only a gateway can tell which is authentic.
+ * <p>A copy with a gap is recopied. A node that drains, has left, stays away, keeps failing its
+ * recopy or shares its machine with another of the extent is replaced by a spare from {@link
+ * ReplicaSet}, which receives its copy before the directory names it. The sweep rewrites what no
+ * node can repair: an extent that lacks a spare to drain or spread to, one with too few nodes, one
+ * that has lost shares, and one whose sources disagree, since only a gateway can tell which is
+ * authentic.
  */
 public final class Repairer {
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -208,7 +209,11 @@ public final class Repairer {
     StorageNode node = nodes.findNode(copy.nodeId);
     boolean isLeaving = node == null || node.getMember().draining();
     boolean isColocated = node != null && replicas.isColocated(node);
-    if (node == null || isLeaving || isColocated || redundancy.hasFailed(node)) {
+    if (node == null
+        || isLeaving
+        || isColocated
+        || redundancy.hasFailed(node)
+        || isRecopyOverdue(part, copy)) {
       List<StorageNode> spares = replicas.listSpares(column);
       if (isLeaving
           ? spares.stream().allMatch(redundancy::hasFailed)
@@ -227,6 +232,14 @@ public final class Repairer {
     return node != null && part.needsRecopy(copy) && canStart(new Task(part, node, column))
         ? List.of(node)
         : List.of();
+  }
+
+  /** A node that is low on space gets no puts, so only its repairs show that it rejects writes. */
+  private boolean isRecopyOverdue(ExtentPart part, Copy copy) {
+    return copy.recopyFailingSinceNanos != null
+        && part.needsRecopy(copy)
+        && context.nanoTime() - copy.recopyFailingSinceNanos
+            > TimeUnit.SECONDS.toNanos(context.settings.nodeReplacementSeconds());
   }
 
   private boolean canStart(Task task) {
@@ -334,6 +347,7 @@ public final class Repairer {
     Copy copy = part.findCopy(task.target().getId());
     if (copy != null) {
       copy.isIncomplete = false;
+      copy.recopyFailingSinceNanos = null;
       copy.listedContent = content;
       copy.checkedContent = content;
       redundancy.assessPart(part);
@@ -361,11 +375,18 @@ public final class Repairer {
     ExtentPart part = task.part();
     int doublingCount =
         Math.clamp(++part.failedRepairCount - MAX_PROMPT_RETRIES, 0, MAX_RETRY_DELAY_DOUBLINGS);
+    boolean lacksSources =
+        part.copies.stream().filter(copy -> !copy.isIncomplete).count()
+            < nodes.getRedundancy(part.getLayout()).width();
+    Copy targetCopy = part.findCopy(task.target().getId());
+    if (targetCopy != null
+        && targetCopy.recopyFailingSinceNanos == null
+        && !hasFoundForgery
+        && !lacksSources) {
+      targetCopy.recopyFailingSinceNanos = context.nanoTime();
+    }
     // The sweep quarantines the live pages of lost shares, and releases the extent if it has none.
-    boolean hasLostShares =
-        doublingCount > 0
-            && part.copies.stream().filter(copy -> !copy.isIncomplete).count()
-                < nodes.getRedundancy(part.getLayout()).width();
+    boolean hasLostShares = doublingCount > 0 && lacksSources;
     if ((hasFoundForgery || hasLostShares) && tryAcceptDamageReport(task)) {
       onRewriteNeeded.accept(part.extent);
     }

@@ -26,6 +26,11 @@ public final class FailedWriteBudget {
 
   private static final long MAX_SUSPENSION_NANOS = TimeUnit.HOURS.toNanos(1);
 
+  private static final long EARLY_END_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(15);
+
+  /** Allows a burst of four early ends. */
+  private static final long MAX_EARLY_END_CREDIT_NANOS = 3 * EARLY_END_PERIOD_NANOS;
+
   private final LeaderContext context;
   private final Runnable onChange;
   private final long capacityBytes;
@@ -33,6 +38,9 @@ public final class FailedWriteBudget {
   private long spentBytes;
   private long spentReserveBytes;
   private long suspensionNanos = MIN_SUSPENSION_NANOS;
+  private long nextEarlyEndNanos;
+  private long suspensionCount;
+  private long suspendedSinceNanos;
   private boolean isSuspended;
 
   /**
@@ -45,6 +53,7 @@ public final class FailedWriteBudget {
     retryBytes = (long) retryShares * context.settings.pageBytes();
     this.context = context;
     this.onChange = onChange;
+    nextEarlyEndNanos = context.nanoTime() - MAX_EARLY_END_CREDIT_NANOS;
     capacityBytes =
         Math.max(
                 MIN_CAPACITY_SHARES,
@@ -67,7 +76,9 @@ public final class FailedWriteBudget {
       spentReserveBytes = 0;
       suspensionNanos = MIN_SUSPENSION_NANOS;
     } else if (spentBytes == capacityBytes && !isSuspended) {
-      context.schedule(suspensionNanos, this::endSuspension);
+      long suspensionNumber = ++suspensionCount;
+      suspendedSinceNanos = context.nanoTime();
+      context.schedule(suspensionNanos, () -> endSuspension(suspensionNumber));
       suspensionNanos =
           Math.min(
               2 * suspensionNanos,
@@ -76,7 +87,29 @@ public final class FailedWriteBudget {
     }
   }
 
-  private void endSuspension() {
+  /** Returns whether the present suspension has outlasted the longest short one. */
+  boolean isSuspensionLong() {
+    return isSuspended && context.nanoTime() - suspendedSinceNanos > MAX_SHORT_SUSPENSION_NANOS;
+  }
+
+  /**
+   * Ends a long suspension, given evidence that its cause is gone. A provider can forge that, so
+   * early ends are rate-limited. The budget stays spent, so a failure starts the next suspension.
+   */
+  public void onRecoveryObserved() {
+    long now = context.nanoTime();
+    long sinceDueNanos = now - nextEarlyEndNanos;
+    if (isSuspensionLong() && sinceDueNanos >= 0) {
+      nextEarlyEndNanos =
+          now - Math.min(sinceDueNanos, MAX_EARLY_END_CREDIT_NANOS) + EARLY_END_PERIOD_NANOS;
+      endSuspension(suspensionCount);
+    }
+  }
+
+  private void endSuspension(long suspensionNumber) {
+    if (!isSuspended || suspensionNumber != suspensionCount) {
+      return;
+    }
     spentBytes = Math.max(0, spentBytes - retryBytes);
     spentReserveBytes += retryBytes;
     setSuspended(false);

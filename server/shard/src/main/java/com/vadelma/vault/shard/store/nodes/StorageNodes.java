@@ -54,6 +54,7 @@ public final class StorageNodes implements ProviderHealth {
    */
   private final List<FailedWriteBudget> failureBudgets;
 
+  private final List<BatchProbe> batchProbes;
   private final IdleWriteBudget idleBudget;
 
   private final Int2ObjectMap<StorageNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
@@ -65,6 +66,7 @@ public final class StorageNodes implements ProviderHealth {
   private @Nullable Membership membership;
   private Consumer<StorageNode> restartListener = _ -> {};
   private Predicate<StorageNode> holdsExtents = _ -> true;
+  private long lastNodeReturnNanos;
   private long overdueTicket;
 
   /** When the latest of the requests that have a reply was sent. */
@@ -98,6 +100,11 @@ public final class StorageNodes implements ProviderHealth {
     failureBudgets =
         Stream.generate(() -> new FailedWriteBudget(context, 0, this::summarizeHealth))
             .limit(Membership.PROVIDER_COUNT)
+            .toList();
+    batchProbes =
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .mapToObj(
+                provider -> new BatchProbe(context, this, provider, failureBudgets.get(provider)))
             .toList();
     idleBudget = new IdleWriteBudget(context);
     refreshMembership();
@@ -262,6 +269,11 @@ public final class StorageNodes implements ProviderHealth {
     return spaceLow;
   }
 
+  @Override
+  public long getLastNodeReturnNanos() {
+    return lastNodeReturnNanos;
+  }
+
   /** Returns whether any node has replied to a request that was sent at or after {@code nanos}. */
   boolean hasReplyToRequestSince(long nanos) {
     return lastRepliedSentNanos - nanos >= 0;
@@ -340,6 +352,7 @@ public final class StorageNodes implements ProviderHealth {
         node.state == null || node.state.incarnation() != reply.state().incarnation();
     node.state = reply.state();
     if (isNewIncarnation || !node.reachable) {
+      lastNodeReturnNanos = node.lastReplyNanos;
       idleBudget.onNodeReturned(node);
     }
     if (!node.reachable || hasSpaceChanged) {
@@ -397,6 +410,7 @@ public final class StorageNodes implements ProviderHealth {
         .sorted(Comparator.comparingLong(node -> node.lastReplyNanos - now))
         .limit(MAX_IDLE_PROBES_PER_TICK)
         .forEach(this::probeNode);
+    batchProbes.forEach(BatchProbe::sendDueProbes);
     overdueTicket = context.barrier.getRoundTicket();
   }
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -41,6 +42,9 @@ public final class FlushWriter {
 
   private static final int MIN_EXTENT_SLOTS = 64;
 
+  /** Pads are presumed to last again once no node has restarted or returned for this long. */
+  private static final long MIN_STABLE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final LeaderContext context;
   private final ProviderHealth providers;
   private final ExtentAllocator allocator;
@@ -52,7 +56,8 @@ public final class FlushWriter {
   private final Queue<OpenExtent> readyExtents = new ArrayDeque<>();
 
   /**
-   * Counts each flush that replenishes a nearly empty pad pool as failed, and others as durable.
+   * Counts the pad slots that replenish a nearly empty pool as failed, unless they replace pads
+   * that the sweep has fenced. All other slots count as durable.
    */
   private final FailedWriteBudget replenishmentBudget;
 
@@ -98,6 +103,14 @@ public final class FlushWriter {
 
   void abandonExtents(Predicate<Extent> isUrgent) {
     allocator.abandonExtents(readyExtents, isUrgent);
+  }
+
+  /** Ends a long suspension of the pool's replenishment if the nodes are stable again. */
+  public void resumeReplenishment() {
+    if (replenishmentBudget.isSuspended()
+        && context.nanoTime() - providers.getLastNodeReturnNanos() > MIN_STABLE_NANOS) {
+      replenishmentBudget.onRecoveryObserved();
+    }
   }
 
   /** Returns whether the pad pool must be replenished even without traffic. */
@@ -148,7 +161,7 @@ public final class FlushWriter {
       List<P> pages, ToIntFunction<P> closingProviders, int slotCount) {
     OpenExtent target = readyExtents.element();
     SlotRange range = target.beginBatch(slotCount);
-    replenishmentBudget.recordBatch((long) slotCount * context.settings.pageBytes(), !needsPads());
+    recordReplenishment(slotCount, slotCount - pages.size());
     var placedPages = new ArrayList<PlacedPage>(pages.size());
     BooleanSupplier areAllPadsUsable = padPool.beginFlush();
     for (P page : pages) {
@@ -176,6 +189,18 @@ public final class FlushWriter {
           placedPages.forEach(this::reportSpentPads);
           target.endBatch();
         });
+  }
+
+  private void recordReplenishment(int slotCount, int padSlotCount) {
+    int unclaimedCount = padSlotCount - padPool.claimFencedPads(padSlotCount);
+    long failedCount = needsPads() ? unclaimedCount : 0;
+    int pageBytes = context.settings.pageBytes();
+    if (failedCount < slotCount) {
+      replenishmentBudget.recordBatch((slotCount - failedCount) * pageBytes, true);
+    }
+    if (failedCount > 0) {
+      replenishmentBudget.recordBatch(failedCount * pageBytes, false);
+    }
   }
 
   private PlacedPage takePads(OutgoingPage page, int closingProvider, long slot) {

@@ -4,8 +4,9 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeSpace;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.RequestSizes;
+import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
-import java.util.List;
+import java.util.LinkedHashMap;
 
 /**
  * Decides how many slots may lie ahead of the sweep: the space factor times the live pages, or
@@ -91,7 +92,10 @@ final class SpaceBudget {
             + (double) storedSlots / Math.max(1, context.pages.getExtents().size());
     double slotsBehind = Math.max(expectedSlotsBehind, (double) (storedSlots - slotsAhead));
     double storedPerAllowedSlot = 1 + slotsBehind / allowedSlots;
-    diskSlotLimit = Math.max(1, storedSlots) * (1 + computeGrowthLimit()) / storedPerAllowedSlot;
+    // A child grows from nothing, into space that was checked when its split was accepted.
+    double growthLimit =
+        context.isReceivingHandover() ? Double.POSITIVE_INFINITY : computeGrowthLimit();
+    diskSlotLimit = Math.max(1, storedSlots) * (1 + growthLimit) / storedPerAllowedSlot;
     minSpareRatio = getMinSlots() * storedPerAllowedSlot / Math.max(1, storedSlots) - 1;
     if (!isSpaceLow()) {
       lowSpaceSlotLimit = Long.MAX_VALUE;
@@ -108,13 +112,13 @@ final class SpaceBudget {
   private double computeGrowthLimit() {
     double limit = Double.POSITIVE_INFINITY;
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      List<NodeSpace> spaces =
-          nodes.getNodes(provider).stream()
-              .filter(node -> node.isReachable() && node.isVerified() && node.isEligible())
-              .map(node -> new NodeSpace(node.getUsedBytes(), node.getSpareBytes()))
-              .toList();
-      int quorum = nodes.getRedundancy(provider).getWriteQuorum();
-      limit = Math.min(limit, NodeSpace.computeSpareRatio(spaces, quorum));
+      var spaces = new LinkedHashMap<Membership.StorageMember, NodeSpace>();
+      for (StorageNode node : nodes.getNodes(provider)) {
+        if (node.isReachable() && node.isVerified() && node.isEligible()) {
+          spaces.put(node.getMember(), new NodeSpace(node.getUsedBytes(), node.getSpareBytes()));
+        }
+      }
+      limit = Math.min(limit, NodeSpace.computeSpareRatio(spaces, nodes.getRedundancy(provider)));
     }
     return limit;
   }

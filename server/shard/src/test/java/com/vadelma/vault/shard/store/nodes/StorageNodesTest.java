@@ -63,6 +63,40 @@ class StorageNodesTest {
   }
 
   @Test
+  void longSuspensionEndsWhenTheProviderStoresALargeProbeButOnlyFourTimesInARow() throws Exception {
+    var fixture = new ShardFixture(1);
+    var state = new Response.NodeState(1, false);
+    var largePutResponse = new AtomicReference<Response>(new Response.Rejected(state, "too large"));
+    var context = fixture.createContext();
+    var nodes =
+        fixture.createNodes(
+            context,
+            (_, request, _, callback) ->
+                callback.accept(
+                    request instanceof Request.Put put && put.labels().size() > 1
+                        ? largePutResponse.get()
+                        : new Response.Done(state)));
+    context.runPeriodically(Duration.ofSeconds(1).toNanos(), nodes::probeSilentNodes);
+    // Each failure spends the budget and its reserve. The last suspension lasts until 511 s or
+    // later.
+    for (int second = 0; second < 300; second++) {
+      if (nodes.isWritable()) {
+        nodes.recordBatch(0, 1L << 40, false);
+      }
+      fixture.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(nodes.isWritable()).isFalse();
+
+    largePutResponse.set(new Response.Done(state));
+
+    for (int count = 0; count < 5; count++) {
+      fixture.runFor(Duration.ofSeconds(10));
+      assertThat(nodes.isWritable()).as("after %d early ends", count).isEqualTo(count < 4);
+      nodes.recordBatch(0, 1L << 40, false);
+    }
+  }
+
+  @Test
   void rejectedPutSuspendsWritesUntilTheNodeStoresAProbe() throws Exception {
     var fixture = new ShardFixture(1);
     var state = new Response.NodeState(1, false);

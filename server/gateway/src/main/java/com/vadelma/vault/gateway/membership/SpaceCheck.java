@@ -1,0 +1,109 @@
+package com.vadelma.vault.gateway.membership;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.PeerGroup;
+import com.vadelma.vault.common.Redundancy;
+import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
+import com.vadelma.vault.gateway.routing.ShardMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Estimates from the nodes' reports whether a provider can hold its shares after a drain or during
+ * a split, without its nodes' reserves. PostgreSQL members report no space, and always pass.
+ */
+record SpaceCheck(ClusterReport report) {
+  /** A node with less than this fraction of the fullest node's bytes is new, or already drained. */
+  private static final double MIN_LOADED_FRACTION = 0.125;
+
+  private static final int BYTES_PER_MIB = 1 << 20;
+
+  /** Returns why the providers cannot hold a second copy of the records that {@code plan} moves. */
+  List<String> listSplitObstacles(ShardMap plan) {
+    double movingFraction =
+        plan.listUnsettledChildren().stream().mapToDouble(child -> 1.0 / child.modulus()).sum();
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .mapToObj(provider -> findObstacle(report.membership(), provider, 1 + movingFraction))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /**
+   * Returns why the active nodes of {@code provider} in {@code membership} cannot hold {@code
+   * growthFactor} times the present shares.
+   */
+  Optional<String> findObstacle(Membership membership, int provider, double growthFactor) {
+    List<StorageMember> nodes = PeerGroup.listEligibleNodes(membership.listActiveNodes(provider));
+    Optional<Long> minCapacityBytes =
+        nodes.stream().flatMap(node -> findCapacityBytes(node).stream()).min(Long::compare);
+    if (minCapacityBytes.isEmpty()) {
+      return Optional.empty();
+    }
+    Redundancy redundancy = Redundancy.forStripes(nodes);
+    double columnBytes = growthFactor * estimateShareBytes() / redundancy.width();
+    // An unreachable node counts like the smallest of the others.
+    long[] capacities =
+        redundancy.sumByFailureDomain(
+            nodes, node -> findCapacityBytes(node).orElse(minCapacityBytes.get()));
+    double usableBytes =
+        Arrays.stream(capacities)
+            .mapToDouble(bytes -> Math.min((double) bytes, Math.ceil(columnBytes)))
+            .sum();
+    double requiredBytes = columnBytes * redundancy.nodeCount();
+    if (usableBytes >= requiredBytes) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "provider %d would need %d MiB in the layout %s, but its machines can hold only %d MiB of it; add space or delete records first"
+            .formatted(
+                provider,
+                (long) Math.ceil(requiredBytes / BYTES_PER_MIB),
+                redundancy,
+                (long) (usableBytes / BYTES_PER_MIB)));
+  }
+
+  /**
+   * Returns the bytes of one provider's shares without copies or parity. All providers hold the
+   * same amount, so the median tolerates one false or incomplete report.
+   */
+  private double estimateShareBytes() {
+    double[] estimates =
+        IntStream.range(0, Membership.PROVIDER_COUNT)
+            .mapToDouble(this::estimateShareBytes)
+            .filter(bytes -> bytes > 0)
+            .sorted()
+            .toArray();
+    return estimates.length == 0 ? 0 : estimates[estimates.length / 2];
+  }
+
+  private double estimateShareBytes(int provider) {
+    List<StorageMember> nodes =
+        report.membership().nodes().stream().filter(node -> node.provider() == provider).toList();
+    double minBytes =
+        MIN_LOADED_FRACTION * nodes.stream().mapToLong(this::getUsedBytes).max().orElse(0);
+    Redundancy redundancy =
+        Redundancy.forStripes(
+            nodes.stream().filter(node -> getUsedBytes(node) >= minBytes).toList());
+    return nodes.stream().mapToDouble(this::getUsedBytes).sum()
+        * redundancy.width()
+        / redundancy.nodeCount();
+  }
+
+  private long getUsedBytes(StorageMember node) {
+    return findNativeReport(node).map(NodeReport::usedBytes).orElse(0L);
+  }
+
+  private Optional<Long> findCapacityBytes(StorageMember node) {
+    return findNativeReport(node)
+        .map(NodeReport::spareBytes)
+        .map(spareBytes -> (long) (spareBytes.doubleValue() + getUsedBytes(node)));
+  }
+
+  private Optional<NodeReport> findNativeReport(StorageMember node) {
+    return report.findNode(node.name()).filter(_ -> node.kind() == StorageKind.NATIVE);
+  }
+}

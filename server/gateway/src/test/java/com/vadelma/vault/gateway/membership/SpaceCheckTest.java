@@ -1,0 +1,131 @@
+package com.vadelma.vault.gateway.membership;
+
+import static com.vadelma.vault.gateway.membership.TestCluster.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.Release;
+import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
+import com.vadelma.vault.gateway.routing.ShardMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Each provider holds 60 MiB of shares, without copies or parity. */
+class SpaceCheckTest {
+  private final TestCluster cluster = new TestCluster();
+  private final Map<String, NodeReport> nodeReports = new HashMap<>();
+
+  SpaceCheckTest() {
+    cluster.nodes.forEach(node -> setSpace(node, 60, 100));
+  }
+
+  @Test
+  void drainFromStripesToCopiesNeedsTwiceTheSpace() {
+    setNodes(0, 6, 15, 44);
+    assertThat(listDrainObstacles(2))
+        .singleElement()
+        .asString()
+        .contains("provider 0 would need 180 MiB in the layout 3 copies", "only 176 MiB");
+
+    setNodes(0, 6, 15, 45);
+    assertThat(listDrainObstacles(2)).isEmpty();
+  }
+
+  @Test
+  void replacementNodesMustEachHoldACopy() {
+    setNodes(3, 6, 0, 60);
+    assertThat(listDrainObstacles(3)).isEmpty();
+
+    setNodes(3, 5, 0, 1000);
+    setNodes(5, 6, 0, 59);
+    assertThat(listDrainObstacles(3)).hasSize(1);
+  }
+
+  @Test
+  void nodesOfOneMachineHoldOneCopyTogether() {
+    setNodes(3, 5, 0, 1000);
+    setNodes(5, 7, 0, 40);
+    assertThat(listDrainObstacles(3)).isEmpty();
+
+    cluster.setMachine("p0-n4", "p0-n3");
+    assertThat(listDrainObstacles(3)).hasSize(1);
+  }
+
+  @Test
+  void falseReportsOfAnotherProviderDoNotPreventADrain() {
+    setNodes(3, 4, 0, 100);
+    cluster.nodes.stream()
+        .filter(node -> node.provider() == 1)
+        .forEach(node -> setSpace(node, 1 << 30, 1 << 30));
+
+    assertThat(listDrainObstacles(1)).isEmpty();
+  }
+
+  @Test
+  void splitNeedsSpaceForASecondCopyOfTheMovingRecords() {
+    var check = new SpaceCheck(createReport());
+
+    assertThat(check.listSplitObstacles(ShardMap.createInitial(1).planSplit(2))).isEmpty();
+    assertThat(check.listSplitObstacles(ShardMap.createInitial(1).planSplit(4)))
+        .hasSize(Membership.PROVIDER_COUNT)
+        .allMatch(obstacle -> obstacle.contains("would need 315 MiB"));
+  }
+
+  /** Adds or updates the nodes of provider 0 from {@code startIndex} to before {@code endIndex}. */
+  private void setNodes(int startIndex, int endIndex, long usedMib, long capacityMib) {
+    for (int index = startIndex; index < endIndex; index++) {
+      StorageMember node = createNode(0, index, false);
+      if (!cluster.nodes.contains(node)) {
+        cluster.nodes.add(node);
+      }
+      setSpace(node, usedMib, capacityMib);
+    }
+  }
+
+  private void setSpace(StorageMember node, long usedMib, long capacityMib) {
+    nodeReports.put(
+        node.name(),
+        new NodeReport(
+            node.name(),
+            Release.VERSION,
+            node.provider(),
+            true,
+            true,
+            false,
+            false,
+            false,
+            1,
+            null,
+            usedMib << 20,
+            (capacityMib - usedMib) << 20));
+  }
+
+  private ClusterReport createReport() {
+    return new ClusterReport(
+        ClusterReport.Health.HEALTHY,
+        true,
+        List.of(),
+        List.of(),
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.copyOf(nodeReports.values()),
+        cluster.getMembership(),
+        List.of());
+  }
+
+  /** Returns the obstacles to draining the first {@code nodeCount} nodes of provider 0. */
+  private List<String> listDrainObstacles(int nodeCount) {
+    var nodes = new ArrayList<>(cluster.nodes);
+    for (int index = 0; index < nodeCount; index++) {
+      nodes.set(nodes.indexOf(createNode(0, index, false)), createNode(0, index, true));
+    }
+    return new MembershipChange(cluster.getMembership(), new Membership(2, cluster.gateways, nodes))
+        .listObstacles(createReport(), 3);
+  }
+}

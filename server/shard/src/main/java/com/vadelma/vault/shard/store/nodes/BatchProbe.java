@@ -1,0 +1,68 @@
+package com.vadelma.vault.shard.store.nodes;
+
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.protocol.Response;
+import com.vadelma.vault.shard.core.LeaderContext;
+import com.vadelma.vault.shard.core.RequestSizes;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * Ends a long suspension of one provider's {@link FailedWriteBudget} once a write quorum stores a
+ * write probe of the size of a flush. The other providers receive nothing meanwhile.
+ */
+final class BatchProbe {
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  private final LeaderContext context;
+  private final StorageNodes nodes;
+  private final int provider;
+  private final FailedWriteBudget budget;
+  private long lastProbeNanos;
+
+  BatchProbe(LeaderContext context, StorageNodes nodes, int provider, FailedWriteBudget budget) {
+    this.context = context;
+    this.nodes = nodes;
+    this.provider = provider;
+    this.budget = budget;
+    lastProbeNanos = context.nanoTime();
+  }
+
+  void sendDueProbes() {
+    if (!budget.isSuspensionLong() || context.nanoTime() - lastProbeNanos < PERIOD_NANOS) {
+      return;
+    }
+    lastProbeNanos = context.nanoTime();
+    Layout layout = nodes.chooseLayout(provider, true);
+    var missingCount = new AtomicInteger(nodes.getRedundancy(layout).getWriteQuorum());
+    for (StorageNode node : nodes.findNodes(layout.nodeIds())) {
+      Request.Put put =
+          createProbe(node, RequestSizes.MAX_FLUSH_SLOTS / layout.stripeWidth());
+      nodes.sendRequest(
+          node,
+          put,
+          response -> {
+            nodes.sendRequest(node, new Request.Delete(List.of(put.extent())), _ -> {});
+            if (response instanceof Response.Done && missingCount.decrementAndGet() == 0) {
+              budget.onRecoveryObserved();
+            }
+          });
+    }
+  }
+
+  /** Returns a put of {@code shareCount} random shares, which the caller deletes again. */
+  private Request.Put createProbe(StorageNode node, int shareCount) {
+    byte[] shares = new byte[shareCount * context.settings.pageBytes()];
+    context.random.nextBytes(shares);
+    List<Label> labels =
+        Stream.generate(() -> new Label(context.random.nextLong(), context.random.nextLong()))
+            .limit(shareCount)
+            .sorted()
+            .toList();
+    return Request.Put.createWriteProbe(node.getId(), context.settings.pageBytes(), Request.Put.Stream.DATA, context.random)
+        .withShares(labels, shares);
+  }
+}
