@@ -86,6 +86,31 @@ class DiskSpaceTest {
     assertThat(smallNodes).noneMatch(SimulatedStorageNode::isLowOnSpace);
   }
 
+  /** Nodes do not log deletions, so a restart makes the extents in their free segments live. */
+  @Test
+  void serviceResumesAfterARestartOfNodesWhoseOnlySpaceIsFreeSegments() {
+    startCluster(64);
+    List<SimulatedClients> batches = loadUntilRefused();
+    for (SimulatedClients batch : batches.subList(1, batches.size())) {
+      assertThat(batch.deleteAllRecords(TIMEOUT_NANOS)).isTrue();
+    }
+    cluster.events.runFor(SECONDS.toNanos(3));
+    assertThat(batches.getFirst().storeAllRecords(TIMEOUT_NANOS)).isTrue();
+
+    cluster.listAllNodes().forEach(SimulatedNode::crash);
+    // The segment files exceed this capacity, so no node can create another.
+    cluster
+        .getProviderNodes(0)
+        .forEach(node -> node.setSettings(createSettings(CAPACITY_BYTES / 64, CAPACITY_BYTES / 3)));
+    cluster.listAllNodes().forEach(SimulatedNode::start);
+
+    assertThat(batches.getLast().storeAllRecords(SECONDS.toNanos(30))).isTrue();
+    for (SimulatedClients batch : batches) {
+      assertThat(batch.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
+    }
+    assertThat(HistoryChecker.findViolations(recorder.getHistory())).isEmpty();
+  }
+
   @Test
   void stalledWritesAtOneProviderDoNotFillTheOthers() {
     startCluster(64);

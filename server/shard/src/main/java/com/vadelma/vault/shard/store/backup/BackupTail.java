@@ -5,13 +5,16 @@ import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.LogEntry;
+import com.vadelma.vault.directory.LogEntryCodec;
 import com.vadelma.vault.directory.Snapshot;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * The applied log entries that are not yet known to be backed up. Every replica keeps them, so a
@@ -120,6 +123,25 @@ public final class BackupTail {
   /** Returns whether every log entry after {@code afterPosition} is still here. */
   boolean hasLogEntriesAfter(long afterPosition) {
     return position - logEntries.size() <= afterPosition;
+  }
+
+  /**
+   * Returns a test of whether the confirmed backup contains the release of an extent. It is valid
+   * for the numbers of the extents that the directory has released so far.
+   */
+  public LongPredicate findConfirmedReleases() {
+    if (!hasLogEntriesAfter(confirmedPosition)) {
+      return _ -> false;
+    }
+    var unconfirmedNumbers = new LongOpenHashSet();
+    for (byte[] bytes : logEntries) {
+      for (Command command : LogEntryCodec.decodeLogEntry(bytes).commands()) {
+        if (command instanceof Command.AdvanceExtent advance) {
+          unconfirmedNumbers.add(advance.number());
+        }
+      }
+    }
+    return number -> !unconfirmedNumbers.contains(number);
   }
 
   /** Adds a log entry that the directory has applied, given both decoded and as {@code bytes}. */

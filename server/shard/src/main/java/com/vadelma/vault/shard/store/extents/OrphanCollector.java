@@ -12,18 +12,24 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /**
  * Deletes the data extents that a node lists and should not hold: released ones whose deletion it
  * missed or that came back with an old disk, and copies that have moved to another node.
  */
 public final class OrphanCollector {
+  private static final int MAX_CONFIRMED_RELEASES_PER_LISTING = 1024;
+
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
   private final Inventory inventory;
   private final Repairer repairer;
   private final DirectoryBackup backup;
+  private final Supplier<LongPredicate> confirmedReleases;
+  private final Set<StorageNode> lowSpaceNodesBeingCollected = new HashSet<>();
   private final Set<StorageNode> nodesBeingCollected = new HashSet<>();
 
   public OrphanCollector(
@@ -32,19 +38,46 @@ public final class OrphanCollector {
       ShardKeys keys,
       Inventory inventory,
       Repairer repairer,
-      DirectoryBackup backup) {
+      DirectoryBackup backup,
+      Supplier<LongPredicate> confirmedReleases) {
     this.context = context;
     this.nodes = nodes;
     this.keys = keys;
     this.inventory = inventory;
     this.repairer = repairer;
+    this.confirmedReleases = confirmedReleases;
     this.backup = backup;
   }
 
   public void deleteOrphans(StorageNode node, Inventory.Listing listing) {
+    if (node.isLowOnSpace()
+        && !listing.surplusExtents().isEmpty()
+        && lowSpaceNodesBeingCollected.add(node)) {
+      context.barrier.addMaintenanceWaiter(
+          () -> deleteConfirmedReleases(node, listing.surplusExtents()));
+    }
     if (nodesBeingCollected.add(node)) {
       deleteSlice(node, listing.surplusExtents(), 0);
     }
+  }
+
+  /**
+   * Deletes the orphans whose release is already backed up. The next backup batch may need their
+   * space, because a restarted node counts deleted extents as live until they are deleted again.
+   */
+  private void deleteConfirmedReleases(StorageNode node, List<ItemId> extents) {
+    lowSpaceNodesBeingCollected.remove(node);
+    LongPredicate isConfirmed = confirmedReleases.get();
+    deleteRemainingOrphans(
+        node,
+        extents.stream()
+            .filter(
+                id ->
+                    context.pages.findExtent(id.sequence()) == null
+                        && isConfirmed.test(id.sequence()))
+            .limit(MAX_CONFIRMED_RELEASES_PER_LISTING)
+            .sorted(Comparator.comparingLong(ItemId::sequence))
+            .toList());
   }
 
   /** Begins each slice after the deletion of the previous one, so no task handles two. */

@@ -39,8 +39,7 @@ final class BatchProbe {
     Layout layout = nodes.chooseLayout(provider, true);
     var missingCount = new AtomicInteger(nodes.getRedundancy(layout).getWriteQuorum());
     for (StorageNode node : nodes.findNodes(layout.nodeIds())) {
-      Request.Put put =
-          createProbe(node, RequestSizes.MAX_FLUSH_SLOTS / layout.stripeWidth());
+      Request.Put put = createProbe(node, RequestSizes.MAX_FLUSH_SLOTS / layout.stripeWidth());
       nodes.sendRequest(
           node,
           put,
@@ -62,7 +61,8 @@ final class BatchProbe {
             .limit(shareCount)
             .sorted()
             .toList();
-    return Request.Put.createWriteProbe(node.getId(), context.settings.pageBytes(), Request.Put.Stream.DATA, context.random)
+    return Request.Put.createWriteProbe(
+            node.getId(), context.settings.pageBytes(), Request.Put.Stream.DATA, context.random)
         .withShares(labels, shares);
   }
 }

@@ -132,7 +132,15 @@ public final class PageStore {
     repairer =
         new Repairer(context, nodes, keys, inventory, proposer, worker, sweeper::markForRewrite);
     inventory.addListener(
-        new OrphanCollector(context, nodes, keys, inventory, repairer, backup)::deleteOrphans);
+        new OrphanCollector(
+                context,
+                nodes,
+                keys,
+                inventory,
+                repairer,
+                backup,
+                backupTail::findConfirmedReleases)
+            ::deleteOrphans);
     nodes.setExtentLookup(node -> inventory.countExtentsOn(node) > 0);
     nodes.setRestartListener(node -> inventory.onNodeRestarted(node, allocator.getExtentsInUse()));
   }
