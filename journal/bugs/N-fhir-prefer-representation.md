@@ -26,4 +26,4 @@ None for other requests.
 
 ## Attempts that failed
 
-None.
+The first fix kept the parsed resource until the response was read, at ten times its reservation. A model that tested it exhausted a heap of 384 MiB with 350 requests. The call keeps only the body; see `ClientLimitsTest.unreadFhirRepresentationsHoldLittleMoreThanTheirReservations`.

@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes reads return what the disk holds. After a failed fsync, Linux keeps the unwritten pages in
@@ -19,8 +22,6 @@ import java.util.Optional;
 final class PageCache {
   private static final int POSIX_FADV_DONTNEED = 4;
 
-  private static final MethodHandle FDATASYNC =
-      Libc.linkFunction("fdatasync", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle POSIX_FADVISE =
       Libc.linkFunction(
           "posix_fadvise",
@@ -37,13 +38,13 @@ final class PageCache {
     try (var paths = Files.list(directory)) {
       children = paths.filter(path -> Files.isReadable(path) && !path.equals(lockFile)).toList();
     }
-    Optional<Path> failedFile =
+    Optional<IOException> failure =
         children.parallelStream()
-            .filter(path -> Files.isRegularFile(path) && !tryEvictFile(path) && Files.exists(path))
+            .filter(Files::isRegularFile)
+            .flatMap(file -> Stream.ofNullable(syncAndEvictFile(file)))
             .findFirst();
-    if (failedFile.isPresent()) {
-      throw new IOException(
-          "cannot sync " + failedFile.get() + " and evict it from the page cache; check the disk");
+    if (failure.isPresent()) {
+      throw failure.get();
     }
     for (Path child : children) {
       if (Files.isDirectory(child)) {
@@ -52,7 +53,22 @@ final class PageCache {
     }
   }
 
-  /** Syncs first, because only clean pages are evicted. */
+  /** Syncs first, because only clean pages are evicted. Returns the failure, or null. */
+  private static @Nullable IOException syncAndEvictFile(Path file) {
+    try (var channel = FileChannel.open(file)) {
+      channel.force(false);
+      if (!tryEvictFile(file)) {
+        throw new IOException("open or posix_fadvise failed");
+      }
+      return null;
+    } catch (IOException e) {
+      return Files.notExists(file)
+          ? null
+          : new IOException(
+              "cannot sync " + file + " and evict it from the page cache; check the disk", e);
+    }
+  }
+
   private static boolean tryEvictFile(Path file) {
     try (var arena = Arena.ofConfined()) {
       int descriptor =
@@ -61,8 +77,7 @@ final class PageCache {
         return false;
       }
       try {
-        return (int) FDATASYNC.invokeExact(descriptor) == 0
-            && (int) POSIX_FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED) == 0;
+        return (int) POSIX_FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED) == 0;
       } finally {
         Libc.CLOSE.invokeExact(descriptor);
       }

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Json;
@@ -7,9 +8,13 @@ import com.vadelma.vault.gateway.http.HttpTimers;
 import com.vadelma.vault.gateway.routing.MemoryBudget;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
 import java.util.Collections;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +91,36 @@ class ClientLimitsTest extends FakeClusterTestBase {
     var fetch =
         cluster.createRequest(1, "/v1/records/absent").setHeader("Authorization", authorization);
     assertProblem(cluster.send(fetch), 404, "record_not_found");
+  }
+
+  @Test
+  void unreadFhirRepresentationsHoldLittleMoreThanTheirReservations() throws IOException {
+    String members =
+        IntStream.range(0, 1500).mapToObj("\"%d\":0"::formatted).collect(Collectors.joining(","));
+    byte[] body = ("{\"resourceType\":\"Basic\",\"id\":\"1\"," + members + "}").getBytes(UTF_8);
+    long initialBytes = measureLiveHeapBytes();
+    long writeCount = cluster.store.countWrites();
+    try (var streams = new Http2Socket(cluster.openSocket(0), 0)) {
+      for (int index = 0; index < 300; index++) {
+        streams.writeHeaders(
+            2 * index + 1,
+            createGet("/fhir/Basic/1").method("PUT").add("prefer", "return=representation"),
+            false);
+        streams.writeData(2 * index + 1, body, true);
+      }
+      streams.flush();
+      FakeCluster.waitUntil(() -> cluster.store.countWrites() == writeCount + 300);
+      assertThat(measureLiveHeapBytes() - initialBytes)
+          .isLessThan(4L * cluster.getReservedBytes(0));
+    }
+  }
+
+  private static long measureLiveHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .flatMap(pool -> Stream.ofNullable(pool.getCollectionUsage()))
+        .mapToLong(MemoryUsage::getUsed)
+        .sum();
   }
 
   private Http2Headers createGet(String path) {

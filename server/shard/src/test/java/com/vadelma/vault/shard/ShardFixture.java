@@ -24,6 +24,7 @@ import com.vadelma.vault.shard.api.SegmentedLruCache;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.shard.api.SplitEnvironment;
+import com.vadelma.vault.shard.api.WriteEffect;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.store.backup.BackupName;
 import com.vadelma.vault.shard.store.backup.BackupRestorer;
@@ -343,5 +344,15 @@ public final class ShardFixture implements Scheduler {
         .findFirst()
         .map(shares -> shares.get(label))
         .orElse(null);
+  }
+
+  /** Returns the outcome that a repetition of the write with {@code firstOutcome} must have. */
+  public static Outcome toRepetition(Outcome firstOutcome) {
+    return switch (firstOutcome) {
+      case Outcome.Stored stored ->
+          new Outcome.Stored(stored.version(), stored.created(), WriteEffect.REPEATED);
+      case Outcome.Deleted _ -> new Outcome.Deleted(WriteEffect.REPEATED);
+      default -> throw new AssertionError("the first write ended as " + firstOutcome);
+    };
   }
 }

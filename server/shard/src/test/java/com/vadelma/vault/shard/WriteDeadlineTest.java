@@ -90,7 +90,7 @@ class WriteDeadlineTest {
     shard.startReplica(shard.replica.captureCheckpoint());
     shard.runFor(Duration.ofSeconds(2));
 
-    assertThat(shard.runOperation(write)).isEqualTo(firstOutcome);
+    assertThat(shard.runOperation(write)).isEqualTo(ShardFixture.toRepetition(firstOutcome));
     assertThat(shard.fetchRecord(0)).isEqualTo("next");
   }
 
@@ -107,6 +107,7 @@ class WriteDeadlineTest {
     shard.runFor(Duration.ofSeconds(5));
 
     assertThat(shard.fetchRecord(0)).isEqualTo("next");
-    assertThat(shard.runOperation(createStore(10, WriteDeadline.NONE))).isEqualTo(firstOutcome);
+    assertThat(shard.runOperation(createStore(10, WriteDeadline.NONE)))
+        .isEqualTo(ShardFixture.toRepetition(firstOutcome));
   }
 }

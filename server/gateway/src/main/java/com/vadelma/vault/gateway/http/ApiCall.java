@@ -87,9 +87,9 @@ abstract class ApiCall {
   /** The client disconnected after the request had started to run. */
   void handleDisconnect() {}
 
-  /** Returns whether {@link #convertReply} parses the body, for which it may run on any thread. */
-  boolean parsesReplyBody() {
-    return false;
+  /** Returns the bytes that {@link #convertReply} parses, for which it may run on any thread. */
+  int countConvertedBytes(Reply reply) {
+    return 0;
   }
 
   /** Returns {@code reply} in the representation of this call's API. */

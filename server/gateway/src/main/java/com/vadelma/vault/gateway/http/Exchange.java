@@ -298,7 +298,7 @@ final class Exchange {
     context
         .getBodyParser()
         .parseBody(
-            call.parsesReplyBody() ? plainReply.body().length : 0,
+            call.countConvertedBytes(plainReply),
             () -> call.convertReply(plainReply),
             this::writeConvertedReply,
             this::writeConvertedReply);

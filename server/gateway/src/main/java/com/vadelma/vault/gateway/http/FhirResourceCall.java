@@ -7,9 +7,9 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** A FHIR read, create, update or delete, which is a request for the record {@code Type/id}. */
 final class FhirResourceCall extends RecordCall {
@@ -24,7 +24,7 @@ final class FhirResourceCall extends RecordCall {
   private final String resourceId;
 
   /** The resource of a write whose response must contain it. */
-  private volatile @Nullable FhirResource representation;
+  private volatile byte[] representation = Reply.NO_BODY;
 
   FhirResourceCall(LoopContext context, RequestHead head, FhirTarget target) {
     super(context, head, selectRecordMethod(head.method, target));
@@ -106,10 +106,11 @@ final class FhirResourceCall extends RecordCall {
           Problem.INVALID_ARGUMENT,
           "The resourceType or id of the body differs from the URL's. Make them equal.");
     }
+
     if (head.checkedHeaders
         .getOrDefault(CheckedHeader.PREFER, "")
         .contains("return=representation")) {
-      representation = resource;
+      representation = body;
     }
     return target.id() == null ? resource.encodeWith(resourceId, 0) : body;
   }
@@ -121,8 +122,8 @@ final class FhirResourceCall extends RecordCall {
   }
 
   @Override
-  boolean parsesReplyBody() {
-    return true;
+  int countConvertedBytes(Reply reply) {
+    return reply.version() == 0 ? 0 : reply.body().length + representation.length;
   }
 
   @Override
@@ -132,8 +133,10 @@ final class FhirResourceCall extends RecordCall {
         && !target.version().equals(formatVersion(reply))) {
       return FhirOutcomes.convertProblem(OLD_VERSION);
     }
-    FhirResource written = representation;
-    if (written != null && reply.version() != 0) {
+    byte[] record = representation;
+    representation = Reply.NO_BODY;
+    if (record.length > 0 && reply.version() != 0) {
+      FhirResource written = Objects.requireNonNull(FhirResource.parseBody(record));
       return reply.withContent(
           FhirResource.MEDIA_TYPE, written.encodeWith(resourceId, reply.version()));
     }

@@ -22,6 +22,9 @@ public final class ClusterClock {
   /** Null until the first reading, so that the time of a slow start does not reach the peers. */
   private volatile @Nullable Reference reference;
 
+  /** Whether a peer has the current id. A gateway that was alone took part in no write. */
+  private boolean isShared;
+
   public ClusterClock(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
   }
@@ -49,9 +52,12 @@ public final class ClusterClock {
   /** Advances the clock to {@code peerTime}, if that is later. */
   public synchronized void mergeTime(ClusterTime peerTime) {
     ClusterTime localTime = getTime();
+    boolean hasSameId = peerTime.clockId() == localTime.clockId();
+    isShared |= hasSameId;
     if (peerTime.millis() > localTime.millis()) {
       // Adds the time under the previous id, during which the peer's clock may have stood still.
-      long unsharedMillis = peerTime.clockId() == localTime.clockId() ? 0 : localTime.millis();
+      long unsharedMillis = hasSameId || !isShared ? 0 : localTime.millis();
+      isShared = true;
       var mergedTime = new ClusterTime(peerTime.clockId(), peerTime.millis() + unsharedMillis);
       reference = new Reference(mergedTime, nanoTime.getAsLong());
     }

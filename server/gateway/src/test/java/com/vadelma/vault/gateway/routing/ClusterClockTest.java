@@ -52,7 +52,10 @@ class ClusterClockTest {
   @CsvSource({"true", "false"})
   void clockThatStoodStillCatchesUp(boolean hasPeerRestarted) {
     peerClock.getTime();
-    if (!hasPeerRestarted) {
+    if (hasPeerRestarted) {
+      // A third gateway, which has adopted the peer's clock, completes the peer's majority.
+      peerClock.mergeTime(peerClock.getTime());
+    } else {
       exchangeTimes();
     }
     ClusterTime startTime = localClock.getTime();
@@ -61,6 +64,15 @@ class ClusterClockTest {
 
     assertThat(new ClusterDeadline(localClock, startTime).hasExpired()).isTrue();
     assertThat(new ClusterDeadline(peerClock, startTime).hasExpired()).isTrue();
+  }
+
+  @Test
+  void uptimeOfAJoiningGatewayDoesNotAdvanceTheClock() {
+    peerClock.getTime();
+    peerSeconds += 420;
+    ClusterTime expectedTime = localClock.getTime();
+    exchangeTimes();
+    assertThat(localClock.getTime()).isEqualTo(peerClock.getTime()).isEqualTo(expectedTime);
   }
 
   @Test

@@ -71,7 +71,7 @@ class StoreQueueTest {
 
     assertThat(submitTogether(List.of(createStore(1, "b", Precondition.NONE, null), repeated)))
         .hasOnlyElementsOfType(Outcome.Stored.class)
-        .endsWith(firstOutcome);
+        .endsWith(ShardFixture.toRepetition(firstOutcome));
     fixture.startReplica(fixture.replica.captureCheckpoint());
     assertThat(fixture.fetchRecord(1)).isEqualTo("b".repeat(BODY_LENGTH));
   }
