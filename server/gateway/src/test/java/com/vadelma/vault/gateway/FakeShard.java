@@ -32,6 +32,7 @@ final class FakeShard implements Shard {
     volatile List<Integer> unreachableProviders = List.of();
     volatile List<Integer> children = List.of();
     volatile int oldestKeyGeneration = 1;
+    volatile int followerKeyGenerationLag;
     volatile boolean isStatusFailing;
     volatile UnaryOperator<Outcome> outcomeEditor = UnaryOperator.identity();
 
@@ -150,7 +151,7 @@ final class FakeShard implements Shard {
             0,
             0,
             0,
-            store.oldestKeyGeneration,
+            store.oldestKeyGeneration - (leading ? 0 : store.followerKeyGenerationLag),
             ShardStatus.ExtentCounts.NONE,
             null,
             leading ? leader : null));

@@ -3,6 +3,11 @@ package com.vadelma.vault.gateway.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.testing.ExpectedFailure;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.ArrayList;
@@ -75,5 +80,23 @@ class LinkLivenessTest implements Scheduler {
     assertThat(response).isNotDone();
     runIntervals(1);
     assertThat(response).isCompletedExceptionally();
+  }
+
+  /** The peer cannot have run a store whose body it lacks, so the router may repeat it. */
+  @Test
+  @ExpectedFailure(issue = "A11", message = "outcome of an unsent store")
+  void unsentLargeStoreIsRefusedWhenTheLinkCloses() {
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+    var outcomes = new ArrayList<Outcome>();
+    var store =
+        new Operation.Store(
+            new RecordTag(1, 1), Precondition.NONE, null, new byte[] {'a'}, new byte[8 << 20]);
+    link.submitOperation("g1", store, outcomes::add);
+    assertThat(outcomes).isEmpty();
+
+    channel.finishAndReleaseAll();
+
+    assertThat(outcomes).hasSize(1);
+    assertThat(outcomes.getFirst()).as("outcome of an unsent store").isEqualTo(Router.NOT_LEADER);
   }
 }

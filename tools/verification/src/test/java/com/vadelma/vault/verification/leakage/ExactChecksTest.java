@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.deployment.ClusterFile;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -87,6 +88,23 @@ class ExactChecksTest {
     appendRequest(1, "get", 512, List.of(firstLabels.get(1)));
     assertThat(findFailures(text -> text))
         .containsExactly(RoundChecks.WRITE_ONCE, RoundChecks.READ_ONCE);
+  }
+
+  /** Gateways that back up one version of a document at once put equal labels under its owner. */
+  @Test
+  @ExpectedFailure(issue = "W7", message = RoundChecks.WRITE_ONCE)
+  void passesADocumentCopyThatTwoGatewaysPut() throws IOException {
+    String line =
+        """
+        {"time_us":9,"peer":"g%%1$d","batch":9%%1$d,"request_id":"9%%1$d","op":"put","label":"%s",\
+        "bytes":512,"extent":"%s","owner":"document"}
+        """
+            .formatted(drawLabel(), drawLabel());
+    logs.getFirst().append(line.formatted(0));
+    assertThat(findFailures(text -> text).size()).as("failures with one gateway's put").isZero();
+
+    logs.getFirst().append(line.formatted(1));
+    assertThat(findFailures(text -> text)).isEmpty();
   }
 
   @Test

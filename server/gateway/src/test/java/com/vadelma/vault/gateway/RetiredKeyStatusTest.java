@@ -1,0 +1,33 @@
+package com.vadelma.vault.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.testing.ExpectedFailure;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** The key status while restarted followers replay log entries from before a retirement. */
+class RetiredKeyStatusTest extends FakeClusterTestBase {
+  private static final String DESCRIPTION = "oldest needed generation while followers lag";
+
+  @Test
+  @ExpectedFailure(issue = "W7", message = DESCRIPTION)
+  void retiredGenerationIsNotReportedAsNeeded() throws IOException {
+    cluster.send(createPost(0, "keys/rotate", ""));
+    assertThat(cluster.activateKeys(0, cluster.readKeyringFile(0)).statusCode()).isEqualTo(200);
+    cluster.store.oldestKeyGeneration = 2;
+    FakeCluster.waitUntil(() -> cluster.send(createPost(0, "keys/retire", "")).statusCode() == 200);
+    assertThat(cluster.readKeyring(0).getGenerations()).containsExactly(2);
+    assertThat(fetchOldestNeededGeneration()).isEqualTo(2);
+
+    cluster.store.followerKeyGenerationLag = 1;
+
+    assertThat(fetchOldestNeededGeneration()).as(DESCRIPTION).isEqualTo(2);
+  }
+
+  private int fetchOldestNeededGeneration() throws IOException {
+    return parseJson(cluster.send(cluster.createRequest(0, "/v1/admin/keys")))
+        .required("oldest_needed_generation")
+        .asInt();
+  }
+}
