@@ -3,6 +3,13 @@
 Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are those of
 the commit at the time. [The README](../README.md) and `docs/` describe the product as it is.
 
+## Bugs
+
+[bugs/](bugs) has one file for each bug: its finder, cause, fix, test and cost.
+
+- [What destroys data, and the proof that it needs](destructive-operations.md)
+- [Why the vote threshold loses no committed entry](vote-threshold.md)
+
 ## What providers learn
 
 - [Unlinkability: what each mechanism gains and costs](unlinkability.md)
