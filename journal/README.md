@@ -8,6 +8,7 @@ the commit at the time. [The README](../README.md) and `docs/` describe the prod
 [bugs/](bugs) has one file for each bug: its finder, cause, fix, test and cost.
 
 - [What destroys data, and the proof that it needs](destructive-operations.md)
+- [Open issues without a test](untested-issues.md)
 - [Why the vote threshold loses no committed entry](vote-threshold.md)
 
 ## What providers learn

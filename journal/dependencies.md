@@ -34,5 +34,5 @@ classes of field arithmetic). Not checked: the JDK, the annotation jars, Maven p
 - **The JDBC driver trusts the lengths that a server declares**, up to 2 GB. A [filter](lying-nodes.md#postgresql-messages)
   checks each message before the driver reads it. It mirrors how version 42.7.15 parses, so compare them at an upgrade.
 - **Jackson's table of property names** can be made slow or large (CVE-2026-160080, 160388 and 161181, for
-  2.23.2). That release was not yet served on 8 January 2027. The only JSON that a gateway parses without the admin
-  right is a [batch request](batch-get.md). Its parser has that table turned off, and stops at the second name.
+  2.23.2). That release was not yet served on 9 January 2027. A [batch request](batch-get.md) is parsed without that table.
+  Every other body gets [a table of its own](bugs/H02-client-exhausts-gateway.md), with short keys, and a large one is parsed off the event loops.
