@@ -98,6 +98,9 @@ public final class ShardFixture implements Scheduler {
   /** The value of {@link ReplicatedLog#getStartTerm}. */
   public long startTerm = -1;
 
+  /** The time from a proposal until it is applied. Lowering it reorders pending proposals. */
+  public long commitLatencyNanos = LATENCY_NANOS;
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
@@ -130,7 +133,7 @@ public final class ShardFixture implements Scheduler {
         new ReplicatedLog() {
           @Override
           public void propose(long entryTerm, byte[] entry, Runnable onFailure) {
-            schedule(LATENCY_NANOS, () -> started.applyLogEntry(entryTerm, entry));
+            schedule(commitLatencyNanos, () -> started.applyLogEntry(entryTerm, entry));
           }
 
           @Override

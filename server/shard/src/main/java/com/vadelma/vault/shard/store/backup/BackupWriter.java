@@ -174,7 +174,8 @@ public final class BackupWriter implements DirectoryBackup {
 
   @Override
   public void awaitProvenBackup(Runnable action) {
-    requiredPosition = tail.getPosition();
+    // A log entry after contactPosition gets a fallback batch only if it has a waiter.
+    awaitBackup(() -> {});
     evidence.awaitProof(requiredPosition, action);
   }
 

@@ -145,6 +145,23 @@ class BackupTest {
   }
 
   @Test
+  void deleteIsAcknowledgedIfAProviderStopsDuringItsSlowCommit() throws Exception {
+    ShardFixture shard = createLoadedShard();
+    shard.commitLatencyNanos = Duration.ofMillis(500).toNanos();
+    var outcomes = new ArrayList<Outcome>();
+    shard.replica.submit(
+        new Operation.Delete(shard.toTag(0), Precondition.NONE, null), outcomes::add);
+    // The delete is proposed after its barrier, which takes one commit.
+    shard.runFor(Duration.ofMillis(540));
+    shard.stoppedNodes.addAll(shard.members.subList(0, 3));
+    shard.runFor(Duration.ofSeconds(5));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Deleted.class);
+    shard.stoppedNodes.clear();
+    assertThat(shard.restoreShard().recordCount()).isEqualTo(RECORD_COUNT - 1);
+  }
+
+  @Test
   void lostFallbackBatchBeforeAnotherIsReported() throws Exception {
     ShardFixture shard = createLoadedShard();
     shard.hangingProvider = 0;
