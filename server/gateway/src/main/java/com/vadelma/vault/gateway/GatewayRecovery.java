@@ -139,6 +139,9 @@ public final class GatewayRecovery {
           checkDamage(shard, result, membership, options);
           restored.put(shard, result);
           listener.onShardRestored(shard, result);
+        } else if (GroupSeeder.hasGroup(directory, shard)) {
+          // Without a readable backup, the Raft state may be the only copy of the shard.
+          checkDamage(shard, restoreShard(shard, map, loader), membership, options);
         }
       }
       updateCredentials(config, keyring, membership, transport, options);

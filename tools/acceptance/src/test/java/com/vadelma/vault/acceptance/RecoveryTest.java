@@ -100,6 +100,11 @@ class RecoveryTest {
           .contains("from 0 to 1");
       assertThat(runRecover(cluster.nodes, "--shard=1").assertExitCode(1).errorText())
           .contains("--accept-damage");
+      // g2 leads no shard, and has intact Raft state of shard 0.
+      List<String> replaceFollower =
+          List.of("recover", "--shard=0", "--replace-state", getBundle(cluster, "g2").toString());
+      assertThat(TestCluster.runVadelma(new byte[0], replaceFollower).assertExitCode(1).errorText())
+          .contains("--accept-damage");
       assertThat(raftDirectories)
           .noneMatch(directory -> Files.exists(directory.resolve("shard-1")));
       assertThat(

@@ -24,6 +24,7 @@ import com.vadelma.vault.consensus.transport.PeerConnection;
 import com.vadelma.vault.consensus.transport.PeerNetwork;
 import com.vadelma.vault.consensus.transport.Threads;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -234,6 +236,10 @@ final class GroupMember {
   private void runLoop() throws InterruptedException {
     while (!isClosed && !isRemoved) {
       try {
+        if (Files.exists(storage.getSeedFile())) {
+          reviewSeed();
+          continue;
+        }
         Contents contents = storage.repairDurably(threshold);
         minimumTerm = Math.max(minimumTerm, contents.state().term());
         waitingState = contents.state();
@@ -260,6 +266,28 @@ final class GroupMember {
         setDiskFullDetail();
         Thread.sleep(RETRY_DELAY);
       }
+    }
+  }
+
+  /** Reports no state until the seed is accepted, because it would raise the peers' thresholds. */
+  private void reviewSeed() throws IOException, InterruptedException {
+    var seedReviewer = new SeedReviewer(storage);
+    long startNanos = System.nanoTime();
+    while (!isClosed) {
+      Membership membership = config.membership().get();
+      Map<String, PeerReport> reports = monitor.getReportsSince(startNanos);
+      Map<String, MemberState> states = collectStates(reports);
+      Set<String> awaited = new TreeSet<>(membership.listGatewayNames());
+      awaited.removeAll(states.keySet());
+      awaited.addAll(listPeersWithNewerMembership(reports, membership));
+      boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
+      if (seedReviewer.reviewStates(
+          states, awaited.isEmpty() || (isOverdue && isOverrideRequested.get()))) {
+        return;
+      } else if (isOverdue) {
+        setDetail("waiting for gateways " + awaited + " to confirm the recovery" + OVERRIDE_HINT);
+      }
+      Thread.sleep(TICK_INTERVAL);
     }
   }
 

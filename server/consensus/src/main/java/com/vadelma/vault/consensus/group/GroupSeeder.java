@@ -24,8 +24,9 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restarts a group from a state that comes from outside Raft. One member gets it as its checkpoint,
- * and the vote threshold lets only that member be elected. All members must be stopped.
+ * Restarts a group from a state that comes from outside Raft. One member gets it as its checkpoint
+ * if {@link SeedReviewer} accepts it, and the vote threshold lets only that member be elected. All
+ * members must be stopped.
  */
 public final class GroupSeeder {
   private static final Pattern REPLACED_PATTERN =
@@ -56,9 +57,7 @@ public final class GroupSeeder {
       throws IOException {
     GroupStorage storage = GroupStorage.locateGroup(directory, shard);
     if (hasGroup(directory, shard)) {
-      Files.move(
-          storage.root(),
-          directory.resolve(storage.root().getFileName() + ".replaced-" + now.toEpochMilli()));
+      Files.move(storage.root(), getReplacedPath(storage, now));
     }
     DurableFiles.createDirectories(storage.getLogDirectory());
     new VoteThreshold(storage.getVoteThresholdFile()).raiseMinimumDurably(GroupStorage.FIRST_ENTRY);
@@ -83,7 +82,13 @@ public final class GroupSeeder {
       CheckpointFile.writeDurably(
           channel, new CheckpointFile.Header(lastEntry, configuration), checkpoint);
     }
-    storage.publishCheckpointDurably(storage.getTemporaryCheckpointFile());
+    Files.move(storage.getTemporaryCheckpointFile(), storage.getSeedFile());
+    DurableFiles.syncDirectory(storage.root());
+  }
+
+  static Path getReplacedPath(GroupStorage storage, Instant now) {
+    Path root = storage.root();
+    return root.resolveSibling(root.getFileName() + ".replaced-" + now.toEpochMilli());
   }
 
   /** Erases the files in {@code directory} that were replaced before {@code limit}. */

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * shard-N/checkpoint                 see CheckpointFile
  * shard-N/erase-ID                   a hard link to a file that is being deleted, to zero it
+ * shard-N/seed                       a checkpoint from a recovery, until SeedReviewer accepts it
  * shard-N/term                       see TermFile
  * shard-N/vote-floor                 see VoteThreshold
  * shard-N/vote-floor-minimum         see VoteThreshold
@@ -65,6 +66,10 @@ public record GroupStorage(int shard, Path root) {
 
   public Path getTemporaryCheckpointFile() {
     return root.resolve("checkpoint.tmp");
+  }
+
+  public Path getSeedFile() {
+    return root.resolve("seed");
   }
 
   public Path getDownloadFile() {
@@ -225,7 +230,7 @@ public record GroupStorage(int shard, Path root) {
     return term.find() ? Long.parseLong(term.group(1)) : 0;
   }
 
-  private static List<String> getNames(List<RaftPeerProto> peers) {
+  public static List<String> getNames(List<RaftPeerProto> peers) {
     return peers.stream().map(peer -> peer.getId().toStringUtf8()).toList();
   }
 }

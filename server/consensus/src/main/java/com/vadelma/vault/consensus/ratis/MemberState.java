@@ -75,7 +75,7 @@ public record MemberState(
     return TermIndex.valueOf(lastTerm, lastIndex);
   }
 
-  TermIndex getVoteThreshold() {
+  public TermIndex getVoteThreshold() {
     return TermIndex.valueOf(thresholdTerm, thresholdIndex);
   }
 }

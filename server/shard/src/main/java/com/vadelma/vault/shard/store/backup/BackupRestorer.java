@@ -45,7 +45,7 @@ public final class BackupRestorer {
    * The log positions that a recovered shard skips: more than the old cluster can have used without
    * leaving a trace at the providers.
    */
-  private static final long POSITION_MARGIN = 1L << 32;
+  static final long POSITION_MARGIN = 1L << 32;
 
   /**
    * A rebuilt shard.

@@ -99,11 +99,27 @@ public final class BackupTail {
 
   /**
    * Returns whether the name of the backup extent {@code id} shows a log entry after the last
-   * applied one. A marker has the name of a fallback batch at the next position.
+   * applied one, or one that a recovery did not read. A marker has the name of a fallback batch at
+   * the next position.
    */
   public boolean isBeyondPosition(ItemId id) {
     BackupName name = BackupName.fromItemId(id);
-    return name.position() > position + (name.kind() == BackupName.Kind.FALLBACK_BATCH ? 1 : 0);
+    return name.position() > position + (name.kind() == BackupName.Kind.FALLBACK_BATCH ? 1 : 0)
+        || (name.isFullBackup() && isSkippedByRecovery(name.position()));
+  }
+
+  /**
+   * Returns whether this directory is restored, has no backup of its own yet, and was read from a
+   * backup that ended before {@code backupPosition}. Every leader starts a full backup, so one at
+   * such a position shows that the old group served afterwards. Only the lower half of the skipped
+   * positions counts, because {@link #MAX_BYTES} can advance the start of the tail.
+   */
+  private boolean isSkippedByRecovery(long backupPosition) {
+    long readPosition = position - logEntries.size() - BackupRestorer.POSITION_MARGIN;
+    return confirmedPosition == 0
+        && readPosition >= 0
+        && backupPosition > readPosition
+        && backupPosition < readPosition + BackupRestorer.POSITION_MARGIN / 2;
   }
 
   /** Returns a position up to which the backup is known to be complete. */

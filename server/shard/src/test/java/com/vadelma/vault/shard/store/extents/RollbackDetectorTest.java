@@ -109,6 +109,19 @@ class RollbackDetectorTest {
     assertRefusalOnceAllNodesRun();
   }
 
+  @Test
+  void restoredDirectoryIsRefusedIfTheShardServedAfterItWasRead() throws Exception {
+    shard.runFor(Duration.ofSeconds(10));
+    oldDirectory = shard.restoreShard().checkpoint();
+    storeUnderNewLeader();
+
+    assertOldDirectoryIsRefused();
+
+    shard.runFor(Duration.ofSeconds(10));
+    shard.startReplica(shard.restoreShard().checkpoint());
+    assertThat(shard.fetchRecord(0)).isEqualTo("new");
+  }
+
   private void deleteAfterCapture() {
     shard.runFor(Duration.ofSeconds(10));
     oldDirectory = shard.replica.captureCheckpoint();

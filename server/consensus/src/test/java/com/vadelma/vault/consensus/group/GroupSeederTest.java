@@ -1,0 +1,82 @@
+package com.vadelma.vault.consensus.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import com.vadelma.vault.consensus.group.TestCluster.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GroupSeederTest {
+  @TempDir Path root;
+
+  @Test
+  void seedOfOneMemberDoesNotReplaceReplicasThatServedAfterIt() throws Exception {
+    try (var cluster = new TestCluster(root, 5, 5, 1)) {
+      seedMembers(cluster, commitAndStop(cluster), 1);
+      for (Node node : cluster.nodes.subList(1, 5)) {
+        node.start();
+      }
+      cluster.appendValues(3);
+
+      cluster.nodes.getFirst().start();
+
+      TestCluster.waitUntil("g0 leads", () -> cluster.nodes.getFirst().isLeading(0));
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void seedOfAMajorityReplacesAnOldDisk() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      commitAndStop(cluster);
+      cluster.nodes.getLast().saveDisk();
+      seedMembers(cluster, commitAndStop(cluster), 2);
+      cluster.nodes.getLast().rollBackDisk();
+
+      cluster.startAll();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  @Test
+  void seededMajorityServesAfterAnOverrideAndAdmitsALateMember() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      seedMembers(cluster, commitAndStop(cluster), 2);
+      for (Node node : cluster.nodes.subList(0, 2)) {
+        node.start();
+      }
+      for (Node node : cluster.nodes.subList(0, 2)) {
+        TestCluster.waitUntil("it names g2", () -> node.getStatus().detail().contains("[g2]"));
+        ConsensusServer.overrideVoteThreshold(node.directory);
+      }
+      assertThat(cluster.findLostValues()).isEmpty();
+
+      cluster.nodes.getLast().start();
+
+      assertThat(cluster.findLostValues()).isEmpty();
+    }
+  }
+
+  private static Checkpoint commitAndStop(TestCluster cluster) throws Exception {
+    cluster.startAll();
+    assertThat(cluster.findLostValues()).isEmpty();
+    Checkpoint checkpoint = cluster.nodes.getFirst().replicas.get(0).captureCheckpoint();
+    cluster.nodes.forEach(Node::stop);
+    return checkpoint;
+  }
+
+  private static void seedMembers(TestCluster cluster, Checkpoint checkpoint, int count)
+      throws IOException {
+    List<String> members = cluster.nodes.stream().map(node -> node.name).toList();
+    for (int i = 0; i < count; i++) {
+      GroupSeeder.seedMember(
+          cluster.nodes.get(i).directory, 0, members, i == 0 ? checkpoint : null, Instant.now());
+    }
+  }
+}
