@@ -68,15 +68,16 @@ final class NodeProcess {
 
   /**
    * Returns whether the pid file was copied from another cluster directory. A node runs in its log
-   * directory, and the kernel follows a rename of that. It compares the parents, since the logs may
-   * have been deleted.
+   * directory, and the kernel follows a rename of that. The evidence is another pid file below that
+   * directory's parent, since the logs may have been deleted, moved or linked elsewhere.
    */
   private boolean runsInAnotherDirectory(long pid) {
+    Path relativePidFile =
+        logFile.toAbsolutePath().resolveSibling("").relativize(pidFile.toAbsolutePath());
     try {
-      return !Files.isSameFile(
-          Path.of("/proc/" + pid + "/cwd/.."), logFile.resolveSibling("..").normalize());
+      return !Files.isSameFile(Path.of("/proc/" + pid + "/cwd").resolve(relativePidFile), pidFile);
     } catch (IOException e) {
-      // An exiting process has no working directory, but may still hold its files.
+      // No other pid file exists, or the process is exiting and may still hold its files.
       return false;
     }
   }

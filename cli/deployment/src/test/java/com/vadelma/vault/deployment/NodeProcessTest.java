@@ -28,6 +28,22 @@ class NodeProcessTest {
       """;
 
   @Test
+  void processIsFoundIfItsLogDirectoryIsASymbolicLink(@TempDir Path directory) throws IOException {
+    Path clusterDirectory = Files.createDirectory(directory.resolve("vault"));
+    Path logDirectory =
+        Files.createSymbolicLink(
+            clusterDirectory.resolve("logs"), Files.createDirectory(directory.resolve("volume")));
+    var node =
+        new NodeProcess(clusterDirectory.resolve("run/node.pid"), logDirectory.resolve("node.log"));
+    Process process = node.startProcess(List.of("sleep", "600"), Map.of());
+    try {
+      assertThat(node.findPid()).hasValue(process.pid());
+    } finally {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
   void pauseReturnsOnlyAfterEveryThreadHasStopped(@TempDir Path directory) throws IOException {
     var node = new NodeProcess(directory.resolve("node.pid"), directory.resolve("node.log"));
     Process process = node.startProcess(List.of("python3", "-c", DELAYED_STOP_SCRIPT), Map.of());
