@@ -79,6 +79,10 @@ run_vadelma() {
     # One compiler thread saves a quarter of the CPU time on a machine with many cores.
     options+=(-XX:CICompilerCount=1)
   fi
+  if [[ ! $command =~ ^(gateway|provider)$ ]]; then
+    # ExitOnOutOfMemoryError exits with 3, which means that a record is absent. SIGKILL gives 137.
+    options+=('-XX:OnOutOfMemoryError=kill -KILL %p')
+  fi
   # The JVM would reuse a closed descriptor 0 for its own files. Reads of this one fail with EBADF.
   { true 3<&0; } 2>/dev/null || exec 0>/dev/null
   # Files that libraries and the JVM create, such as Raft logs and crash reports, hold secrets too.

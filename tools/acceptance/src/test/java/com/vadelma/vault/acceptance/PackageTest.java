@@ -159,6 +159,17 @@ class PackageTest {
   }
 
   @Test
+  void outOfMemoryErrorHasItsOwnExitCode(TestCluster cluster) throws IOException {
+    CommandResult result =
+        runScript(
+            "VADELMA_OPTS=-Xmx16m \"$1\" put small-heap --cluster \"$2\" </dev/zero",
+            cluster.nodes.getClusterFile());
+
+    assertThat(result.assertExitCode(137).errorText()).contains("OutOfMemoryError");
+    assertThat(result.output()).isEmpty();
+  }
+
+  @Test
   void systemdCommandsRunNodesUntilSigterm(TestCluster cluster) throws Exception {
     for (String name : List.of("g1", "p1-n1")) {
       var node = cluster.nodes.getNode(name);
