@@ -3,6 +3,7 @@ package com.vadelma.vault.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.vadelma.vault.cli.transfer.AuditSearch;
 import com.vadelma.vault.cli.transfer.BackupEncryption;
@@ -28,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -252,14 +254,7 @@ class BulkCommandsTest {
   @ExpectedFailure(issue = "L9", message = "writes of the erased record")
   void restoreNeverStoresARecordThatIsErasedAfterThePlan() throws IOException {
     String id = "window/1";
-    cluster.client.put(id, new byte[1]);
-    Path tokenFile = issueCredential("window --rights=export,delete --id-prefix=window/");
-    Path backup = directory.resolve("backup");
-    cluster
-        .runCli(
-            "export", "--envelopes", "--output-directory=" + backup, "--token-file=" + tokenFile)
-        .assertSuccess();
-    cluster.runCli("delete", id, "--token-file=" + tokenFile).assertSuccess();
+    Path backup = exportAndDeleteRecord(id, "window");
     var etags = new HashSet<String>();
     try (var client =
         new BulkClient(ClientConfig.readClusterFile(cluster.nodes.getClusterFile()))) {
@@ -273,11 +268,52 @@ class BulkCommandsTest {
     assertThat(etags).as("writes of the erased record").hasSize(1);
   }
 
-  private void eraseBetweenPlanAndApply(Restorer restorer, String id, String caller)
+  @Test
+  void restoreSeesADeleteThatIsLoggedAfterItsLastStore() throws Exception {
+    String id = "delayed/1";
+    Path backup = exportAndDeleteRecord(id, "delayed");
+    try (var client = new BulkClient(ClientConfig.readClusterFile(cluster.nodes.getClusterFile()));
+        var executor = Executors.newSingleThreadExecutor()) {
+      var restorer = new Restorer(client, backup, null);
+      List<RestoreStep> steps = planRestoration(restorer, id, "delayed");
+      long startNanos = System.nanoTime();
+      var skippedSteps = executor.submit(() -> restorer.applySteps(steps));
+      while (cluster.client.get(id).isEmpty() && !skippedSteps.isDone()) {
+        Thread.sleep(20);
+      }
+      Thread.sleep(2000);
+      cluster.client.delete(id);
+      assumeTrue(Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() < 8);
+
+      assertThat(skippedSteps.get()).isEqualTo(steps);
+    }
+  }
+
+  /** Returns a backup with the record {@code id}, which {@code caller} has deleted since. */
+  private Path exportAndDeleteRecord(String id, String caller) throws IOException {
+    cluster.client.put(id, new byte[1]);
+    Path tokenFile =
+        issueCredential(caller + " --rights=export,delete --id-prefix=" + caller + "/");
+    Path backup = directory.resolve("backup");
+    cluster
+        .runCli(
+            "export", "--envelopes", "--output-directory=" + backup, "--token-file=" + tokenFile)
+        .assertSuccess();
+    cluster.runCli("delete", id, "--token-file=" + tokenFile).assertSuccess();
+    return backup;
+  }
+
+  private static List<RestoreStep> planRestoration(Restorer restorer, String id, String caller)
       throws IOException {
     List<RestoreStep> steps =
         restorer.planSteps(new AuditQuery(Set.of(id), null, caller, null, null, null, null, true));
     assertThat(steps).extracting(RestoreStep::action).containsExactly(RestoreStep.Action.RESTORE);
+    return steps;
+  }
+
+  private void eraseBetweenPlanAndApply(Restorer restorer, String id, String caller)
+      throws IOException {
+    List<RestoreStep> steps = planRestoration(restorer, id, caller);
     cluster.client.delete(id);
 
     assertThat(restorer.applySteps(steps)).isEqualTo(steps);

@@ -39,6 +39,9 @@ public final class Restorer {
   /** Exceeds the time for which an idempotency key lasts. */
   private static final Duration REPETITION_WINDOW = Duration.ofMinutes(30);
 
+  /** Exceeds a gateway's routing deadline (6.5 s) plus a shard's operation timeout (1.5 s). */
+  private static final Duration MAX_WRITE_DURATION = Duration.ofSeconds(10);
+
   private static final int MAX_QUERY_BYTES = 8 << 20;
 
   private final BulkClient client;
@@ -308,10 +311,23 @@ public final class Restorer {
   private List<String> findErasedSincePlan(Set<String> ids) throws IOException {
     var plannedCounts = new HashMap<String, Long>();
     ids.forEach(id -> plannedCounts.put(id, getHistory(id).countOtherDeletes()));
+    if (!ids.isEmpty()) {
+      awaitWritesInFlight();
+    }
     readAllWrites(ids);
     return ids.stream()
         .filter(id -> getHistory(id).countOtherDeletes() > plannedCounts.getOrDefault(id, 0L))
         .toList();
+  }
+
+  /** A write is logged with its response, which can follow the response to a later write. */
+  private static void awaitWritesInFlight() throws IOException {
+    try {
+      Thread.sleep(MAX_WRITE_DURATION);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted before the last audit search", e);
+    }
   }
 
   private static CompletableFuture<?> collectConflict(
