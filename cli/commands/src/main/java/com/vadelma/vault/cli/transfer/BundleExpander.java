@@ -30,11 +30,13 @@ final class BundleExpander {
 
   private final BundleMode mode;
   private final boolean hasNdjsonName;
+  private final boolean isInDeletedDirectory;
 
-  BundleExpander(InputParser.Listener listener, BundleMode mode, boolean hasNdjsonName) {
+  BundleExpander(InputParser.Listener listener, BundleMode mode, InputFile file) {
     this.listener = listener;
     this.mode = mode;
-    this.hasNdjsonName = hasNdjsonName;
+    hasNdjsonName = file.hasNdjsonName();
+    isInDeletedDirectory = file.isInDeletedDirectory();
   }
 
   /**
@@ -58,7 +60,7 @@ final class BundleExpander {
       return false;
     }
     // Releases before 0.3.0 exported a stored Bundle as such a line.
-    if (mayBeRecord && !fields.readText("id").isEmpty()) {
+    if (mayBeRecord && !fields.readText("id").isEmpty() && !isBulkDeletion(fields)) {
       throw new BadLineException(
           "a Bundle with an id may be a record of an export; add '--bundles keep' to store it as"
               + " one record, or '--bundles expand' to apply its entries");
@@ -79,6 +81,19 @@ final class BundleExpander {
         listener.acceptRecord(lineNumber, false, parseEntry(entry.readFields()));
       } catch (BadLineException e) {
         listener.acceptRejection(lineNumber, false, e);
+      }
+    }
+    return true;
+  }
+
+  private boolean isBulkDeletion(JsonSlice.Fields bundle) throws BadLineException {
+    if (!isInDeletedDirectory || !bundle.readText("type").equals("transaction")) {
+      return false;
+    }
+    for (JsonSlice entry : bundle.getValue("entry").readElements()) {
+      JsonSlice.Fields request = entry.readFields().getValue("request").readFields();
+      if (!request.readText("method").equals("DELETE")) {
+        return false;
       }
     }
     return true;

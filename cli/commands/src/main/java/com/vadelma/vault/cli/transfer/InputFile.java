@@ -32,6 +32,11 @@ record InputFile(Path path, boolean isExportPart, @Nullable String sha256) {
     return NDJSON_NAME.matcher(path.toString()).matches();
   }
 
+  /** Returns whether the parent directory has the name of a bulk export's list of deletions. */
+  boolean isInDeletedDirectory() {
+    return path.toAbsolutePath().normalize().endsWith("deleted/" + path.getFileName());
+  }
+
   @Override
   public String toString() {
     return isZipMember() ? path.getFileSystem() + "!" + path : path.toString();

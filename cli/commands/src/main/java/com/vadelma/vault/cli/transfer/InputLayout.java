@@ -1,8 +1,13 @@
 package com.vadelma.vault.cli.transfer;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.commons.io.input.TeeInputStream;
 
 /** How the JSON values of an input are delimited. */
 enum InputLayout {
@@ -17,10 +22,11 @@ enum InputLayout {
 
   /** Reads the first lines of {@code input}. Bad lines at the start of NDJSON do not hide it. */
   static InputLayout detectLayout(InputFile file, InputStream input) throws IOException {
+    var inspected = new ByteArrayOutputStream();
     var reader =
         new LineReader(
             BoundedInputStream.builder()
-                .setInputStream(input)
+                .setInputStream(new TeeInputStream(input, inspected))
                 .setMaxCount(2L * LineReader.MAX_LINE_BYTES)
                 .get());
     boolean hasNdjsonSuffix =
@@ -45,8 +51,31 @@ enum InputLayout {
       return DOCUMENT;
     }
     return hasObjectLine(reader, file.hasNdjsonName() ? MAX_INSPECTED_LINES : 1)
+            && !startsWithMultilineValue(inspected.toByteArray())
         ? NDJSON
         : DOCUMENT;
+  }
+
+  /** Returns whether the first value in {@code head} is valid JSON and spans several lines. */
+  private static boolean startsWithMultilineValue(byte[] head) throws IOException {
+    try (JsonParser parser =
+        JsonSlice.FACTORY.createParser(BOMInputStream.builder().setByteArray(head).get())) {
+      parser.nextToken();
+      int firstLineNumber = parser.currentTokenLocation().getLineNr();
+      return parser.skipChildren().currentTokenLocation().getLineNr() > firstLineNumber;
+    } catch (JsonProcessingException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether {@code line} ends with a token that an element or member must follow. */
+  static boolean endsInsideValue(byte[] line) {
+    for (int index = line.length - 1; index >= 0; index--) {
+      if (!Character.isWhitespace(line[index])) {
+        return "[,:".indexOf(line[index]) >= 0;
+      }
+    }
+    return false;
   }
 
   /** Ignores an object that a comma or closing bracket follows, since that is a nested value. */

@@ -33,7 +33,7 @@ final class InputParser {
     expandsBundles = !file.isExportPart();
     this.file = file;
     this.listener = listener;
-    expander = new BundleExpander(listener, bundleMode, file.hasNdjsonName());
+    expander = new BundleExpander(listener, bundleMode, file);
   }
 
   /** Reads {@code source} to its end, and throws only what the listener throws. */
@@ -102,6 +102,7 @@ final class InputParser {
   }
 
   private void parseLines(LineReader reader) throws IOException {
+    boolean isInsideValue = false;
     for (long lineNumber = 1; ; lineNumber++) {
       byte[] line;
       try {
@@ -120,9 +121,19 @@ final class InputParser {
       if (line == null) {
         return;
       }
-      if (!RecordLine.isBlank(line)) {
+      if (RecordLine.isBlank(line)) {
+        continue;
+      }
+      if (isInsideValue && Character.isWhitespace(line[0])) {
+        listener.acceptRejection(
+            lineNumber,
+            true,
+            new BadLineException(
+                "it continues the previous line's JSON value; put each resource on one line"));
+      } else {
         parseLine(new JsonSlice(line, 0, line.length, lineNumber));
       }
+      isInsideValue = InputLayout.endsInsideValue(line);
     }
   }
 

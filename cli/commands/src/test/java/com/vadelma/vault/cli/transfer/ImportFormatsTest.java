@@ -169,6 +169,44 @@ class ImportFormatsTest {
     }
   }
 
+  private static String formatIndentedContainer() {
+    return formatJson(
+        "{\n 'resourceType':'Basic',\n 'id':'1',\n 'contained':[\n  %s\n ]\n}", PATIENT);
+  }
+
+  @Test
+  void indentedResourceBeforeASingleLineResourceIsStoredWhole() throws IOException {
+    assertThat(importText("a.ndjson", formatIndentedContainer() + "\n" + PATIENT.replace("1", "2")))
+        .isZero();
+
+    assertThat(importer.records).containsOnlyKeys("Basic/1", "Patient/2");
+  }
+
+  @Test
+  void nestedObjectOfARejectedResourceIsNotStored() throws IOException {
+    assertThat(importText("a.ndjson", PATIENT.replace("1", "2") + "\n" + formatIndentedContainer()))
+        .isPositive();
+
+    assertThat(importer.records).containsOnlyKeys("Patient/2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"deleted, DELETE, 0", "deleted, PUT, 1", "output, DELETE, 1"})
+  void bundleLineWithAnIdIsAppliedOnlyAsABulkExportsDeletions(
+      String directoryName, String method, int expectedRejectionCount) throws IOException {
+    String bundle =
+        formatBatch("'method':'%s','url':'Patient/1'".formatted(method), PATIENT)
+            .replace(formatJson("'batch'"), formatJson("'transaction','id':'b'"));
+    Files.writeString(
+        Files.createDirectory(directory.resolve(directoryName)).resolve("1.ndjson"), bundle);
+    importer.records.put("Patient/1", "current");
+
+    assertThat(importer.importFiles(directory)).isEqualTo(expectedRejectionCount);
+
+    assertThat(importer.records)
+        .isEqualTo(expectedRejectionCount == 0 ? Map.of() : Map.of("Patient/1", "current"));
+  }
+
   @Test
   void carriageReturnsDoNotAdvanceTheLineNumberOfNdjson() throws IOException {
     assertThat(importText("a.ndjson", formatBatch("", "{}").replace("[", "[\r\r\r"))).isOne();
