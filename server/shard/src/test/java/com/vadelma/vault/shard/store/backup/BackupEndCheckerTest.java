@@ -1,0 +1,109 @@
+package com.vadelma.vault.shard.store.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.Membership.StorageKind;
+import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.shard.ShardFixture;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A gateway starts while provider 0 lacks the last batches of the backup. */
+class BackupEndCheckerTest {
+  private final Map<StorageMember, Map<Label, Map<Label, byte[]>>> providerSnapshot =
+      new HashMap<>();
+  private ShardFixture shard;
+
+  @BeforeEach
+  void captureProviderSnapshot() throws Exception {
+    shard = new ShardFixture(1);
+    assertThat(shard.storeRecord(0, "old")).isInstanceOf(Outcome.Stored.class);
+    shard.runFor(Duration.ofSeconds(10));
+    for (StorageMember node : shard.members.subList(0, 3)) {
+      var extents = new HashMap<>(shard.disks.get(node));
+      extents.replaceAll((_, shares) -> new HashMap<>(shares));
+      providerSnapshot.put(node, extents);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      issue = "N-old-directory-provider-rollback",
+      message = "outcome on the old directory")
+  void oldDirectoryIsRefusedAfterOneProviderRollsBack() throws Exception {
+    Checkpoint oldDirectory = shard.replica.captureCheckpoint();
+    for (int id = 0; id < 60; id++) {
+      assertThat(shard.deleteRecord(id)).isInstanceOf(Outcome.Deleted.class);
+    }
+
+    restartWithProviderSnapshot(oldDirectory);
+
+    assertThat(shard.deleteRecord(0))
+        .as("outcome on the old directory")
+        .isEqualTo(new Outcome.Refused(Outcome.RefusalCause.RECOVERY_REQUIRED));
+  }
+
+  @Test
+  void currentDirectoryServesAfterATornBatchWhileOneNodeIsDown() throws Exception {
+    restartAfterTornBatch(1);
+
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-restart-two-nodes-down", message = "PROVIDER_UNAVAILABLE")
+  void currentDirectoryServesAfterATornBatchWhileTwoNodesAreDown() throws Exception {
+    restartAfterTornBatch(2);
+
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+  }
+
+  @Test
+  void currentDirectoryServesWithoutATornBatchWhileTwoNodesAreDown() throws Exception {
+    replaceNodesWithSpares(2);
+    restartWithProviderSnapshot(shard.replica.captureCheckpoint());
+
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+  }
+
+  private void restartAfterTornBatch(int stoppedNodeCount) throws Exception {
+    shard.logWriteNanos.clear();
+    // The batch has many pages, so that at least one needs a new share of provider 0.
+    for (int id = 1; id < 400; id++) {
+      shard.replica.submit(new Operation.Delete(shard.toTag(id), Precondition.NONE, null), _ -> {});
+    }
+    for (int millis = 0; millis < 100 && shard.logWriteNanos.isEmpty(); millis++) {
+      shard.runFor(Duration.ofMillis(1));
+    }
+    shard.runFor(Duration.ofMillis(2));
+    assertThat(shard.logWriteNanos).isNotEmpty();
+    replaceNodesWithSpares(stoppedNodeCount);
+    restartWithProviderSnapshot(shard.replica.captureCheckpoint());
+  }
+
+  private void replaceNodesWithSpares(int nodeCount) {
+    shard.stoppedNodes.addAll(shard.members.subList(0, nodeCount));
+    for (int id = 13; id < 13 + nodeCount; id++) {
+      var spare =
+          new StorageMember(id, "n" + id, 0, "o0", StorageKind.NATIVE, "m" + id, "", 0, false);
+      shard.members.add(spare);
+      shard.disks.put(spare, new HashMap<>());
+    }
+  }
+
+  private void restartWithProviderSnapshot(Checkpoint directory) throws Exception {
+    shard.disks.putAll(providerSnapshot);
+    shard.startTerm = Long.MAX_VALUE;
+    shard.startReplica(directory);
+    shard.runFor(Duration.ofSeconds(10));
+  }
+}
