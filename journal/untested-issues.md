@@ -7,6 +7,12 @@
 These are known from reading the code. None has been reproduced.
 
 - A keyed write without `Vadelma-Start-Time` looks new if it waits in its client or a proxy until its key is forgotten, after 570 to 670 s. Gateways of 0.3.0 check no deadline.
+- With five replicas, the argument for [the vote threshold](vote-threshold.md#limits) has two gaps.
+- Only the first leader after a start compares fallback batches with its directory. The deletion of extents and a split's cutover do not wait for the proof of their backup batch.
+- The seed of an abandoned recovery is used if a majority is recovered later, unless the providers list a later full backup.
+- `restore` waits 10 s for deletes in flight. A gateway that stalls for longer can hide one, and the record stays.
+- `import` stores an unindented nested object that has a line of its own in NDJSON.
+- `cluster stop` on a copy stops the original if its `logs` is a symbolic link.
 - A FHIR create whose key is reused after its expiry, and after the resource's deletion, gives the same id to another resource.
 - Credentials or the membership can tie in version after a recovery with the override, if a late gateway returns with a change that was not backed up.
   After `--accept-damage`, a late keyring whose generations are all newer counts as a descendant.
@@ -19,6 +25,7 @@ These are known from reading the code. None has been reproduced.
 ## Outages and wrong reports
 
 - `credentials issue` loses the token if its reply is lost. It exits with 6 and names the revocation.
+- A vote threshold is not lowered while any gateway is silent.
 - Deletes are refused on disks that another program has filled. Stores can take an accepted drain's space, and a PostgreSQL member's space is not checked before a drain.
 - A leader keeps its shard if its path to a provider carries one share but no larger put. With a path that carries none, the handover takes up to 20 s instead of 3 s.
 - After a fault that probes do not show, writes can stay paused for 15 minutes.
@@ -26,8 +33,11 @@ These are known from reading the code. None has been reproduced.
 - A node whose listen address is not yet assigned exits with 2, which systemd does not restart.
 - HTTP/2 headers over 16 KiB get 431 without a problem body. An envelope accepts `YQ==YQ==` as Base64.
 
-## Seen on release 0.3.0 and never traced
+## Seen and never traced
 
+The first was seen on 0.4.0, and the others on 0.3.0.
+
+- After a rolling upgrade and restarts, a split under load was unfinished after 60 s; a new cluster took 12 s.
 - Rolling upgrades gave 13 refusals to clients that retry, and in another run 5 calls gave up.
 - A leader that was cut off from a provider handed over after 4.6 s; the promise is 3 s.
 - Waits of 13 to 17 s followed a gateway's return and the loss of provider machines, and 24 Raft groups once stalled for 90 s.

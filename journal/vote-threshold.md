@@ -43,6 +43,8 @@ rounds their thresholds do not either, and they can elect its holder. Its first 
 ## Limits
 
 - With five replicas and two losses in Q, step 2 holds only if K answers, and has `e` by then.
+- A second reader, a model that wrote none of the code, confirmed the argument for three replicas. For five it found two gaps, by reading, which are open.
+  Step 2 fails if no report names L because its voters have received no append yet. Step 4 fails if only a silent candidate knows the term of M's lost vote.
 - If all of Q lose `e`, Raft may elect a leader without it. That leader compares its directory with the backup at the providers before it serves,
   and refuses with `recovery_required` if the backup is newer. The backup has every acknowledged delete, and all but the last second of stores.
 - A threshold is not lowered while any gateway is silent, even one without a replica of the shard.
