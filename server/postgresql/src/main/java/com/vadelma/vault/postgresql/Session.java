@@ -116,10 +116,7 @@ final class Session {
         case Request.Probe _ -> executeUpdate("");
         case Request.Put put -> putShares(put);
         case Request.Get get -> getShares(get.labels());
-        case Request.Delete delete -> {
-          Array extents = createArray(delete.extents());
-          yield executeUpdate(Statements.DELETE, extents, extents);
-        }
+        case Request.Delete delete -> deleteExtents(createArray(delete.extents()));
         case Request.ListExtents list -> {
           List<ExtentSummary> extents =
               executeQuery(
@@ -135,6 +132,9 @@ final class Session {
         }
         case Request.ListErasureTokens _ -> {
           List<Label> tokens = executeQuery(Session::readLabel, Statements.LIST_ERASURE_TOKENS);
+          if (settings.requiresStandby()) {
+            executeUpdate(Statements.WAIT_FOR_REPLAY);
+          }
           yield new Response.Labels(state, tokens);
         }
         case Request.Repair _, Request.RepairStripes _ ->
@@ -146,6 +146,12 @@ final class Session {
           statement.execute("ROLLBACK");
         }
         return new Response.Rejected(state, "the server's disk is full; add space");
+      }
+      if (Statements.REPLAY_TIMEOUT.equals(e.getSQLState())) {
+        return new Response.Rejected(state, "the WAL replay of a standby lags");
+      }
+      if (request instanceof Request.Delete && isCorruption(e)) {
+        return new Response.Rejected(state, "a block is corrupted; fail over to a standby");
       }
       throw e;
     }
@@ -227,7 +233,7 @@ final class Session {
     try {
       return executeQuery(reader, Statements.GET, createArray(labels));
     } catch (SQLException e) {
-      if (!DATA_CORRUPTED.equals(e.getSQLState()) && !INDEX_CORRUPTED.equals(e.getSQLState())) {
+      if (!isCorruption(e)) {
         throw e;
       }
       // The driver has discarded the rows that preceded the error.
@@ -235,6 +241,24 @@ final class Session {
       executeUpdate(Statements.FILTER_READABLE_LABELS, createArray(labels));
       return executeQuery(reader, Statements.GET_READABLE);
     }
+  }
+
+  private Reply deleteExtents(Array extents) throws SQLException {
+    try {
+      return executeUpdate(Statements.DELETE, extents, extents);
+    } catch (SQLException e) {
+      if (!isCorruption(e)) {
+        throw e;
+      }
+      executeUpdate(Statements.DELETE_EXTENTS_SEPARATELY, extents);
+      // Fails again if an extent could be neither deleted nor tombstoned.
+      return executeUpdate(Statements.DELETE, extents, extents);
+    }
+  }
+
+  private static boolean isCorruption(SQLException failure) {
+    String sqlState = failure.getSQLState();
+    return DATA_CORRUPTED.equals(sqlState) || INDEX_CORRUPTED.equals(sqlState);
   }
 
   private Reply executeUpdate(String sql, Object... parameters) throws SQLException {

@@ -161,6 +161,34 @@ final class Statements {
       DELETE FROM vadelma_v1_shares WHERE extent = ANY (?::uuid[])
       """;
 
+  /** The extent of deleted shares whose rows only TRUNCATE can remove. It is the largest uuid. */
+  private static final String TOMBSTONE_EXTENT = "ffffffff-ffff-ffff-ffff-ffffffffffff";
+
+  /**
+   * Runs {@link #DELETE} for each given extent in a subtransaction. If a corrupted block fails it,
+   * the rows move to {@link #TOMBSTONE_EXTENT}, because that UPDATE reads no TOAST block. They get
+   * random labels, so that no later put conflicts with them.
+   */
+  static final String DELETE_EXTENTS_SEPARATELY =
+      """
+      SELECT length(set_config('vadelma.extents', ?::uuid[]::text, false))::bigint;
+      DO $$ DECLARE candidate uuid; BEGIN
+        FOREACH candidate IN ARRAY current_setting('vadelma.extents')::uuid[] LOOP
+          BEGIN
+            %s;
+          EXCEPTION WHEN data_corrupted OR index_corrupted THEN
+            BEGIN
+              DELETE FROM vadelma_v1_extents WHERE extent = candidate;
+              UPDATE vadelma_v1_shares SET extent = '%s', label = gen_random_uuid()
+              WHERE extent = candidate;
+            EXCEPTION WHEN data_corrupted OR index_corrupted THEN NULL;
+            END;
+          END;
+        END LOOP;
+      END $$
+      """
+          .formatted(DELETE.replace("?", "ARRAY[candidate]"), TOMBSTONE_EXTENT);
+
   static final String LIST_EXTENTS =
       "SELECT extent, sum(share_count) FROM vadelma_v1_extents WHERE owner = ? GROUP BY extent";
 
@@ -206,8 +234,8 @@ final class Statements {
         FOR i IN 0 .. %d - 1 LOOP
           IF NOT EXISTS (SELECT FROM vadelma_v1_extents WHERE partition_index = i)
               AND pg_relation_size('vadelma_v1_shares_' || i) > 0 THEN
-            share_query :=
-              'SELECT extent FROM vadelma_v1_shares_' || i || ' ORDER BY extent LIMIT 1';
+            share_query := 'SELECT extent FROM vadelma_v1_shares_' || i
+              || ' WHERE extent < ''%s'' ORDER BY extent LIMIT 1';
             EXECUTE share_query INTO live_extent;
             CONTINUE WHEN live_extent IS NOT NULL;
             EXECUTE 'LOCK TABLE vadelma_v1_shares_' || i;
@@ -226,7 +254,7 @@ final class Statements {
       EXCEPTION WHEN lock_not_available OR disk_full THEN NULL;
       END $$
       """
-          .formatted(PARTITION_COUNT);
+          .formatted(PARTITION_COUNT, TOMBSTONE_EXTENT);
 
   /**
    * Ends the server processes of this role that have waited for the given number of milliseconds.
@@ -307,6 +335,28 @@ final class Statements {
       END $$
       """
           .formatted(LIST_LAGGING_STANDBYS.formatted("target_lsn"), formatDurabilityCheck(true));
+
+  /** The SQLSTATE with which {@link #WAIT_FOR_REPLAY} times out. */
+  static final String REPLAY_TIMEOUT = "VV001";
+
+  /**
+   * Waits until every named standby has replayed all commits so far. A standby keeps the files of a
+   * truncated partition until it replays the truncation.
+   */
+  static final String WAIT_FOR_REPLAY =
+      """
+      DO $$ DECLARE target_lsn pg_lsn := pg_current_wal_flush_lsn(); BEGIN
+        WHILE EXISTS (SELECT FROM %s
+            WHERE (SELECT bool_and(coalesce(replay_lsn >= target_lsn, false))
+              FROM pg_stat_replication WHERE lower(application_name) = name) IS NOT TRUE) LOOP
+          IF clock_timestamp() > statement_timestamp() + interval '1 s' THEN
+            RAISE 'the WAL replay of a standby lags by over 1 s' USING ERRCODE = '%s';
+          END IF;
+          PERFORM pg_sleep(0.005);
+        END LOOP;
+      END $$
+      """
+          .formatted(STANDBY_NAMES, REPLAY_TIMEOUT);
 
   private Statements() {}
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -158,28 +159,61 @@ class PostgresqlIdentityTest {
   void corruptedBlockAffectsOnlyItsShares() throws IOException, SQLException {
     client.storeShare(2);
     Request.Put intactPut = client.storeShare(3);
-    Path toastFile;
-    try (var connection = server.openConnection();
-        var rows =
-            connection
-                .createStatement()
-                .executeQuery(
-                    "SELECT pg_relation_filepath(reltoastrelid) FROM pg_class WHERE oid ="
-                        + " (SELECT tableoid FROM vadelma_v1_shares WHERE extent = '%s')"
-                            .formatted(storedPut.extent()))) {
-      rows.next();
-      toastFile = server.getDataDirectory().resolve(rows.getString(1));
-    }
-    server.shutDownCleanly();
-    Files.write(toastFile, new byte[8192], StandardOpenOption.WRITE);
-    server.startProcess();
-    server.waitUntilReady();
-    client.restartTransport();
+    overwriteFirstBlock("reltoastrelid", 0);
     var labels = List.of(storedPut.labels().getFirst(), intactPut.labels().getFirst());
     assertThat(client.sendRequest(new Request.Get(labels)))
         .isInstanceOfSatisfying(
             Response.Shares.class,
             reply -> assertThat(reply.shares()).containsExactly(null, intactPut.shares()));
+  }
+
+  @Test
+  void extentInACorruptedToastBlockIsDeletedAndErased() throws IOException, SQLException {
+    Request.Put deletedPut = client.storeShare(2);
+    Request.Put intactPut = client.storeShare(3);
+    overwriteFirstBlock("reltoastrelid", 0xff);
+    assertThat(deleteExtents(storedPut, deletedPut)).isInstanceOf(Response.Done.class);
+    assertThat(listErasureTokens()).isNotEmpty();
+    client.assertShare(intactPut);
+
+    assertThat(deleteExtents(intactPut)).isInstanceOf(Response.Done.class);
+    assertThat(Polling.waitUntil(PostgresqlClient.TIMEOUT, () -> listErasureTokens().isEmpty()))
+        .isTrue();
+  }
+
+  @Test
+  void deleteInACorruptedHeapBlockIsRejected() throws IOException, SQLException {
+    overwriteFirstBlock("oid", 0xff);
+    assertThat(deleteExtents(storedPut)).isInstanceOf(Response.Rejected.class);
+  }
+
+  private Response deleteExtents(Request.Put... puts) {
+    List<Label> extents = Arrays.stream(puts).map(Request.Put::extent).toList();
+    return client.sendRequest(new Request.Delete(extents));
+  }
+
+  /** Corrupts the relation that {@code oidColumn} of pg_class names for storedPut's partition. */
+  private void overwriteFirstBlock(String oidColumn, int fillByte)
+      throws IOException, SQLException {
+    Path file;
+    try (var connection = server.openConnection();
+        var rows =
+            connection
+                .createStatement()
+                .executeQuery(
+                    ("SELECT pg_relation_filepath(%s) FROM pg_class WHERE oid ="
+                            + " (SELECT tableoid FROM vadelma_v1_shares WHERE extent = '%s')")
+                        .formatted(oidColumn, storedPut.extent()))) {
+      rows.next();
+      file = server.getDataDirectory().resolve(rows.getString(1));
+    }
+    server.shutDownCleanly();
+    byte[] block = new byte[8192];
+    Arrays.fill(block, (byte) fillByte);
+    Files.write(file, block, StandardOpenOption.WRITE);
+    server.startProcess();
+    server.waitUntilReady();
+    client.restartTransport();
   }
 
   @Test

@@ -3,6 +3,7 @@ package com.vadelma.vault.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.PostgresqlConnection;
+import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.testing.ExpectedFailure;
@@ -59,6 +60,28 @@ class PostgresqlStandbyTest {
       primary.executeSql("GRANT pg_read_all_stats TO vault");
     }
     client.storeShare(1);
+  }
+
+  @Test
+  void erasureIsConfirmedOnlyAfterTheStandbyReplaysIt() throws IOException, SQLException {
+    var request = new Request.ListErasureTokens();
+    client.storeShare(4);
+    standby.executeSql(
+        "SELECT pg_wal_replay_pause()",
+        "DO $$ BEGIN WHILE pg_get_wal_replay_pause_state() <> 'paused' LOOP"
+            + " PERFORM pg_sleep(0.01); END LOOP; END $$");
+    try {
+      primary.executeSql("TRUNCATE vadelma_v1_shares, vadelma_v1_extents");
+      assertThat(client.sendRequest(request)).isInstanceOf(Response.Rejected.class);
+      client.assertShare(client.storeShare(5));
+    } finally {
+      standby.executeSql("SELECT pg_wal_replay_resume()");
+    }
+    assertThat(
+            Polling.waitUntil(
+                PostgresqlClient.TIMEOUT,
+                () -> client.sendRequest(request) instanceof Response.Labels))
+        .isTrue();
   }
 
   @Test

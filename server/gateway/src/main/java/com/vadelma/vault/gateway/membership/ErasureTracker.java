@@ -137,8 +137,11 @@ final class ErasureTracker {
     for (StorageMember node : observation.nodes()) {
       Response.Labels tokens = probe.fetchTokens(node).orElse(null);
       if (tokens == null) {
-        obstacle =
-            "node %s does not report erasures; start, upgrade or remove it".formatted(node.name());
+        String remedy =
+            node.kind() == StorageKind.POSTGRESQL
+                ? "check that it runs and that its standbys replay WAL without delay"
+                : "start, upgrade or remove it";
+        obstacle = "node %s does not report erasures; %s".formatted(node.name(), remedy);
         return;
       }
       tokensByNode.put(node.name(), tokens);
