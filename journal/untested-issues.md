@@ -20,12 +20,13 @@ These are known from reading the code. None has been reproduced.
 - `status` and `safe-to-stop` do not count the providers' copies of the credentials. A missing copy is replaced within 2 s.
 - `restore` does not notice another cluster's backup if release 0.3.0 logged the writes. A checkpoint identifies a zip member by its size and time.
 - Admin calls have no idempotency key, so a paused gateway could revoke a name that was issued again.
-- `keyring.ballot` can keep a retired key until its next write. `erased_before` does not wait for directory backups or removed members.
+- `keyring.ballot` can keep a retired key until its next write. `erased_before` does not wait for directory backups, removed members or unnamed PostgreSQL standbys.
 
 ## Outages and wrong reports
 
 - `credentials issue` loses the token if its reply is lost. It exits with 6 and names the revocation.
 - A vote threshold is not lowered while any gateway is silent.
+- `membership apply` prints "Nothing is left to move" while extents await copying after an edit of `machine`.
 - Deletes are refused on disks that another program has filled. Stores can take an accepted drain's space, and a PostgreSQL member's space is not checked before a drain.
 - A leader keeps its shard if its path to a provider carries one share but no larger put. With a path that carries none, the handover takes up to 20 s instead of 3 s.
 - After a fault that probes do not show, writes can stay paused for 15 minutes.
@@ -35,7 +36,7 @@ These are known from reading the code. None has been reproduced.
 
 ## Seen and never traced
 
-The first was seen on 0.4.0, and the others on 0.3.0.
+The first was seen on 0.4.0, the refused stores of 16 MiB on both releases, and the others on 0.3.0.
 
 - After a rolling upgrade and restarts, a split under load was unfinished after 60 s; a new cluster took 12 s.
 - Rolling upgrades gave 13 refusals to clients that retry, and in another run 5 calls gave up.

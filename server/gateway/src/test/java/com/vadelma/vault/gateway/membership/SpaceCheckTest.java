@@ -8,6 +8,7 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.routing.ShardMap;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,6 +54,33 @@ class SpaceCheckTest {
 
     cluster.setMachine("p0-n4", "p0-n3");
     assertThat(listDrainObstacles(3)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-machine-change", message = "obstacles to three machines")
+  void changeOfMachinesThatDoesNotFitIsRefused() {
+    setNodes(0, 6, 15, 25);
+    ClusterReport report = createReport();
+    for (int index = 3; index < 6; index++) {
+      StorageMember node = createNode(0, index, false);
+      cluster.nodes.set(
+          cluster.nodes.indexOf(node),
+          new StorageMember(
+              node.id(),
+              node.name(),
+              0,
+              node.operator(),
+              node.kind(),
+              "p0-n" + (index - 3),
+              node.host(),
+              node.port(),
+              false));
+    }
+    var next = new Membership(2, cluster.gateways, cluster.nodes);
+
+    assertThat(new MembershipChange(report.membership(), next).listObstacles(report, 3))
+        .as("obstacles to three machines")
+        .isNotEmpty();
   }
 
   @Test
