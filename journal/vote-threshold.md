@@ -26,12 +26,16 @@ electing majority contains a member of Q. By induction over terms, a log whose l
 2. **That threshold is at least `e`.** M uses only reports that it requested after the loss, and takes their greatest last entry.
    - With three replicas both others answer, so K does. If K is L, it had `e` before M did. If M is L, K had `e` before the commit, which preceded M's loss.
    - With five replicas three of the four others answer, so at least one other member of Q does. If `e` was committed before the loss, that member reports
-     at least `e`. If L is still collecting acknowledgements, M also waits for L, as for every leader that a report names.
+     at least `e`.
+   - L may be silent and still be collecting acknowledgements. Let T be the highest term of M's first sufficient reports; a majority elected L, so its term is at most T.
+     While a possible leader is silent, M waits until a leader of T or later reports, whose log has every entry that L can still commit, or until each possible Q has a member
+     that reports a term above T. That member refuses L, and has reported what it took from L. After 3 s M reports T + 1, which members without a leader adopt.
    - Reports include entries that are only in memory, because L may count M's acknowledgement before its own sync ends.
 3. **Lowering keeps it at least `e`.** M lowers its threshold only to the greatest last entry in a round of reports from all gateways, which must include all members of the newest
    configuration and both halves of a joint one. K is among them. Its report can precede its receipt of `e`, but then L still has `e` and reports it, unless
    L commits and loses `e` within that round. The value comes from a second round, which starts after the first has ended, and so after K received `e`.
-4. **M casts no second vote in a term.** It takes the highest reported term as one in which it has voted.
+4. **M casts no second vote in a term.** It takes the highest reported term as one in which it has voted. With three replicas the candidate reports.
+   With more, a candidate counts only a vote that M has repeated after a majority voted, so a member of that majority reports the term.
 
 The minimum of a threshold is not needed for the claim. It keeps a member that knows of its own loss from voting when K has lost `e` too.
 
@@ -43,8 +47,7 @@ rounds their thresholds do not either, and they can elect its holder. Its first 
 ## Limits
 
 - With five replicas and two losses in Q, step 2 holds only if K answers, and has `e` by then.
-- A second reader, a model that wrote none of the code, confirmed the argument for three replicas. For five it found two gaps, by reading, which are open.
-  Step 2 fails if no report names L because its voters have received no append yet. Step 4 fails if only a silent candidate knows the term of M's lost vote.
+- A second reader, a model that wrote none of the code, confirmed the argument for three replicas. For five it found [two gaps](bugs/N-five-replica-votes.md), which steps 2 and 4 now cover.
 - If all of Q lose `e`, Raft may elect a leader without it. That leader compares its directory with the backup at the providers before it serves,
   and refuses with `recovery_required` if the backup is newer. The backup has every acknowledged delete, and all but the last second of stores.
 - A threshold is not lowered while any gateway is silent, even one without a replica of the shard.

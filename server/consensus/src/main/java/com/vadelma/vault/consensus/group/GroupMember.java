@@ -307,9 +307,10 @@ final class GroupMember {
 
   private boolean waitUntilStartable() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    var fence = new TermFence(config.gatewayName());
     while (shouldContinue()) {
       if (needsVoteThreshold) {
-        needsVoteThreshold = !establishVoteThreshold(startNanos);
+        needsVoteThreshold = !establishVoteThreshold(startNanos, fence);
       } else if (storage.hasFreeSpace()) {
         return true;
       } else {
@@ -324,7 +325,7 @@ final class GroupMember {
    * Sets the threshold and the term from the peers' reports since {@code startNanos}, if they
    * suffice.
    */
-  private boolean establishVoteThreshold(long startNanos) throws IOException {
+  private boolean establishVoteThreshold(long startNanos, TermFence fence) throws IOException {
     Membership membership = config.membership().get();
     Map<String, PeerReport> reports = monitor.getReportsSince(startNanos);
     Map<String, MemberState> states = collectStates(reports);
@@ -333,6 +334,14 @@ final class GroupMember {
     awaited.addAll(listPeersWithNewerMembership(reports, membership));
     MemberState newest = VoteThreshold.findNewestState(states);
     boolean isOverdue = System.nanoTime() - startNanos > OVERRIDE_DELAY.toNanos();
+    if (awaited.isEmpty()) {
+      awaited.addAll(fence.findPossibleLeaders(states, gateways));
+      // The running members get the time to elect a leader first, since a new term ends an
+      // election.
+      if (!awaited.isEmpty() && isOverdue) {
+        announceTerm(fence.getRequiredTerm());
+      }
+    }
     if (isOverdue && isOverrideRequested.getAndSet(false)) {
       applyOverride(newest.getLastEntry());
     } else if (awaited.isEmpty() && getState().lastIndex() < 0) {
@@ -356,6 +365,25 @@ final class GroupMember {
         newest.members().isEmpty() ? config.getDesiredMembers(shard) : newest.members();
     initialMembers = members.contains(config.gatewayName()) ? members : List.of();
     return true;
+  }
+
+  /** Reports {@code term} while Ratis is closed, so that the members without a leader adopt it. */
+  private void announceTerm(long term) throws IOException {
+    if (term > waitingState.term()) {
+      minimumTerm = Math.max(minimumTerm, term);
+      new TermFile(storage.getTermFile(), waitingState.term()).raiseDurably(minimumTerm);
+      waitingState = waitingState.withTerm(minimumTerm);
+    }
+  }
+
+  /** Returns the highest term of a waiting member, or 0 if {@code state} names a leader. */
+  private long findAnnouncedTerm(MemberState state, Map<String, PeerReport> reports) {
+    return reports.values().stream()
+        .map(report -> report.getState(shard))
+        .filter(peer -> state.leader() == null && peer.role() == Role.WAITING)
+        .mapToLong(MemberState::term)
+        .max()
+        .orElse(0);
   }
 
   /** Returns the peers whose membership may name further gateways to ask. */
@@ -466,12 +494,13 @@ final class GroupMember {
               .mapToLong(FollowerAppender::getIgnoredTerm)
               .max()
               .orElse(0);
-      if (followerTerm > minimumTerm) {
-        minimumTerm = followerTerm;
+      Map<String, PeerReport> reports = monitor.getReports();
+      long requiredTerm = Math.max(followerTerm, findAnnouncedTerm(state, reports));
+      if (requiredTerm > minimumTerm) {
+        minimumTerm = requiredTerm;
         break;
       }
       running.getAppenders().forEach(FollowerAppender::extendResponseTime);
-      Map<String, PeerReport> reports = monitor.getReports();
       if (isOverrideRequested.getAndSet(false)) {
         applyOverride(VoteThreshold.findNewestState(collectStates(reports)).getLastEntry());
       }

@@ -67,6 +67,11 @@ public record MemberState(
         threshold.getIndex());
   }
 
+  /** Returns this waiting member's state in {@code newTerm}. */
+  public MemberState withTerm(long newTerm) {
+    return createWaiting(newTerm, getLastEntry(), members, oldMembers, getVoteThreshold());
+  }
+
   public boolean hasAppliedNearly(long index) {
     return appliedIndex >= index - MAX_APPLY_LAG;
   }

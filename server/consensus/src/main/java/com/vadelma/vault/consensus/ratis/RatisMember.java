@@ -118,6 +118,7 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
             .setStateMachine(stateMachine)
             .build();
     division = server.getDivision(groupId);
+    transport.setDivision(division);
   }
 
   public static List<RaftPeer> toPeers(List<String> names) {
@@ -209,20 +210,22 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
   }
 
   public MemberState getState() {
+    // Reads the term first, so that lastEntry covers every entry accepted in an earlier term.
+    DivisionInfo info = division.getInfo();
+    long term = info.getCurrentTerm();
     TermIndex lastEntry;
     try {
       lastEntry = getLastEntry();
     } catch (IllegalStateException | IllegalArgumentException logIsClosed) {
       return MemberState.UNKNOWN;
     }
-    DivisionInfo info = division.getInfo();
     RaftConfiguration configuration = division.getRaftConf();
     long commitIndex = getLog().getLastCommittedIndex();
     TermIndex threshold = transport.getVoteThreshold();
     return new MemberState(
         true,
         info.isLeader() ? Role.LEADER : info.isCandidate() ? Role.CANDIDATE : Role.FOLLOWER,
-        info.getCurrentTerm(),
+        term,
         lastEntry.getTerm(),
         lastEntry.getIndex(),
         commitIndex,

@@ -23,6 +23,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -30,10 +31,14 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 
 /** Plugs {@link PeerNetwork} into one Ratis server, for the requests that it sends. Thread-safe. */
 public final class RatisTransport implements ServerFactory, RaftServerRpc {
   private static final String PARAMETER_KEY = "transport";
+
+  /** A starting member of a larger group may not hear from a candidate for which it has voted. */
+  private static final int MAX_UNCONFIRMED_GROUP_SIZE = 3;
 
   /** The entry point, which Ratis instantiates by class name. */
   static final class Type implements RpcType {
@@ -53,9 +58,11 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
   private final VoteThreshold threshold;
   private final TermFile termFile;
   private final VoteTally tally = new VoteTally();
+  private final VoteTally unconfirmedTally = new VoteTally();
   private final BooleanSupplier isDraining;
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
   private volatile long lastVoteRequestNanos = System.nanoTime();
+  private volatile RaftServer.@Nullable Division ownDivision;
 
   public RatisTransport(
       int shard,
@@ -68,6 +75,10 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
     this.network = network;
     this.threshold = threshold;
     this.termFile = termFile;
+  }
+
+  void setDivision(RaftServer.Division division) {
+    ownDivision = division;
   }
 
   Parameters toParameters() {
@@ -116,10 +127,10 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
     String peer = request.getServerRequest().getReplyId().toStringUtf8();
     termFile.raiseDurably(request.getCandidateTerm());
-    var reply =
-        RequestVoteReplyProto.parseFrom(
-            network.sendRequest(
-                peer, PeerConnection.FrameType.REQUEST_VOTE, shard, request.toByteArray()));
+    RequestVoteReplyProto reply = sendVoteRequest(peer, request);
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      reply = confirmVote(peer, request, reply);
+    }
     if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
       tally.recordVote(request.getCandidateTerm(), RaftPeerId.valueOf(peer));
     }
@@ -127,6 +138,31 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
     // catching up; the vote threshold makes that safe. Clears the shutdown flag, because
     // GroupMember decides when a removed member stops.
     return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();
+  }
+
+  private RequestVoteReplyProto sendVoteRequest(String peer, RequestVoteRequestProto request)
+      throws IOException {
+    return RequestVoteReplyProto.parseFrom(
+        network.sendRequest(
+            peer, PeerConnection.FrameType.REQUEST_VOTE, shard, request.toByteArray()));
+  }
+
+  /**
+   * Asks {@code peer} again once a majority has voted. A voter that loses its disk after the second
+   * answer learns the term from that majority, and so casts no other vote in it.
+   */
+  private RequestVoteReplyProto confirmVote(
+      String peer, RequestVoteRequestProto request, RequestVoteReplyProto vote) throws IOException {
+    RaftServer.Division division = Objects.requireNonNull(ownDivision);
+    RaftConfiguration configuration = division.getRaftConf();
+    if (configuration.getAllPeers().size() <= MAX_UNCONFIRMED_GROUP_SIZE) {
+      return vote;
+    }
+    long term = request.getCandidateTerm();
+    unconfirmedTally.recordVote(term, division.getId());
+    unconfirmedTally.recordVote(term, RaftPeerId.valueOf(peer));
+    unconfirmedTally.awaitMajority(term, configuration, PeerNetwork.REQUEST_TIMEOUT);
+    return sendVoteRequest(peer, request);
   }
 
   @Override

@@ -29,7 +29,7 @@ public final class TermFile {
   }
 
   /** Call before a vote, a request for one or an acknowledgement of {@code term} is sent. */
-  synchronized void raiseDurably(long term) throws IOException {
+  public synchronized void raiseDurably(long term) throws IOException {
     if (term <= durableTerm) {
       return;
     }

@@ -1,8 +1,12 @@
 package com.vadelma.vault.consensus.ratis;
 
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
@@ -26,6 +30,25 @@ final class VoteTally {
     if (term == votedTerm) {
       voters.add(voter);
     }
+    notifyAll();
+  }
+
+  /** Returns once the votes of {@code term} win the election, and throws after {@code timeout}. */
+  synchronized void awaitMajority(long term, RaftConfiguration configuration, Duration timeout)
+      throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!hasWon(term, configuration)) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (term < votedTerm || remainingNanos <= 0) {
+        throw new IOException("no majority has voted in term " + term);
+      }
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("the election of term " + term + " has ended");
+      }
+    }
   }
 
   /** Throws unless {@code self} has won {@code term}. Call before a leader appends an entry. */
@@ -34,12 +57,7 @@ final class VoteTally {
       return;
     }
     recordVote(term, self);
-    Collection<RaftPeer> oldMembers = configuration.getPreviousPeers();
-    // Needs a majority of the old and of the new members, except that Ratis lets the only old
-    // member win alone.
-    if (term != votedTerm
-        || !(oldMembers.isEmpty() || hasMajority(oldMembers))
-        || !(oldMembers.size() == 1 || hasMajority(configuration.getCurrentPeers()))) {
+    if (!hasWon(term, configuration)) {
       hasFailed = true;
       throw new IllegalStateException(self + " has no majority in term " + term);
     }
@@ -49,6 +67,15 @@ final class VoteTally {
   /** Returns whether a check has failed, after which the member must be reopened. */
   synchronized boolean hasFailed() {
     return hasFailed;
+  }
+
+  private boolean hasWon(long term, RaftConfiguration configuration) {
+    Collection<RaftPeer> oldMembers = configuration.getPreviousPeers();
+    // Needs a majority of the old and of the new members, except that Ratis lets the only old
+    // member win alone.
+    return term == votedTerm
+        && (oldMembers.isEmpty() || hasMajority(oldMembers))
+        && (oldMembers.size() == 1 || hasMajority(configuration.getCurrentPeers()));
   }
 
   private boolean hasMajority(Collection<RaftPeer> members) {

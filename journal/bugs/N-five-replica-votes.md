@@ -1,0 +1,33 @@
+# One lost disk of five could lose a committed entry
+
+## Found by
+
+A model that wrote none of the code, reading the argument for the vote threshold. It was not reproduced on real programs.
+
+## Symptom
+
+A member of five starts without hearing from one peer. If that peer is a leader or a candidate, it can still count an acknowledgement or a vote
+that the member has lost. It then commits an entry that the member's threshold does not cover, or wins a term in which the member votes again.
+
+## Cause
+
+The member waited only for a leader that a report named, and a follower forgets its leader at its election timeout. Only the candidate knew the term of the lost vote.
+
+## Fix
+
+While a possible leader is silent, a member opens only once the leader of the highest term answers, or its peers are in a later term (`TermFence`).
+In a group of more than three, a candidate counts a vote only if the voter repeats it after a majority has voted. [The argument](../vote-threshold.md) covers both.
+
+Twin: a leader that removes itself is in no reported configuration, so any silent gateway counts while the configuration may be uncommitted.
+
+## Test
+
+`FiveReplicaTest`. Two of its tests fail without the fix; the third shows that four members still restart without the fifth.
+
+## Cost
+
+An election among more than three members takes one more round trip. A restart of all members takes 3 s longer while a gateway is silent.
+
+## Attempts that failed
+
+Waiting for a leader alone, as Viewstamped Replication does, was rejected by reasoning: four restarted members of five would wait for each other.

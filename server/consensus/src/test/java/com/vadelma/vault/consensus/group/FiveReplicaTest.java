@@ -1,0 +1,116 @@
+package com.vadelma.vault.consensus.group;
+
+import static com.vadelma.vault.consensus.group.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.consensus.GroupStatus.Role;
+import com.vadelma.vault.consensus.group.TestCluster.Node;
+import com.vadelma.vault.consensus.ratis.MemberState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.ratis.server.RaftServer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A member of five starts without hearing from one peer, which may still count its messages. */
+class FiveReplicaTest {
+  private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(1300);
+
+  @TempDir Path root;
+  private TestCluster cluster;
+  private List<Node> nodes;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster = new TestCluster(root, 5, 5, 1);
+    nodes = cluster.nodes;
+    cluster.startAll();
+    waitUntil("g0 leads", () -> nodes.get(0).isLeading(0));
+    assertThat(cluster.findLostValues()).isEmpty();
+  }
+
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void memberOpensOnlyOnceItsPeersRefuseASilentLeaderThatNoneNames() throws Exception {
+    List<Node> peers = nodes.subList(2, 5);
+    Node restarted = nodes.get(1);
+    // A draining member asks for no votes, so only the restart can end the term of g0.
+    for (Node peer : peers) {
+      peer.server.getGroup(0).startDraining();
+    }
+    restarted.stop();
+    long leaderTerm = getState(nodes.get(0)).term();
+    nodes.get(0).stop();
+    waitUntil(
+        "no peer names g0", () -> peers.stream().allMatch(peer -> getState(peer).leader() == null));
+
+    restarted.start();
+    waitUntil("g1 runs", () -> restarted.getStatus().role() != Role.WAITING);
+
+    assertThat(peers).allMatch(peer -> getState(peer).term() > leaderTerm);
+    assertThat(cluster.findLostValues()).isEmpty();
+  }
+
+  @Test
+  void fourMembersRestartTogetherWithoutTheFifth() throws Exception {
+    nodes.forEach(Node::stop);
+
+    for (Node node : nodes.subList(1, 5)) {
+      node.start();
+    }
+
+    assertThat(cluster.findLostValues()).isEmpty();
+  }
+
+  @Test
+  void voteOfAMemberThatStopsBeforeAMajorityKnowsTheTermIsNotCounted() throws Exception {
+    Node candidate = nodes.get(1);
+    Node stoppedVoter = nodes.get(2);
+    // A member answers no vote request while its monitor is held.
+    synchronized (getDivision(nodes.get(0))) {
+      synchronized (getDivision(nodes.get(4))) {
+        synchronized (getDivision(nodes.get(3))) {
+          long term = getState(stoppedVoter).term();
+          candidate.server.getGroup(0).getRunningMember().replaceLeader("g0");
+          waitUntil("g2 votes", () -> getState(stoppedVoter).term() > term);
+          Thread.sleep(ELECTION_TIMEOUT.dividedBy(10));
+          stoppedVoter.stop();
+        }
+
+        long deadlineNanos = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0) {
+          assertThat(getState(candidate).role()).isNotEqualTo(Role.LEADER);
+          Thread.sleep(10);
+        }
+      }
+    }
+    assertThat(cluster.findLostValues()).isEmpty();
+  }
+
+  private static MemberState getState(Node node) {
+    try {
+      return node.server.getGroup(0).getState();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static RaftServer.Division getDivision(Node node) throws Exception {
+    return node.server
+        .getGroup(0)
+        .getRunningMember()
+        .getStateMachine()
+        .getServer()
+        .get()
+        .getDivision(node.getStorage().getGroupId());
+  }
+}
