@@ -70,8 +70,8 @@ paths:
       summary: Create or replace a record from its bytes
       description: >-
         A body that does not match its Content-Digest, Repr-Digest, Digest or Content-MD5 header
-        gets 400. One with a Content-Encoding gets 415. Content-Type is stored with the record. It
-        must be one media type of at most 512 printable ASCII characters, or the store gets 400.
+        gets 400. One with a Content-Encoding other than identity gets 415. Content-Type is stored
+        with the record. It must be one media type of at most 512 printable ASCII characters, or the store gets 400.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -105,7 +105,10 @@ paths:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdempotencyKey"
       responses:
-        "204": {description: "Deleted, or already absent."}
+        "204":
+          description: Deleted, or already absent.
+          headers:
+            Vadelma-Shard: {$ref: "#/components/headers/Shard"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
         4XX: {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Refused"}
@@ -598,8 +601,8 @@ components:
         A new random value, such as a UUID, for each write. Gateways accept a write without one, but
         the HTTP libraries of generated clients send a request again when its connection closes.
         A repeat within 5 minutes, at any gateway, applies at most once and returns the first
-        result. The same key with a different request gets 422. A request that takes over 4 minutes
-        gets 408.
+        result. The same key with a different request for that id and credential gets 422.
+        A request that takes over 4 minutes gets 408.
       schema: {type: string, minLength: 1, maxLength: 256}
   responses:
     NotFound:
@@ -611,6 +614,8 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
     PreconditionFailed:
       description: If-Match or If-None-Match does not hold. No effect.
+      headers:
+        Vadelma-Shard: {$ref: "#/components/headers/Shard"}
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
