@@ -14,17 +14,17 @@ A delete is logged with its response, which waits for the directory backup. The 
 
 ## Fix
 
-The search waits 10 s, which exceeds a write's deadlines. This is no barrier: a gateway that stalls for longer can still
-log the delete too late, which is part of the open bug L9.
+An audit search waits for each gateway's deletes in flight, and reports an error if one is unanswered after 15 s. Later deletes
+[fail the store's condition](L09-restore-erasure.md).
 
 ## Test
 
-`BulkCommandsTest.restoreSeesADeleteThatIsLoggedAfterItsLastStore`.
+`AuditSearchTest.searchIncludesADeleteThatIsAppliedAndUnanswered`.
 
 ## Cost
 
-A restore that recreates a record takes 10 s longer, and a record that was erased meanwhile is readable for that time.
+A search starts up to one delete's latency later.
 
 ## Attempts that failed
 
-None.
+A wait of 10 s before a last search was no barrier: a gateway can stall for longer.

@@ -14,5 +14,11 @@ public final class ApiHeaders {
   /** Makes a POST, which proxies do not repeat, a PUT or a DELETE. */
   public static final String METHOD = "vadelma-method";
 
+  /** With the value {@code true}, asks for an {@link #ABSENCE_ETAG} in the 404 of a HEAD. */
+  public static final String WATCH_ABSENCE = "vadelma-watch-absence";
+
+  /** An ETag that matches a store's {@code If-Match} until the absent record is written. */
+  public static final String ABSENCE_ETAG = "vadelma-absence-etag";
+
   private ApiHeaders() {}
 }

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,7 +82,6 @@ final class RestoreCommand implements Callable<Integer> {
           "nothing is changed, because an edit or erasure within an audit gap would be reverted;"
               + " restore the missing logs, or check the plan and add --accept-audit-gaps");
     }
-    Set<String> acceptedGaps = Set.copyOf(restorer.getAuditGaps());
     List<RestoreStep> skippedSteps = restorer.applySteps(steps);
     for (RestoreStep step : skippedSteps) {
       StandardStreams.printJsonLine(
@@ -93,11 +91,5 @@ final class RestoreCommand implements Callable<Integer> {
     System.err.println(
         "the plan is applied; records that changed meanwhile and were kept: "
             + skippedSteps.size());
-    if (!acceptedGaps.containsAll(restorer.getAuditGaps())) {
-      throw new IOException(
-          "erasures during the restore could not be checked: "
-              + restorer.getAuditGaps()
-              + "; repeat any that were made");
-    }
   }
 }

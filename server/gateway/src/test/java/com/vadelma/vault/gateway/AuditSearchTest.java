@@ -7,10 +7,13 @@ import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.deployment.RevocationAuthority;
+import com.vadelma.vault.shard.api.Outcome;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,36 @@ class AuditSearchTest extends FakeClusterTestBase {
         .singleElement()
         .asString()
         .contains("g2: its log was not searched");
+  }
+
+  @Test
+  void searchIncludesADeleteThatIsAppliedAndUnanswered() throws IOException {
+    var isApplied = new AtomicBoolean();
+    cluster.store.outcomeEditor =
+        outcome -> {
+          isApplied.compareAndSet(false, outcome instanceof Outcome.Deleted);
+          return outcome;
+        };
+    cluster.store.delayNanos = Duration.ofMillis(900).toNanos();
+    cluster.sendAsync(
+        cluster.createRequest(1, "/v1/records/unanswered").header("Idempotency-Key", "k").DELETE());
+    FakeCluster.waitUntil(isApplied::get);
+
+    List<JsonNode> lines = searchAudit("{'ids':['unanswered']}");
+
+    assertThat(lines.removeLast().get("errors")).isEmpty();
+    assertThat(lines).map(line -> line.get("action").asText()).containsExactly("delete");
+  }
+
+  @Test
+  void absenceEtagNeedsTheAdminRight() throws IOException {
+    String token = issueToken("{'name':'watcher','rights':['READ']}");
+
+    assertThat(
+            cluster
+                .send(createFetch(0, token).header("Vadelma-Watch-Absence", "true").HEAD())
+                .statusCode())
+        .isEqualTo(403);
   }
 
   @Test

@@ -3,7 +3,7 @@ package com.vadelma.vault.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.cli.transfer.AuditSearch;
 import com.vadelma.vault.cli.transfer.BackupEncryption;
@@ -12,11 +12,11 @@ import com.vadelma.vault.cli.transfer.RestoreStep;
 import com.vadelma.vault.cli.transfer.Restorer;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.PreconditionFailedException;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.gateway.audit.AuditQuery;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +29,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -251,7 +250,6 @@ class BulkCommandsTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "L9", message = "writes of the erased record")
   void restoreNeverStoresARecordThatIsErasedAfterThePlan() throws IOException {
     String id = "window/1";
     Path backup = exportAndDeleteRecord(id, "window");
@@ -268,25 +266,21 @@ class BulkCommandsTest {
     assertThat(etags).as("writes of the erased record").hasSize(1);
   }
 
+  /** A conditional delete that fails invalidates the absence ETag, as a change of leader does. */
   @Test
-  void restoreSeesADeleteThatIsLoggedAfterItsLastStore() throws Exception {
-    String id = "delayed/1";
-    Path backup = exportAndDeleteRecord(id, "delayed");
-    try (var client = new BulkClient(ClientConfig.readClusterFile(cluster.nodes.getClusterFile()));
-        var executor = Executors.newSingleThreadExecutor()) {
+  void restoreRecreatesARecordWhoseAbsenceEtagWasInvalidated() throws IOException {
+    String id = "invalidated/1";
+    Path backup = exportAndDeleteRecord(id, "invalidated");
+    try (var client =
+        new BulkClient(ClientConfig.readClusterFile(cluster.nodes.getClusterFile()))) {
       var restorer = new Restorer(client, backup, null);
-      List<RestoreStep> steps = planRestoration(restorer, id, "delayed");
-      long startNanos = System.nanoTime();
-      var skippedSteps = executor.submit(() -> restorer.applySteps(steps));
-      while (cluster.client.get(id).isEmpty() && !skippedSteps.isDone()) {
-        Thread.sleep(20);
-      }
-      Thread.sleep(2000);
-      cluster.client.delete(id);
-      assumeTrue(Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() < 8);
+      List<RestoreStep> steps = planRestoration(restorer, id, "invalidated");
+      assertThatThrownBy(() -> cluster.client.delete(id, WriteOptions.ifMatch("*")))
+          .isInstanceOf(PreconditionFailedException.class);
 
-      assertThat(skippedSteps.get()).isEqualTo(steps);
+      assertThat(restorer.applySteps(steps)).isEmpty();
     }
+    assertThat(cluster.client.get(id).orElseThrow().body()).isEqualTo(new byte[1]);
   }
 
   /** Returns a backup with the record {@code id}, which {@code caller} has deleted since. */

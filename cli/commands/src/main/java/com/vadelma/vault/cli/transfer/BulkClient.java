@@ -3,7 +3,6 @@ package com.vadelma.vault.cli.transfer;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.RefusedException;
-import com.vadelma.vault.client.StoreResult;
 import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.gateway.access.Caller;
@@ -69,15 +68,10 @@ public final class BulkClient implements AutoCloseable {
   public CompletableFuture<?> writeRecord(RecordLine record, WriteOptions options) {
     return record.isDeletion()
         ? deleteRecord(record.id(), options)
-        : storeRecord(record, options, null);
-  }
-
-  CompletableFuture<StoreResult> storeRecord(
-      RecordLine record, WriteOptions options, @Nullable String endUser) {
-    return submitOperation(
-        vault ->
-            (endUser == null ? vault : vault.withEndUser(endUser))
-                .putAsync(record.id(), record.body(), options.withMediaType(record.mediaType())));
+        : submitOperation(
+            vault ->
+                vault.putAsync(
+                    record.id(), record.body(), options.withMediaType(record.mediaType())));
   }
 
   public CompletableFuture<?> deleteRecord(String id, WriteOptions options) {

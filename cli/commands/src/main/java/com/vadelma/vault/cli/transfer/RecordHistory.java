@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * before. Writes without a position allow a step only if it is right in every order.
  */
 final class RecordHistory {
-  /** Starts the end user of a store that recreates a record. The plan's last position follows. */
-  private static final String RECREATION_PREFIX = "vadelma-restore-after:";
-
   private final String id;
   private final Set<AuditEntry> selectedWrites = new HashSet<>();
   private final Set<String> selectedEtags = new HashSet<>();
@@ -40,6 +37,9 @@ final class RecordHistory {
 
   /** Null if the record is absent. */
   volatile @Nullable String currentEtag;
+
+  /** Matches until the absent record is stored or deleted. Null from a release before 0.4.0. */
+  volatile @Nullable String absenceEtag;
 
   RecordHistory(String id) {
     this.id = id;
@@ -59,13 +59,6 @@ final class RecordHistory {
     }
   }
 
-  /** Returns the number of deletes that {@link #addWrite} has added. */
-  long countOtherDeletes() {
-    return otherWrites.stream()
-        .filter(write -> isDelete(write) && write.repeated() == null)
-        .count();
-  }
-
   /** Returns whether a repeated request's first entry is missing. */
   boolean hasUnmatchedRepetition() {
     return listWrites().stream().anyMatch(write -> write.repeated() != null);
@@ -78,15 +71,6 @@ final class RecordHistory {
 
   void clearOtherWrites() {
     otherWrites.clear();
-  }
-
-  /** Returns the end user that lets a later run find the deletes that this plan did not see. */
-  String formatRecreationMarker() {
-    return RECREATION_PREFIX
-        + listWrites().stream()
-            .map(RecordHistory::getPosition)
-            .max(Comparator.naturalOrder())
-            .orElse("");
   }
 
   RestoreStep planStep(Instant backupStart) {
@@ -252,32 +236,12 @@ final class RecordHistory {
           : createStep(Action.KEEP, "it is unchanged since the backup");
     }
     return findOtherStore(etag)
-        .map(this::planForLaterStore)
+        .map(store -> createStep(Action.KEEP, "stored later by " + store.caller()))
         .orElseGet(
             () ->
                 createStep(
                     Action.UNRESTORABLE,
                     "the audit log does not show who stored the current version"));
-  }
-
-  /** Keeps {@code store} unless a restore made it, and the record was deleted after that plan. */
-  private RestoreStep planForLaterStore(AuditEntry store) {
-    String marker = store.endUser();
-    if (store.status() == 201 && marker != null && marker.startsWith(RECREATION_PREFIX)) {
-      String planPosition = marker.substring(RECREATION_PREFIX.length());
-      for (AuditEntry write : listWrites()) {
-        if (isDelete(write) && getPosition(write).compareTo(planPosition) > 0) {
-          return createStep(
-              Action.DELETE, "deleted by " + write.caller() + " during an earlier restore");
-        }
-        if (isDelete(write) && write.position() == null && !selectedWrites.contains(write)) {
-          return createStep(
-              Action.UNRESTORABLE,
-              "an earlier restore may have undone the delete by " + write.caller());
-        }
-      }
-    }
-    return createStep(Action.KEEP, "stored later by " + store.caller());
   }
 
   private Optional<AuditEntry> findOtherStore(String etag) {

@@ -1,7 +1,6 @@
 package com.vadelma.vault.cli.transfer;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import com.vadelma.vault.client.WriteOptions;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +22,6 @@ public record RestoreStep(Action action, String id, @Nullable String etag, Strin
     public String toString() {
       return name().toLowerCase(Locale.ROOT);
     }
-  }
-
-  WriteOptions toCondition() {
-    return etag == null ? WriteOptions.IF_ABSENT : WriteOptions.ifMatch(etag);
   }
 
   @Override

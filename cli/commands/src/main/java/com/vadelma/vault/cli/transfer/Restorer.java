@@ -1,12 +1,13 @@
 package com.vadelma.vault.cli.transfer;
 
-import com.vadelma.vault.client.StoreResult;
+import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.audit.AuditEntry;
 import com.vadelma.vault.gateway.audit.AuditQuery;
 import com.vadelma.vault.gateway.endpoints.AuditRoutes;
+import com.vadelma.vault.network.ApiHeaders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -39,8 +40,8 @@ public final class Restorer {
   /** Exceeds the time for which an idempotency key lasts. */
   private static final Duration REPETITION_WINDOW = Duration.ofMinutes(30);
 
-  /** Exceeds a gateway's routing deadline (6.5 s) plus a shard's operation timeout (1.5 s). */
-  private static final Duration MAX_WRITE_DURATION = Duration.ofSeconds(10);
+  /** The rounds without a successful write after which {@link #applySteps} fails. */
+  private static final int MAX_FAILED_ROUNDS = 3;
 
   private static final int MAX_QUERY_BYTES = 8 << 20;
 
@@ -92,19 +93,48 @@ public final class Restorer {
     }
     readBackupEtags();
     findEarlierBackupVersions(Instant.ofEpochMilli(selection.parseFromMillis()));
+    return planRecords(histories.keySet());
+  }
+
+  private List<RestoreStep> planRecords(Set<String> ids) throws IOException {
     var window = new OperationWindow();
-    histories.forEach(
-        (id, history) ->
-            window.addOperation(
-                client
-                    .submitOperation(vault -> vault.getEtagAsync(id))
-                    .thenAccept(etag -> history.currentEtag = etag.orElse(null)),
-                0));
+    ids.forEach(id -> window.addOperation(readCurrentEtag(id), 0));
     window.awaitAll();
-    // Reads the log last, so that it has the writer of each version that was just seen.
-    readAllWrites(histories.keySet());
-    readFirstRequests();
-    return histories.values().stream().map(history -> history.planStep(backupStart)).toList();
+    // Reads the log last, so that it has the writer of each version that was just seen. A search
+    // waits for the deletes in flight, and any later delete invalidates the record's ETag.
+    readAllWrites(ids);
+    readFirstRequests(ids);
+    return ids.stream().map(this::planRecord).toList();
+  }
+
+  private CompletableFuture<?> readCurrentEtag(String id) {
+    RecordHistory history = getHistory(id);
+    ApiRequest request =
+        ApiRequest.forRecord("HEAD", id).withHeader(ApiHeaders.WATCH_ABSENCE, "true");
+    return client
+        .submitOperation(vault -> vault.callAsync(request))
+        .thenAccept(
+            response -> {
+              history.currentEtag = response.getHeader("etag");
+              history.absenceEtag = response.getHeader(ApiHeaders.ABSENCE_ETAG);
+            });
+  }
+
+  private RestoreStep planRecord(String id) {
+    RecordHistory history = getHistory(id);
+    RestoreStep step = history.planStep(backupStart);
+    return isRecreation(step) && history.absenceEtag == null
+        ? new RestoreStep(
+            RestoreStep.Action.UNRESTORABLE,
+            id,
+            null,
+            "a gateway of a release before 0.4.0 cannot exclude a concurrent delete; finish the"
+                + " upgrade")
+        : step;
+  }
+
+  private static boolean isRecreation(RestoreStep step) {
+    return step.action() == RestoreStep.Action.RESTORE && step.etag() == null;
   }
 
   private void readSelectedWrites(AuditQuery selection) throws IOException {
@@ -184,8 +214,8 @@ public final class Restorer {
   }
 
   /** Ignores audit gaps, which only leave a repetition unmatched and so without an order. */
-  private void readFirstRequests() throws IOException {
-    var unmatchedIds = new HashSet<>(histories.keySet());
+  private void readFirstRequests(Set<String> allIds) throws IOException {
+    var unmatchedIds = new HashSet<>(allIds);
     unmatchedIds.removeIf(id -> !getHistory(id).hasUnmatchedRepetition());
     for (Set<String> ids : partitionIds(unmatchedIds)) {
       AuditSearch.searchLogs(
@@ -233,101 +263,82 @@ public final class Restorer {
    * Executes {@code steps}, and returns those that were skipped because their record has changed.
    */
   public List<RestoreStep> applySteps(List<RestoreStep> steps) throws IOException {
-    Set<RestoreStep> skippedSteps = ConcurrentHashMap.newKeySet();
-    var recreatedEtags = new ConcurrentHashMap<RestoreStep, String>();
     try {
-      try {
-        writeRecords(steps, skippedSteps, recreatedEtags);
-      } finally {
-        deleteErasedRecords(skippedSteps, recreatedEtags);
-      }
+      Set<RestoreStep> skippedSteps = writeRecords(steps);
+      repeatRecreations(skippedSteps);
+      return List.copyOf(skippedSteps);
     } catch (IOException | RuntimeException e) {
       throw new IncompleteRunException(
-          "a part of the plan may be applied; run the same command again, which also deletes the"
-              + " records that were erased meanwhile",
-          e);
+          "a part of the plan may be applied; run the same command again", e);
     }
-    return List.copyOf(skippedSteps);
   }
 
-  private void writeRecords(
-      List<RestoreStep> steps,
-      Set<RestoreStep> skippedSteps,
-      Map<RestoreStep, String> recreatedEtags) {
+  /**
+   * A change of leader also invalidates the ETags of absent records. This plans the refused ones
+   * again, and removes from {@code skippedSteps} those that it then restores.
+   */
+  private void repeatRecreations(Set<RestoreStep> skippedSteps) throws IOException {
+    Set<String> acceptedGaps = Set.copyOf(auditGaps);
+    Set<RestoreStep> refusedSteps = Set.copyOf(skippedSteps);
+    for (int failedRoundCount = 0; failedRoundCount < MAX_FAILED_ROUNDS; ) {
+      List<RestoreStep> newSteps =
+          planRecords(
+              refusedSteps.stream()
+                  .filter(Restorer::isRecreation)
+                  .map(RestoreStep::id)
+                  .collect(Collectors.toSet()));
+      if (!acceptedGaps.containsAll(auditGaps)) {
+        throw new IOException("the audit log has new gaps: " + auditGaps);
+      }
+      if (newSteps.stream().anyMatch(step -> step.action() == RestoreStep.Action.UNRESTORABLE)) {
+        throw new IOException("a record has become unrestorable since the plan");
+      }
+      List<RestoreStep> recreations = newSteps.stream().filter(Restorer::isRecreation).toList();
+      refusedSteps = writeRecords(recreations);
+      recreations.forEach(skippedSteps::remove);
+      skippedSteps.addAll(refusedSteps);
+      if (refusedSteps.isEmpty()) {
+        return;
+      }
+      failedRoundCount += refusedSteps.size() == recreations.size() ? 1 : 0;
+    }
+    throw new IOException(
+        "the stores of " + refusedSteps.size() + " absent records keep failing their condition");
+  }
+
+  /** Returns the steps whose condition failed. */
+  private Set<RestoreStep> writeRecords(List<RestoreStep> steps) {
+    Set<RestoreStep> skippedSteps = ConcurrentHashMap.newKeySet();
     var window = new OperationWindow();
     var restorations = new HashMap<String, RestoreStep>();
     for (RestoreStep step : steps) {
       if (step.action() == RestoreStep.Action.DELETE) {
         window.addOperation(
-            collectConflict(client.deleteRecord(step.id(), step.toCondition()), step, skippedSteps),
+            collectConflict(
+                client.deleteRecord(step.id(), createCondition(step)), step, skippedSteps),
             0);
       } else if (step.action() == RestoreStep.Action.RESTORE) {
         restorations.put(step.id(), step);
       }
     }
-    // Computed first: after a failure, deleteErasedRecords changes the histories concurrently.
-    var markers = new HashMap<String, String>();
-    restorations.values().stream()
-        .filter(step -> step.etag() == null)
-        .forEach(step -> markers.put(step.id(), getHistory(step.id()).formatRecreationMarker()));
-    readParts(
-        (_, record) -> {
-          RestoreStep step = restorations.get(record.id());
-          if (step != null) {
-            String marker = markers.get(step.id());
-            CompletableFuture<StoreResult> store =
-                client.storeRecord(record, step.toCondition(), marker);
-            CompletableFuture<?> write =
-                marker == null
-                    ? store
-                    : store.thenAccept(result -> recreatedEtags.put(step, result.etag()));
-            window.addOperation(collectConflict(write, step, skippedSteps), record.body().length);
-          }
-        });
-    window.awaitAll();
-  }
-
-  private void deleteErasedRecords(
-      Set<RestoreStep> skippedSteps, Map<RestoreStep, String> recreatedEtags) throws IOException {
-    Set<String> erasedIds =
-        Set.copyOf(
-            findErasedSincePlan(
-                recreatedEtags.keySet().stream().map(RestoreStep::id).collect(Collectors.toSet())));
-    var window = new OperationWindow();
-    recreatedEtags.forEach(
-        (step, etag) -> {
-          if (erasedIds.contains(step.id())) {
-            skippedSteps.add(step);
-            window.addOperation(
-                collectConflict(
-                    client.deleteRecord(step.id(), WriteOptions.ifMatch(etag)), step, skippedSteps),
-                0);
-          }
-        });
-    window.awaitAll();
-  }
-
-  /** A delete of an absent record fails no condition, so only the audit log shows it. */
-  private List<String> findErasedSincePlan(Set<String> ids) throws IOException {
-    var plannedCounts = new HashMap<String, Long>();
-    ids.forEach(id -> plannedCounts.put(id, getHistory(id).countOtherDeletes()));
-    if (!ids.isEmpty()) {
-      awaitWritesInFlight();
+    if (!restorations.isEmpty()) {
+      readParts(
+          (_, record) -> {
+            RestoreStep step = restorations.get(record.id());
+            if (step != null) {
+              CompletableFuture<?> write = client.writeRecord(record, createCondition(step));
+              window.addOperation(collectConflict(write, step, skippedSteps), record.body().length);
+            }
+          });
     }
-    readAllWrites(ids);
-    return ids.stream()
-        .filter(id -> getHistory(id).countOtherDeletes() > plannedCounts.getOrDefault(id, 0L))
-        .toList();
+    window.awaitAll();
+    return skippedSteps;
   }
 
-  /** A write is logged with its response, which can follow the response to a later write. */
-  private static void awaitWritesInFlight() throws IOException {
-    try {
-      Thread.sleep(MAX_WRITE_DURATION);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException("interrupted before the last audit search", e);
-    }
+  private WriteOptions createCondition(RestoreStep step) {
+    return WriteOptions.ifMatch(
+        Objects.requireNonNull(
+            step.etag() == null ? getHistory(step.id()).absenceEtag : step.etag()));
   }
 
   private static CompletableFuture<?> collectConflict(

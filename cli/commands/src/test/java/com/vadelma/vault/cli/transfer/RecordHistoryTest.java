@@ -127,21 +127,6 @@ class RecordHistoryTest {
     assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(RestoreStep.Action.RESTORE);
   }
 
-  @Test
-  void secondRunDeletesARecordThatWasErasedDuringTheFirst() {
-    var history = new RecordHistory("id");
-    history.backupEtag = BACKUP_ETAG;
-    history.addSelectedWrite(createWrite(1, "intruder", null, 204, "p1", BACKUP_ETAG, null, null));
-    history.addWrite(
-        createWrite(3, "operator", "v3", 201, "p3", null, null, history.formatRecreationMarker()));
-    history.currentEtag = "v3";
-    assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(RestoreStep.Action.KEEP);
-
-    history.addWrite(createWrite(2, "other", null, 204, "p2", null, null, null));
-
-    assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(RestoreStep.Action.DELETE);
-  }
-
   private static AuditEntry createWrite(int second, String caller, String etag, int status) {
     return createWrite(second, caller, etag, status, null, null, null, null);
   }

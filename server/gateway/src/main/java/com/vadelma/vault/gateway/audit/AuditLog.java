@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,10 @@ public final class AuditLog implements AutoCloseable {
    */
   private static final int MAX_BACKLOG_BYTES = AuditChain.MAX_EVENT_BYTES / 2;
 
+  /** Exceeds a gateway's routing deadline (6.5 s) plus a shard's operation timeout (1.5 s). */
+  private static final int ANNOUNCED_EVENT_TIMEOUT_SECONDS = 15;
+
+  private final Map<Object, CompletableFuture<Void>> announcedEvents = new ConcurrentHashMap<>();
   private final Path directory;
   private final Keyring keyring;
   private final String gatewayName;
@@ -86,15 +93,39 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  /** Searches the log, including every event that was appended before this call. Blocks. */
+  /**
+   * Makes later searches wait for an event. Call it before the request can take effect, and
+   * complete the result once its event is appended.
+   */
+  public CompletableFuture<Void> announceEvent() {
+    var appended = new CompletableFuture<Void>();
+    var key = new Object();
+    announcedEvents.put(key, appended);
+    appended.thenRun(() -> announcedEvents.remove(key));
+    return appended;
+  }
+
+  /** Returns whether the events that are announced now were appended within the timeout. */
+  private boolean awaitAnnouncedEvents() {
+    return CompletableFuture.allOf(announcedEvents.values().toArray(new CompletableFuture<?>[0]))
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, ANNOUNCED_EVENT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+  }
+
+  /** Searches the log, including every event that was appended or announced before. Blocks. */
   AuditReader.Report searchEntries(
       AuditQuery query, Consumer<AuditEntry> consumer, Runnable cancellationCheck)
       throws IOException {
+    boolean hasAnnouncedEvents = awaitAnnouncedEvents();
     CompletableFuture.runAsync(this::flushBacklog, flusher).join();
     AuditReader.Report report =
         AuditReader.searchLog(directory, keyring, gatewayName, query, consumer, cancellationCheck);
     if (!available) {
       report.errors().add("the newest events are not on disk; free the audit disk");
+    }
+    if (!hasAnnouncedEvents) {
+      report.errors().add("a delete is unanswered, so it has no event yet; search again");
     }
     return report;
   }

@@ -208,7 +208,7 @@ class BatchCall extends ApiCall {
       switch (outcome) {
         case Outcome.Found record -> addRecord(index, record);
         case Outcome.Metadata metadata -> fetchLargeRecord(index, metadata.size());
-        case Outcome.NotFound() -> failFetch(index, Problem.RECORD_NOT_FOUND);
+        case Outcome.NotFound _ -> failFetch(index, Problem.RECORD_NOT_FOUND);
         case Outcome.Refused(var cause) -> failFetch(index, Problem.fromRefusal(cause));
         default ->
             throw new IllegalStateException(

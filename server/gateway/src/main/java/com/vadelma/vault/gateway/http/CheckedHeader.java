@@ -23,6 +23,7 @@ enum CheckedHeader {
   METHOD(ApiHeaders.METHOD),
   REQUEST_ID(ApiHeaders.REQUEST_ID),
   START_TIME(ApiHeaders.START_TIME),
+  WATCH_ABSENCE(ApiHeaders.WATCH_ABSENCE),
   X_HTTP_METHOD_OVERRIDE("X-HTTP-Method-Override"),
   X_HTTP_METHOD("X-HTTP-Method"),
   X_METHOD_OVERRIDE("X-Method-Override");
@@ -82,6 +83,11 @@ enum CheckedHeader {
       case START_TIME -> {
         if (head.idempotencyKey == null) {
           throw createFailure("applies only to a write with an Idempotency-Key. Remove it.");
+        }
+      }
+      case WATCH_ABSENCE -> {
+        if (!value.equals("true") || !head.method.equals("HEAD")) {
+          throw createFailure("must be true, on a HEAD for one record. Correct it.");
         }
       }
       case PREFER -> {}

@@ -12,6 +12,7 @@ import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.routing.ClusterDeadline;
 import com.vadelma.vault.gateway.routing.ClusterTime;
 import com.vadelma.vault.gateway.routing.Router;
+import com.vadelma.vault.network.ApiHeaders;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.WriteDeadline;
@@ -21,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ class RecordCall extends ApiCall {
   static final String PATH_PREFIX = "/v1/records/";
 
   private static final AsciiString SHARD_HEADER = AsciiString.cached("vadelma-shard");
+  private static final AsciiString ABSENCE_HEADER = AsciiString.cached(ApiHeaders.ABSENCE_ETAG);
   private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
   private static final Reply WEAK_TAG_FAILED =
       Reply.ofProblem(
@@ -47,6 +50,8 @@ class RecordCall extends ApiCall {
   private WriteDeadline deadline = WriteDeadline.NONE;
   private int shard = -1;
   private @Nullable WriteEffect writeEffect;
+  private long absenceVersion;
+  private @Nullable CompletableFuture<Void> deleteEvent;
 
   RecordCall(LoopContext context, RequestHead head) {
     this(context, head, head.method);
@@ -100,6 +105,9 @@ class RecordCall extends ApiCall {
     if (!caller.mayUseId(id)) {
       throw new ProblemException(Problem.FORBIDDEN);
     }
+    if (watchesAbsence()) {
+      checkRight(caller, Right.ADMIN);
+    }
     checkIdempotencyKey();
     if (head.idempotencyKey != null && !head.isRead()) {
       deadline = new ClusterDeadline(context.getRouter().getClock(), getStartTime());
@@ -112,6 +120,10 @@ class RecordCall extends ApiCall {
     if (!context.getOverloadControl().admitsBody(shard, head.contentLength)) {
       throw new ProblemException(Problem.OVERLOADED);
     }
+  }
+
+  private boolean watchesAbsence() {
+    return action == Action.HEAD && head.checkedHeaders.containsKey(CheckedHeader.WATCH_ABSENCE);
   }
 
   private Right getRequiredRight() {
@@ -162,11 +174,19 @@ class RecordCall extends ApiCall {
       routeStore(body, callback);
       return;
     }
+    if (action == Action.DELETE) {
+      deleteEvent = context.getEnvironment().auditLog().announceEvent();
+    }
     Operation operation =
         action == Action.DELETE
             ? new Operation.Delete(
                 recordTag, precondition, computeIdempotencyKey(Reply.NO_BODY, false), deadline)
-            : new Operation.Fetch(recordTag, precondition, action == Action.HEAD);
+            : new Operation.Fetch(
+                recordTag,
+                precondition,
+                action == Action.HEAD,
+                Operation.MAX_BODY_BYTES,
+                watchesAbsence());
     context.getRouter().routeOperation(operation, callback);
   }
 
@@ -223,7 +243,10 @@ class RecordCall extends ApiCall {
       case Outcome.Metadata(long version, int size, var storedType) ->
           Reply.ofRecord(version, size, Reply.NO_BODY, storedType);
       case Outcome.NotModified(long version) -> Reply.ofVersion(304, version);
-      case Outcome.NotFound() -> Reply.ofProblem(Problem.RECORD_NOT_FOUND);
+      case Outcome.NotFound(long version) -> {
+        absenceVersion = version;
+        yield Reply.ofProblem(Problem.RECORD_NOT_FOUND);
+      }
       case Outcome.Stored(long version, boolean created, var effect) -> {
         writeEffect = effect;
         yield Reply.ofVersion(created ? 201 : 200, version);
@@ -254,6 +277,9 @@ class RecordCall extends ApiCall {
           AuditEvent.createEvent(action, getActor(), idText, reply.version(), reply.status());
       context.getEnvironment().auditLog().appendEvent(event.withEffect(writeEffect));
     }
+    if (deleteEvent != null) {
+      deleteEvent.complete(null);
+    }
     context
         .getEnvironment()
         .metrics()
@@ -265,6 +291,9 @@ class RecordCall extends ApiCall {
     super.addHeaders(reply, headers);
     if (shard >= 0) {
       headers.accept(SHARD_HEADER, Integer.toString(shard));
+    }
+    if (absenceVersion != 0) {
+      headers.accept(ABSENCE_HEADER, EntityTags.formatTag(absenceVersion));
     }
   }
 }

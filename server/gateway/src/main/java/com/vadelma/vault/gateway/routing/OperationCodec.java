@@ -71,8 +71,12 @@ final class OperationCodec {
             fetch.metadataOnly() ? OperationKind.FETCH_METADATA : OperationKind.FETCH,
             fetch);
         // An optional last field, which release 0.2.0 skips with the rest of the frame.
-        if (fetch.maxBodyBytes() != Operation.MAX_BODY_BYTES) {
+        if (fetch.maxBodyBytes() != Operation.MAX_BODY_BYTES || fetch.watchesAbsence()) {
           output.writeInt(fetch.maxBodyBytes());
+        }
+        // A further one, which release 0.3.0 skips.
+        if (fetch.watchesAbsence()) {
+          output.writeBoolean(true);
         }
       }
       case Operation.Store store -> {
@@ -102,7 +106,8 @@ final class OperationCodec {
               tag,
               precondition,
               kind == OperationKind.FETCH_METADATA,
-              input.isReadable() ? input.readInt() : Operation.MAX_BODY_BYTES);
+              input.isReadable() ? input.readInt() : Operation.MAX_BODY_BYTES,
+              input.isReadable() && input.readBoolean());
       case STORE ->
           new Operation.Store(
               tag,
@@ -138,7 +143,12 @@ final class OperationCodec {
       }
       case Outcome.NotModified(long version) ->
           writeEnum(output, OutcomeKind.NOT_MODIFIED).writeLong(version);
-      case Outcome.NotFound() -> writeEnum(output, OutcomeKind.NOT_FOUND);
+      case Outcome.NotFound(long absenceVersion) -> {
+        writeEnum(output, OutcomeKind.NOT_FOUND);
+        if (absenceVersion != 0) {
+          output.writeLong(absenceVersion);
+        }
+      }
       case Outcome.Stored(long version, boolean created, var effect) ->
           writeEffect(
               writeEnum(output, OutcomeKind.STORED).writeLong(version).writeBoolean(created),
@@ -160,7 +170,7 @@ final class OperationCodec {
           new Outcome.Metadata(
               input.readLong(), input.readInt(), input.readBoolean() ? readMediaType(input) : null);
       case NOT_MODIFIED -> new Outcome.NotModified(input.readLong());
-      case NOT_FOUND -> new Outcome.NotFound();
+      case NOT_FOUND -> new Outcome.NotFound(input.isReadable() ? input.readLong() : 0);
       case STORED -> new Outcome.Stored(input.readLong(), input.readBoolean(), readEffect(input));
       case DELETED -> new Outcome.Deleted(readEffect(input));
       case PRECONDITION_FAILED -> new Outcome.PreconditionFailed();

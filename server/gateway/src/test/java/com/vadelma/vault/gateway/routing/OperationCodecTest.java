@@ -58,6 +58,7 @@ class OperationCodecTest {
                   createBytes(),
                   createMediaType(),
                   deadline),
+              new Operation.Fetch(tag, precondition, true, Operation.MAX_BODY_BYTES, true),
               new Operation.Delete(tag, precondition, key, deadline),
               new Operation.Delete(tag, precondition, key))) {
         OperationCodec.writeOperation(buffer, operation);
@@ -79,6 +80,7 @@ class OperationCodecTest {
               new Outcome.Metadata(random.nextLong(), random.nextInt(), null),
               new Outcome.NotModified(random.nextLong()),
               new Outcome.NotFound(),
+              new Outcome.NotFound(-7),
               new Outcome.Stored(random.nextLong(), random.nextBoolean()),
               new Outcome.Deleted(),
               new Outcome.Deleted(new WriteEffect(false, 1, 2, 3, 4)),

@@ -23,9 +23,20 @@ public sealed interface Operation {
   /**
    * Reads a record. It returns just the version and size with {@code metadataOnly}, or if the body
    * exceeds {@code maxBodyBytes}. A leader of release 0.2.0 ignores that limit.
+   *
+   * @param watchesAbsence whether {@link Outcome.NotFound} is to have an absence version
    */
-  record Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly, int maxBodyBytes)
+  record Fetch(
+      RecordTag tag,
+      Precondition precondition,
+      boolean metadataOnly,
+      int maxBodyBytes,
+      boolean watchesAbsence)
       implements Operation {
+    public Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly, int maxBodyBytes) {
+      this(tag, precondition, metadataOnly, maxBodyBytes, false);
+    }
+
     public Fetch(RecordTag tag, Precondition precondition, boolean metadataOnly) {
       this(tag, precondition, metadataOnly, MAX_BODY_BYTES);
     }

@@ -23,8 +23,17 @@ public sealed interface Outcome {
   /** A fetch's {@code If-None-Match} names the current version. */
   record NotModified(long version) implements Outcome {}
 
-  /** The record does not exist. */
-  record NotFound() implements Outcome {}
+  /**
+   * The record does not exist.
+   *
+   * @param absenceVersion matches a store's {@code If-Match} until the record is written; 0 unless
+   *     the fetch had {@code watchesAbsence} and the leader is of release 0.4.0 or later
+   */
+  record NotFound(long absenceVersion) implements Outcome {
+    public NotFound() {
+      this(0);
+    }
+  }
 
   /** The store took effect. {@code effect} is null from a leader of a release before 0.4.0. */
   record Stored(long version, boolean created, @Nullable WriteEffect effect) implements Outcome {

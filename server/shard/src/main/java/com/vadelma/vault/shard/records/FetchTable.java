@@ -38,6 +38,7 @@ public final class FetchTable {
   private final WriteCauses writeCauses;
   private final OperationTracker tracker;
   private final PoolCopy copy;
+  private final AbsenceVersions absenceVersions;
   private final Map<RecordTag, RecordRead> reads = new LinkedHashMap<>();
   private final ArrayDeque<RecordRead> queue = new ArrayDeque<>();
   private final LargeTransfers largeTransfers = new LargeTransfers();
@@ -57,7 +58,9 @@ public final class FetchTable {
       RecordCache cache,
       WriteCauses writeCauses,
       OperationTracker tracker,
-      PoolCopy copy) {
+      PoolCopy copy,
+      AbsenceVersions absenceVersions) {
+    this.absenceVersions = absenceVersions;
     this.context = context;
     this.records = records;
     this.cache = cache;
@@ -97,7 +100,9 @@ public final class FetchTable {
     pending.trace.enterStage(Stage.COMMIT, context.nanoTime());
     RecordLocation location = records.findRecord(fetch.tag());
     if (location == null) {
-      pending.outcome = new Outcome.NotFound();
+      pending.outcome =
+          new Outcome.NotFound(
+              fetch.watchesAbsence() ? absenceVersions.assignVersion(fetch.tag()) : 0);
       return;
     }
     pending.outcome = answerFromMetadata(fetch, location.version(), location.size());

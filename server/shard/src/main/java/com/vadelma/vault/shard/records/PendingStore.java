@@ -226,7 +226,10 @@ final class PendingStore implements LargeTransfers.Transfer {
     detachStores(storesBefore, store -> store.proposeOrQueue(canFollowUnwritten(store.request)));
     proposeCommand(
         new Command.Store(
-            request.tag(), location, request.precondition(), request.idempotencyKey()),
+            request.tag(),
+            location,
+            leader.writes().resolvePrecondition(request),
+            request.idempotencyKey()),
         onApplied,
         onRejected);
     detachStores(
@@ -258,7 +261,10 @@ final class PendingStore implements LargeTransfers.Transfer {
     if (needsNoPage && leader.writes().admitProposal(pending)) {
       proposeCommand(
           new Command.UnwrittenStore(
-              request.tag(), version, request.precondition(), request.idempotencyKey()),
+              request.tag(),
+              version,
+              leader.writes().resolvePrecondition(request),
+              request.idempotencyKey()),
           () -> {},
           this::requestBatch);
     } else {

@@ -68,10 +68,11 @@ public final class RecordService {
     this.cache = cache;
     records = directory.getRecords();
     tracker = factory.createTracker(context, records);
-    var writes = new WriteProposer(context, directory, proposer, tracker);
+    var absenceVersions = new AbsenceVersions(context.random);
+    var writes = new WriteProposer(context, directory, proposer, tracker, absenceVersions);
     pool = factory.createShufflePool(context, records, copy, proposer, cache.createReservation());
     copy.setMoveListener(pool::onEntryMoved);
-    fetches = new FetchTable(context, records, cache, writeCauses, tracker, copy);
+    fetches = new FetchTable(context, records, cache, writeCauses, tracker, copy, absenceVersions);
     stores =
         new StoreQueue(
             new PendingStore.Dependencies(

@@ -130,8 +130,9 @@ public final class StoreQueue {
 
   private boolean isExpectedToFail(Operation.Store request, @Nullable LatestStore previous) {
     return !request.precondition().isUnconditional()
-        && !request
-            .precondition()
+        && !leader
+            .writes()
+            .resolvePrecondition(request)
             .allowsWrite(
                 previous == null
                     ? leader.writes().predictVersion(request.tag())

@@ -3,6 +3,7 @@ package com.vadelma.vault.shard.records;
 import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.IdempotencyKey;
+import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.directory.Result;
 import com.vadelma.vault.shard.api.Operation;
@@ -25,6 +26,7 @@ final class WriteProposer {
   private final Directory directory;
   private final Proposer proposer;
   private final OperationTracker tracker;
+  private final AbsenceVersions absenceVersions;
   private final Map<RecordTag, UnappliedChange> lastChanges = new HashMap<>();
   private final Set<IdempotencyKey> unappliedKeys = new HashSet<>();
 
@@ -35,7 +37,12 @@ final class WriteProposer {
   private record UnappliedChange(PendingOperation operation, long version) {}
 
   WriteProposer(
-      LeaderContext context, Directory directory, Proposer proposer, OperationTracker tracker) {
+      LeaderContext context,
+      Directory directory,
+      Proposer proposer,
+      OperationTracker tracker,
+      AbsenceVersions absenceVersions) {
+    this.absenceVersions = absenceVersions;
     this.tracker = tracker;
     this.directory = directory;
     this.context = context;
@@ -52,7 +59,12 @@ final class WriteProposer {
   boolean wouldTakeEffect(Operation.Write write) {
     return !isUsed(write.idempotencyKey())
         && (write.precondition().isUnconditional()
-            || write.precondition().allowsWrite(predictVersion(write.tag())));
+            || resolvePrecondition(write).allowsWrite(predictVersion(write.tag())));
+  }
+
+  /** Returns the precondition for the command of {@code write}, which must be proposed at once. */
+  Precondition resolvePrecondition(Operation.Write write) {
+    return absenceVersions.resolvePrecondition(write);
   }
 
   private boolean isUsed(@Nullable IdempotencyKey key) {
@@ -88,6 +100,10 @@ final class WriteProposer {
     if (wouldTakeEffect(write)) {
       lastChanges.put(write.tag(), change);
     }
+    if (write instanceof Operation.Delete) {
+      // Does not wait for the result, since a store may be proposed before it.
+      absenceVersions.removeVersion(write.tag());
+    }
     IdempotencyKey key = write.idempotencyKey();
     if (key != null) {
       unappliedKeys.add(key.withoutFingerprint());
@@ -99,6 +115,9 @@ final class WriteProposer {
           lastChanges.remove(write.tag(), change);
           if (key != null) {
             unappliedKeys.remove(key.withoutFingerprint());
+          }
+          if (result.changesRecord()) {
+            absenceVersions.removeVersion(write.tag());
           }
           tracker.recordEffect(pending, result);
           callback.accept(result);
