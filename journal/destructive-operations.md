@@ -87,7 +87,6 @@ Models compiled these tables by reading the code while they fixed those bugs.
 | Place | Proof |
 | --- | --- |
 | restore delete/restore | version chain from the current ETag, or right in every order; conditional write |
-| restore's delete of its own store | a logged delete after the plan; If-Match |
 | import DELETE entry / overwrite | explicit Type/id; its condition holds; not an ambiguous Bundle line |
 | export --resume replaces a part | old part fails its digest, or the new one lacks no more records |
 
