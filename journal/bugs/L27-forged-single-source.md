@@ -1,26 +1,30 @@
-# L27 (open): repair can copy a forged share from its only source
+# L27: repair copied a forged share from its only source
 
 ## Found by
 A model that read the manual and the code of release 0.3.0.
 
 ## Symptom
-With three copies, one node forges shares, one is down, and the third loses its disk. Repair copies the forgeries. Once the second node returns,
-`status` reports complete redundancy, although it has the only authentic copy. Without it, fetches are refused; no wrong record is returned.
+With three copies, one node forges shares, one is down, and the third loses its disk. Repair copied the forgeries. Once the second node returned,
+`status` reported complete redundancy, although it had the only authentic copy. Without it, fetches were refused; no wrong record was returned.
 
 ## Cause
-Nodes hold no key, so they can only compare two sources. The directory has digests for stripes, but not for whole copies.
+Nodes hold no key, so they could only compare two sources. The directory had digests for stripes, but not for whole copies.
 
 ## Fix
-None yet. The likely fix is a digest of each batch of whole copies in the directory, as for stripes. That changes the directory's format and
-the repair request, and adds a command to each log batch.
+Each batch of whole copies has a digest in the directory (`CopyDigests`). Three copies are a stripe of width 1, so `StripeRepairJob` repairs
+them and stores a batch only if its digest matches. A forgery leaves the copy incomplete and starts the sweep.
+
+Gateways of 0.3.0 decode the new command as a batch that fits no extent, and do not read the end of a checkpoint, where the digests are. An extent
+without all its digests, or a target of an earlier release, gets the earlier repair. The sweep replaces such extents within half the erasure deadline.
 
 ## Test
-`ReplicaSetTest.repairDoesNotCopyAForgedShareFromItsOnlySource`, which is expected to fail. The same steps pass with an honest source.
+`ReplicaSetTest.repairDoesNotCopyAForgedShareFromItsOnlySource`, and `BatchTableTest` for the format.
 
 ## Cost
-None.
+By calculation, about 22 bytes of log and 27 of checkpoint for each log batch, and for each flush at each provider with copies. A log batch is hashed
+on the shard thread. A log extent is repaired batch by batch. If one share of a batch is lost everywhere, the sweep rewrites the others instead of repair copying them.
 
 ## Attempts that failed
 Nodes copied only what two sources confirmed, and the leader relayed the other shares after checking their MACs. The simulation rejected it:
-a gateway then reads its own write-ahead log, against invariant 9. It also puts a label twice, against invariant 7. The attempt was undone rather than
-add exceptions to both. Not copying at all was rejected without a trial, since two lost disks would then leave one copy until the sweep has rewritten the shard.
+a gateway then reads its own write-ahead log, against invariant 9. It also puts a label twice, against invariant 7.
+Not copying at all was rejected without a trial, since two lost disks would then leave one copy until the sweep has rewritten the shard.

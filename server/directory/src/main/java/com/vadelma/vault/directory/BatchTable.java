@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The committed batches of one striped extent, in the order of their slots.
+ * Committed batches of one extent, in the order of their slots.
  *
  * <pre>
  * snapshot: count (2) | count x [first slot (8) | slot count (2) | digests length (1) | digests]

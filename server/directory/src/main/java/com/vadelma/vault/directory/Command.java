@@ -39,6 +39,12 @@ public sealed interface Command {
   record AddBatch(long firstSlot, int slotCount, byte[] digests) implements Command {}
 
   /**
+   * Records the digest of a durable batch at a provider that stores whole copies of it. It precedes
+   * the commands that add the slots or log pages of the batch.
+   */
+  record AddCopyDigest(int provider, AddBatch batch) implements Command {}
+
+  /**
    * Records that the four shares of {@code slot} are durable.
    *
    * @param shareSlots null for four pads. Otherwise the slot holds a page, and these are the slots

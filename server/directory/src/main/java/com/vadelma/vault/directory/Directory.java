@@ -101,6 +101,29 @@ public final class Directory {
     };
   }
 
+  /**
+   * Returns a snapshot of the digests of whole copies. It is the last part of a checkpoint or a
+   * full backup, where releases before 0.4.0 do not read it.
+   */
+  public Snapshot createCopyDigestSnapshot() {
+    return CopyDigests.createSnapshot(pages);
+  }
+
+  /** Reads what {@link #createCopyDigestSnapshot} wrote, unless {@code input} is at its end. */
+  public void readCopyDigests(DataInputStream input) throws IOException {
+    CopyDigests.readSnapshot(input, pages);
+  }
+
+  /** Returns the contents of a full backup: the state, and then the digests of whole copies. */
+  public Snapshot createBackupSnapshot() {
+    Snapshot state = createSnapshot();
+    Snapshot digests = createCopyDigestSnapshot();
+    return output -> {
+      state.writeTo(output);
+      digests.writeTo(output);
+    };
+  }
+
   /** Returns the approximate length of a snapshot. */
   public long estimateSnapshotBytes() {
     return SNAPSHOT_BYTES_PER_ROW
@@ -235,6 +258,7 @@ public final class Directory {
           Result.of(pages.setReplicas(number, provider, replicas));
       case DropPads(long number, int provider) -> Result.of(pages.dropPads(number, provider));
       case Command.AddBatch add -> Result.of(pages.addBatch(add));
+      case Command.AddCopyDigest add -> Result.of(pages.addCopyDigest(add));
       case AddSlot add -> Result.of(pages.addSlot(add));
       case Command.AddPage(long slot, long[] shareSlots) ->
           Result.of(pages.addPage(slot, shareSlots));

@@ -41,6 +41,7 @@ public final class Extent {
   private final long openedAtMillis;
   private final ExtentFormat format;
   private final BatchTable batches = new BatchTable();
+  private final CopyDigests copyDigests = new CopyDigests();
   final int[][] replicas;
   private byte[] flags;
 
@@ -113,6 +114,10 @@ public final class Extent {
   /** Returns the batches, of which an extent without stripes records none. */
   public BatchTable getBatches() {
     return batches;
+  }
+
+  public CopyDigests getCopyDigests() {
+    return copyDigests;
   }
 
   public int getCapacity() {

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * declaration order, except that an extent's format comes first. An array starts with its length.
  * Share slots are distances from the page's slot.
  *
+ * <p>{@link Command.AddCopyDigest} has the type of {@link Command.AddBatch}, a slot count raised by
+ * {@link Slots#MAX_EXTENT_SLOTS}, and the provider after the digest. Releases before 0.4.0 decode
+ * that as a batch that fits no extent, and reject it.
+ *
  * <pre>
  * log entry:  format version (1) | term | epoch (8) | sequence | elapsed ms | [type (1) | fields]...
  * conditions: presence flags (1) | If-Match versions | If-None-Match versions | idempotency key (20)
@@ -99,6 +103,8 @@ public final class LogEntryCodec {
                   + Arrays.stream(open.replicas()).mapToInt(ids -> ids.length).sum();
           case SetReplicas set -> set.replicas().length;
           case Command.AddBatch batch -> Math.ceilDiv(batch.digests().length, MAX_VARINT_BYTES);
+          case Command.AddCopyDigest add ->
+              Math.ceilDiv(add.batch().digests().length, MAX_VARINT_BYTES);
           case Store store -> store.precondition().countVersions();
           case UnwrittenStore store -> store.precondition().countVersions();
           case Delete delete -> delete.precondition().countVersions();
@@ -169,6 +175,7 @@ public final class LogEntryCodec {
               .writeDelta(slots, firstSlot)
               .writeNumber(slotCount)
               .writeBytes(digests);
+      case Command.AddCopyDigest add -> writeCopyDigest(add);
       case RetirePage(long slot) -> writeByte(RETIRE_PAGE).writeDelta(slots, slot);
       case QuarantinePage(long slot) -> writeByte(QUARANTINE_PAGE).writeDelta(slots, slot);
       case StageFragment(RecordTag tag, long version, int index, long slot) ->
@@ -229,7 +236,7 @@ public final class LogEntryCodec {
       case ADD_PADS -> new AddSlot(readDelta(slots), null);
       case ADD_PAGE_SLOT -> readPage(AddSlot::new);
       case ADD_PAGE -> readPage(Command.AddPage::new);
-      case ADD_BATCH -> new Command.AddBatch(readDelta(slots), readInt(), readBytes());
+      case ADD_BATCH -> readBatch();
       case RETIRE_PAGE -> new RetirePage(readDelta(slots));
       case QUARANTINE_PAGE -> new QuarantinePage(readDelta(slots));
       case STAGE_FRAGMENT ->
@@ -269,6 +276,28 @@ public final class LogEntryCodec {
               readKey(), Result.Status.values()[readInt()], readDelta(oldVersions));
       default -> throw new IllegalArgumentException("command type " + type + " is unknown");
     };
+  }
+
+  private void writeCopyDigest(Command.AddCopyDigest add) {
+    Command.AddBatch batch = add.batch();
+    byte[] bytes = Arrays.copyOf(batch.digests(), batch.digests().length + 1);
+    bytes[bytes.length - 1] = (byte) add.provider();
+    writeCommand(
+        new Command.AddBatch(batch.firstSlot(), Slots.MAX_EXTENT_SLOTS + batch.slotCount(), bytes));
+  }
+
+  private Command readBatch() {
+    long firstSlot = readDelta(slots);
+    int slotCount = readInt();
+    byte[] bytes = readBytes();
+    return slotCount <= Slots.MAX_EXTENT_SLOTS
+        ? new Command.AddBatch(firstSlot, slotCount, bytes)
+        : new Command.AddCopyDigest(
+            bytes[bytes.length - 1],
+            new Command.AddBatch(
+                firstSlot,
+                slotCount - Slots.MAX_EXTENT_SLOTS,
+                Arrays.copyOf(bytes, bytes.length - 1)));
   }
 
   private void writeOpenExtent(OpenExtent open) {

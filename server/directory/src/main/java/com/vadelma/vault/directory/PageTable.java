@@ -304,6 +304,13 @@ public final class PageTable {
         && extent.getBatches().addBatch(batch);
   }
 
+  boolean addCopyDigest(Command.AddCopyDigest add) {
+    Extent extent = findExtent(Slots.getExtentNumber(add.batch().firstSlot()));
+    return extent != null
+        && extent.state == State.OPEN
+        && extent.getCopyDigests().addBatch(add.provider(), add.batch());
+  }
+
   boolean addSlot(AddSlot add) {
     long slot = add.slot();
     Extent extent = findWritableExtent(slot);

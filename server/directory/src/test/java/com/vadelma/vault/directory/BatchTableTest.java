@@ -61,6 +61,29 @@ class BatchTableTest {
     assertThat(applyAndRestore(List.of(createExtent(1), batch)).listBatches()).isEmpty();
   }
 
+  @Test
+  void copyDigestsFollowTheSnapshotAndMayBeAbsent() throws IOException {
+    var batch = new AddBatch(8, 8, new byte[16]);
+    random.nextBytes(batch.digests());
+    var directory = new Directory(CAPACITY);
+    directory.applyLogEntry(
+        1, new LogEntry(1, 1, 0, 0, List.of(createExtent(1), new Command.AddCopyDigest(2, batch))));
+
+    assertThat(restoreCopyDigests(directory.createBackupSnapshot()).listBatches(2))
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactly(batch);
+    assertThat(restoreCopyDigests(directory.createSnapshot()).listBatches(2)).isEmpty();
+  }
+
+  private static CopyDigests restoreCopyDigests(Snapshot snapshot) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    snapshot.writeTo(new DataOutputStream(bytes));
+    var input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));
+    var directory = new Directory(input);
+    directory.readCopyDigests(input);
+    return directory.getPages().getExtentOf(0).getCopyDigests();
+  }
+
   private static Command createExtent(int width) {
     return new Command.OpenExtent(
         0,

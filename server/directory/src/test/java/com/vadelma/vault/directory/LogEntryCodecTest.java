@@ -83,6 +83,9 @@ class LogEntryCodecTest {
                 new int[][] {replicas, {1}, {2, 3, 4}, replicas},
                 new ExtentFormat(2, random.nextInt(-1, 4), List.of(1, 4, 8, random.nextInt(1, 9)))),
             new Command.AddLogPads(slot),
+            new Command.AddCopyDigest(
+                random.nextInt(4),
+                new Command.AddBatch(slot, random.nextInt(1, 4097), new byte[16])),
             new Command.AddLogPages(slot, random.nextInt(1, 4096)),
             new Command.AdvanceExtent(slot, Extent.State.values()[random.nextInt(4)]),
             new Command.SetReplicas(slot, random.nextInt(4), replicas),

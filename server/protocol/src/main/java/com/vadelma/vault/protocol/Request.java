@@ -126,7 +126,8 @@ public sealed interface Request {
 
   /**
    * Makes the node rebuild the pieces that it lacks of one column of a striped extent, from other
-   * nodes of its provider. Answered like {@link Repair}.
+   * nodes of its provider. Whole copies with digests are {@link StripedBatch#ofCopies stripes of
+   * width 1}. Answered like {@link Repair}.
    *
    * @param sources the reachable nodes of the extent, in the order in which to ask them; the node
    *     itself may be one

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -24,9 +25,9 @@ public record StripedBatch(int width, List<Label> shareLabels, List<Label> parit
   public static final int DIGEST_BYTES = 16;
 
   public StripedBatch {
-    if (width < 2 || width > Redundancy.MAX_WIDTH) {
+    if (width < 1 || width > Redundancy.MAX_WIDTH) {
       throw new IllegalArgumentException(
-          "width is " + width + "; expected 2 to " + Redundancy.MAX_WIDTH);
+          "width is " + width + "; expected 1 to " + Redundancy.MAX_WIDTH);
     }
     if (shareLabels.isEmpty()
         || parityLabels.size()
@@ -35,6 +36,19 @@ public record StripedBatch(int width, List<Label> shareLabels, List<Label> parit
           "a batch of width %d cannot have %d shares and %d parity pieces"
               .formatted(width, shareLabels.size(), parityLabels.size()));
     }
+  }
+
+  /**
+   * Returns three whole copies as a batch of width 1, whose parity pieces equal its shares and have
+   * their labels. Nodes before release 0.4.0 do not accept that width.
+   */
+  public static StripedBatch ofCopies(List<Label> labels) {
+    return new StripedBatch(
+        1,
+        labels,
+        labels.stream()
+            .flatMap(label -> Collections.nCopies(StripeCode.PARITY_COUNT, label).stream())
+            .toList());
   }
 
   /** Returns the number of pieces in {@code column} of a batch of {@code shareCount} shares. */

@@ -122,7 +122,9 @@ final class StripeRepairJob extends RepairJob {
     }
 
     private void skipBatch() {
-      if (answeredSourceCount == labels.getColumnCount() || decoder.hasFoundForgery()) {
+      // The leader detects lost whole copies from the nodes' share counts.
+      boolean isStripeLost = labels.width() > 1 && answeredSourceCount == labels.getColumnCount();
+      if (isStripeLost || decoder.hasFoundForgery()) {
         batchFailure = Request.Repair.SOURCES_DISAGREE;
       } else if (batchFailure == null) {
         batchFailure =

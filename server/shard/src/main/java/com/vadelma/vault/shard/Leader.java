@@ -107,7 +107,7 @@ final class Leader {
             mechanisms,
             proposer,
             backupTail,
-            directory::createSnapshot,
+            directory::createBackupSnapshot,
             deferredShares::streamPages);
     providers = store.getProviders();
     records =

@@ -334,6 +334,7 @@ public final class ShardReplica implements Shard {
   public Runnable readCheckpoint(InputStream input) throws IOException {
     var restored = new Directory(new DataInputStream(input));
     BackupTail restoredTail = BackupTail.readFrom(new DataInputStream(input));
+    restored.readCopyDigests(new DataInputStream(input));
     return () -> {
       stopLeading();
       directory = restored;

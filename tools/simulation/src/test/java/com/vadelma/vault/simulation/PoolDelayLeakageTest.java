@@ -176,7 +176,8 @@ class PoolDelayLeakageTest {
     var state =
         new Response.NodeState(
             reply.state().incarnation(), isEpisode && lies.contains(Lie.LOW_SPACE));
-    if (lies.contains(Lie.FORGED_SHARES) && request instanceof Request.Repair) {
+    if (lies.contains(Lie.FORGED_SHARES)
+        && (request instanceof Request.Repair || request instanceof Request.RepairStripes)) {
       return new Response.Rejected(state, Request.Repair.SOURCES_DISAGREE);
     }
     if (isEpisode

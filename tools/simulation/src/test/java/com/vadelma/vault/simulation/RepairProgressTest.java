@@ -81,7 +81,7 @@ class RepairProgressTest {
                 switch (response) {
                   case Response.Extents listing when entry.node().id() == 1 ->
                       new Response.Extents(listing.state(), List.of());
-                  case Response.Done done when entry.request() instanceof Request.Repair ->
+                  case Response.Done done when entry.request() instanceof Request.RepairStripes ->
                       new Response.Rejected(done.state(), "failure");
                   default -> response;
                 });
@@ -92,7 +92,7 @@ class RepairProgressTest {
 
     assertThat(
             recorder.entries.stream()
-                .filter(entry -> entry.request() instanceof Request.Repair)
+                .filter(entry -> entry.request() instanceof Request.RepairStripes)
                 .count())
         .isBetween(1L, 2L * shard.listExtents().size());
   }

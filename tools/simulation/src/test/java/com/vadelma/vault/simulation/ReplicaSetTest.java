@@ -9,7 +9,6 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -65,7 +64,6 @@ class ReplicaSetTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "L27", message = "the repaired copy is authentic")
   void repairDoesNotCopyAForgedShareFromItsOnlySource() {
     checkRepairFromOneSource(SimulatedStorageNode::startForgingToPeers);
   }

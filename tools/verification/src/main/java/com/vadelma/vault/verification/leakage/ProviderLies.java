@@ -36,7 +36,7 @@ final class ProviderLies {
                   .filter(summary -> !logExtents.contains(summary.extent()))
                   .toList());
       default ->
-          request instanceof Request.Repair
+          request instanceof Request.Repair || request instanceof Request.RepairStripes
               ? new Response.Rejected(state, Request.Repair.SOURCES_DISAGREE)
               : new Response.Done(state);
     };

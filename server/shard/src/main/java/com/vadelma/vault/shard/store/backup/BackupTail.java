@@ -63,10 +63,12 @@ public final class BackupTail {
   }
 
   /**
-   * Freezes the replicated state: the snapshot of {@code directory}, followed by that of this tail.
+   * Freezes the replicated state: the snapshot of {@code directory}, that of this tail, and the
+   * digests of whole copies.
    */
   public Checkpoint createCheckpoint(Directory directory) {
-    List<Snapshot> snapshots = List.of(directory.createSnapshot(), createSnapshot());
+    List<Snapshot> snapshots =
+        List.of(directory.createSnapshot(), createSnapshot(), directory.createCopyDigestSnapshot());
     return output -> {
       for (Snapshot snapshot : snapshots) {
         snapshot.writeTo(new DataOutputStream(output));

@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.store.extents;
 
+import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Command.AddBatch;
 import com.vadelma.vault.directory.Extent;
@@ -17,7 +18,8 @@ import java.util.stream.IntStream;
 /**
  * The labels that the repair of one copy needs.
  *
- * @param batches the labels and the digest of each committed batch; empty without stripes
+ * @param batches the labels and the digest of each committed batch; empty for whole copies that
+ *     lack a digest
  * @param copyLabels those of the committed pieces of the copy
  */
 record ExtentLabels(List<DigestedBatch> batches, List<Label> copyLabels) {
@@ -44,13 +46,37 @@ record ExtentLabels(List<DigestedBatch> batches, List<Label> copyLabels) {
     for (int offset = 0; offset < extent.getCapacity(); offset++) {
       offsets.set(offset, extent.hasShare(offset, provider));
     }
-    return () ->
-        new ExtentLabels(
-            List.of(),
-            offsets.stream()
-                .mapToLong(offset -> Slots.of(extent.getNumber(), offset))
-                .mapToObj(labelerFactory.get()::computeShareLabel)
-                .toList());
+    List<AddBatch> digested = List.copyOf(extent.getCopyDigests().listBatches(provider));
+    return () -> {
+      ExtentLabeler labeler = labelerFactory.get();
+      return new ExtentLabels(
+          coversOffsets(digested, offsets) ? labelCopyBatches(labeler, digested) : List.of(),
+          offsets.stream()
+              .mapToLong(offset -> Slots.of(extent.getNumber(), offset))
+              .mapToObj(labeler::computeShareLabel)
+              .toList());
+    };
+  }
+
+  private static boolean coversOffsets(List<AddBatch> batches, BitSet offsets) {
+    var uncovered = (BitSet) offsets.clone();
+    for (AddBatch batch : batches) {
+      int firstOffset = Slots.getOffset(batch.firstSlot());
+      uncovered.clear(firstOffset, firstOffset + batch.slotCount());
+    }
+    return uncovered.isEmpty();
+  }
+
+  private static List<DigestedBatch> labelCopyBatches(
+      ExtentLabeler labeler, List<AddBatch> batches) {
+    return batches.stream()
+        .map(
+            batch ->
+                new DigestedBatch(
+                    StripedBatch.ofCopies(
+                        labeler.sortLabels(ItemId.KIND_DATA, batch.firstSlot(), batch.slotCount())),
+                    batch.digests()))
+        .toList();
   }
 
   private static List<DigestedBatch> labelBatches(

@@ -291,7 +291,7 @@ public final class Repairer {
     StorageNode target = task.target();
     int provider = target.getProvider();
     Label extent = keys.computeExtentLabel(provider, task.extent());
-    if (!layout.isStriped()) {
+    if (!layout.isStriped() && (labels.batches().isEmpty() || !target.canCheckCopyDigests())) {
       ShareCode code = nodes.getCode(layout);
       return new Request.Repair(
           keys.getOwner(provider),

@@ -14,6 +14,7 @@ import com.vadelma.vault.shard.store.nodes.QuorumWrite;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +30,6 @@ public final class ShareBatch {
   /** The put for each index of the extent's nodes. */
   private final IntFunction<Request.Put> puts;
 
-  /** Empty for whole copies. */
   private final byte[] digest;
 
   /** Null for whole copies. */
@@ -105,7 +105,8 @@ public final class ShareBatch {
       }
       Request.Put put =
           emptyPut.withShares(slots.stream().map(LabeledSlot::label).toList(), shares);
-      return new ShareBatch(range, provider, _ -> put, new byte[0], null);
+      return new ShareBatch(
+          range, provider, _ -> put, StripedBatch.computeDigest(List.of(shares)), null);
     }
     Invariants.checkAtMost("the stripe width", width, "the batch's slots", range.slotCount());
     BatchLabels batch =
@@ -136,16 +137,24 @@ public final class ShareBatch {
    * have one range.
    */
   public static List<Command> listCommands(List<ShareBatch> batches) {
-    var digests = new ByteArrayOutputStream();
-    batches.stream()
-        .sorted(Comparator.comparingInt(ShareBatch::getProvider))
-        .forEachOrdered(batch -> digests.writeBytes(batch.digest));
-    if (digests.size() == 0) {
-      return List.of();
+    var commands = new ArrayList<Command>();
+    var stripeDigests = new ByteArrayOutputStream();
+    for (ShareBatch batch :
+        batches.stream().sorted(Comparator.comparingInt(ShareBatch::getProvider)).toList()) {
+      if (batch.columns == null) {
+        commands.add(new Command.AddCopyDigest(batch.provider, batch.createAddBatch(batch.digest)));
+      } else {
+        stripeDigests.writeBytes(batch.digest);
+      }
     }
-    SlotRange range = batches.getFirst().range;
-    return List.of(
-        new Command.AddBatch(range.getSlot(0), range.slotCount(), digests.toByteArray()));
+    if (stripeDigests.size() > 0) {
+      commands.add(batches.getFirst().createAddBatch(stripeDigests.toByteArray()));
+    }
+    return commands;
+  }
+
+  private Command.AddBatch createAddBatch(byte[] digests) {
+    return new Command.AddBatch(range.getSlot(0), range.slotCount(), digests);
   }
 
   /** Adds the columns of this batch, which must be committed, to {@code index}. */

@@ -2,6 +2,7 @@ package com.vadelma.vault.shard.store.nodes;
 
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.PeerGroup;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
@@ -12,10 +13,14 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader has observed of one storage node. {@link StorageNodes} keeps it up to date. */
 public final class StorageNode {
+  private static final Set<String> RELEASES_WITHOUT_COPY_DIGESTS =
+      Set.of(Release.FIRST_VERSION, "0.2.0", "0.3.0");
+
   StorageMember member;
 
   /** All nodes of the provider, this one included. */
@@ -151,6 +156,11 @@ public final class StorageNode {
 
   public int getProvider() {
     return member.provider();
+  }
+
+  /** Returns whether the node's release can repair whole copies against their digests. */
+  public boolean canCheckCopyDigests() {
+    return state == null || !RELEASES_WITHOUT_COPY_DIGESTS.contains(state.release());
   }
 
   public boolean isLowOnSpace() {
