@@ -267,6 +267,12 @@ final class FrontEnd {
     clientListeners.forEach(listener -> listener.close().awaitUninterruptibly());
   }
 
+  /** Returns whether a client's request or another gateway's operation is unanswered. */
+  boolean hasActiveRequests() {
+    return httpServer.getActiveRequestCount() > 0
+        || routers.values().stream().anyMatch(Router::hasForwardedOperations);
+  }
+
   ClusterClock getClock() {
     return clock;
   }

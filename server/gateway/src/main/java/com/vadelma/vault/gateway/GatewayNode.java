@@ -107,7 +107,7 @@ public final class GatewayNode implements AutoCloseable {
     }
     HttpServer server = frontEnd.getHttpServer();
     waitUntil(() -> server.getConnectionCount() == 0, DISCONNECT_TIMEOUT);
-    waitUntil(() -> server.getActiveRequestCount() == 0, REQUEST_TIMEOUT);
+    waitUntil(() -> !frontEnd.hasActiveRequests(), REQUEST_TIMEOUT);
     server.stopAdmitting();
     waitUntil(() -> server.getActiveRequestCount() == 0, LAST_REQUEST_TIMEOUT);
   }

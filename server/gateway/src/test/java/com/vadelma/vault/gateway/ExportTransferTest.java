@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.gateway.routing.HostedShard;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +19,6 @@ class ExportTransferTest extends FakeClusterTestBase {
   private static final int TRANSFER_COUNT = 5;
 
   @Test
-  @ExpectedFailure(issue = "A11", message = DESCRIPTION)
   void exportWaitsForTheEndOfATransfer() throws IOException {
     var request = cluster.createRequest(1, "/v1/export/0");
     assertThat(cluster.send(request).statusCode()).isEqualTo(200);

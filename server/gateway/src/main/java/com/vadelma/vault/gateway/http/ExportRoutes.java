@@ -4,7 +4,6 @@ import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.gateway.audit.AuditEvent;
 import com.vadelma.vault.gateway.routing.CallHandlers;
-import com.vadelma.vault.gateway.routing.LeaderClaim;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import com.vadelma.vault.gateway.routing.Router;
 import com.vadelma.vault.gateway.routing.ShardTable;
@@ -146,21 +145,26 @@ public final class ExportRoutes {
   }
 
   private TagsResponse fetchTags(Router router, TagsRequest request) throws InterruptedException {
-    LeaderClaim leader = router.getLeaders().get(request.shard());
-    if (leader == null) {
-      throw new ProblemException(Problem.NO_LEADER);
-    }
     try {
       return shards.getShardCount() == initialShardCount
           ? new TagsResponse(
-              router.callGateway(leader.gateway(), LIST_TAGS, request.partition()).get(), List.of())
-          : router.callGateway(leader.gateway(), LIST_SHARD_TAGS, request).get();
+              callLeader(router, request.shard(), LIST_TAGS, request.partition()), List.of())
+          : callLeader(router, request.shard(), LIST_SHARD_TAGS, request);
     } catch (ExecutionException e) {
       throw new ProblemException(
           Problem.NOT_READY,
           "Shard "
-              + leader.shard()
+              + request.shard()
               + " cannot list its records now. Retry, or run 'vadelma status'.");
     }
+  }
+
+  private static <Q, R> R callLeader(Router router, int shard, PeerMethod<Q, R> method, Q request)
+      throws InterruptedException, ExecutionException {
+    R response = router.callLeaderWithRetries(shard, method, request);
+    if (response == null) {
+      throw new ProblemException(Problem.NO_LEADER);
+    }
+    return response;
   }
 }

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,15 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class InboundLink extends Link {
+  /** Covers the flush of the last outcome, and the gap before the next queued message. */
+  private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final Router router;
   private final RoutingEnvironment environment;
   private final Consumer<InboundLink> onClose;
   private int pendingCount;
+  private int runningOperationCount;
+  private long lastOutcomeNanos;
   private List<String> relayTargets = List.of();
 
   InboundLink(
@@ -43,6 +49,7 @@ final class InboundLink extends Link {
     this.router = router;
     this.environment = environment;
     this.onClose = onClose;
+    lastOutcomeNanos = router.getLoop().nanoTime() - QUIET_NANOS;
   }
 
   @Override
@@ -82,6 +89,13 @@ final class InboundLink extends Link {
     }
   }
 
+  /** Returns whether closing the link now could leave an operation without its outcome. */
+  boolean hasActiveOperations() {
+    return runningOperationCount > 0
+        || hasPartialMessage()
+        || router.getLoop().nanoTime() - lastOutcomeNanos < QUIET_NANOS;
+  }
+
   boolean hasRelayTargets() {
     return !relayTargets.isEmpty();
   }
@@ -112,16 +126,19 @@ final class InboundLink extends Link {
       sendOutcome(number, Router.OVERLOADED);
       return;
     }
+    runningOperationCount++;
     router.submitDirectly(
         gateway,
         operation,
         outcome -> {
+          runningOperationCount--;
           budget.releaseBytes(bodyBytes);
           sendOutcome(number, outcome);
         });
   }
 
   private void sendOutcome(int number, Outcome outcome) {
+    lastOutcomeNanos = router.getLoop().nanoTime();
     byte[] body = OperationCodec.getBody(outcome);
     boolean sent =
         trySend(
@@ -163,7 +180,7 @@ final class InboundLink extends Link {
   }
 
   @Override
-  void handleClose() {
+  void handleClose(List<Integer> unsentNumbers) {
     onClose.accept(this);
   }
 }

@@ -132,7 +132,8 @@ abstract class Link extends ByteToMessageDecoder {
   /** Receives a message; {@code body} is null if the memory budget had no room for it. */
   abstract void handleMessage(FrameType type, int number, ByteBuf header, byte @Nullable [] body);
 
-  abstract void handleClose();
+  /** {@code unsentNumbers} are those of the messages whose last chunk was never written. */
+  abstract void handleClose(List<Integer> unsentNumbers);
 
   abstract boolean hasPendingRequests();
 
@@ -144,6 +145,10 @@ abstract class Link extends ByteToMessageDecoder {
   /** Returns whether the peer has sent a frame of another format version. */
   final boolean isPeerIncompatible() {
     return isPeerIncompatible;
+  }
+
+  final boolean hasPartialMessage() {
+    return partialMessage != null;
   }
 
   final boolean isOpen() {
@@ -390,8 +395,9 @@ abstract class Link extends ByteToMessageDecoder {
     } finally {
       releasePartialMessage();
       largeMessages.forEach(this::releaseQueuedMessage);
+      List<Integer> unsentNumbers = largeMessages.stream().map(LargeMessage::number).toList();
       largeMessages.clear();
-      handleClose();
+      handleClose(unsentNumbers);
     }
   }
 

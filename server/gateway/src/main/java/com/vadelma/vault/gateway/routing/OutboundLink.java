@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends operations and calls to another gateway, or through it to a third, and learns from its
  * heartbeats which shards they lead. When the connection closes, every unanswered operation ends as
- * {@link Outcome.Unknown}. Its own heartbeats list the gateways that it needs a relay to.
+ * {@link Outcome.Unknown}, unless a part of it was never sent. Its own heartbeats list the gateways
+ * that it needs a relay to.
  */
 final class OutboundLink extends Link {
   private final String gateway;
@@ -154,10 +155,12 @@ final class OutboundLink extends Link {
   }
 
   @Override
-  void handleClose() {
+  void handleClose(List<Integer> unsentNumbers) {
     claimsByGateway = Map.of();
     onClaimsChanged.run();
-    operations.values().forEach(callback -> callback.accept(Router.UNKNOWN));
+    operations.forEach(
+        (number, callback) ->
+            callback.accept(unsentNumbers.contains(number) ? Router.NOT_LEADER : Router.UNKNOWN));
     operations.clear();
     calls.values().forEach(call -> call.completeExceptionally(createFailure("stopped answering")));
     calls.clear();

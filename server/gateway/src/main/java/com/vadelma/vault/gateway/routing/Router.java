@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ public final class Router implements PeerCaller {
   static final Outcome UNKNOWN = new Outcome.Unknown();
 
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int CALL_RETRY_INTERVAL_MILLIS = 100;
   private static final int CALL_TIMEOUT_SECONDS = 10;
 
   private final Scheduler loop;
@@ -120,6 +122,14 @@ public final class Router implements PeerCaller {
     return loop;
   }
 
+  /** Returns whether another gateway's operation is arriving or running. Blocks for up to 1 s. */
+  public boolean hasForwardedOperations() {
+    return CompletableFuture.supplyAsync(
+            () -> inboundLinks.stream().anyMatch(InboundLink::hasActiveOperations), loop)
+        .completeOnTimeout(true, 1, TimeUnit.SECONDS)
+        .join();
+  }
+
   /** Serves a connection that another gateway opened. */
   public void acceptPeer(Channel channel) {
     var link = new InboundLink(channel, this, environment, inboundLinks::remove);
@@ -135,6 +145,37 @@ public final class Router implements PeerCaller {
         .thenApplyAsync(
             response -> Json.fromBytes(response, method.responseType()),
             Thread::startVirtualThread);
+  }
+
+  /**
+   * Calls the leader of {@code shard}, and repeats a failed call for as long as a fetch waits for a
+   * leader. {@code method} must be safe to repeat. Blocks, so it must not run on an event loop.
+   *
+   * @return null if the shard has no leader at the deadline
+   * @throws ExecutionException if the last call failed
+   */
+  public <Q, R> @Nullable R callLeaderWithRetries(int shard, PeerMethod<Q, R> method, Q request)
+      throws InterruptedException, ExecutionException {
+    var deadline = new RetryDeadline(true, loop.nanoTime());
+    while (true) {
+      LeaderClaim leader = getLeaders().get(shard);
+      ExecutionException failure = null;
+      if (leader != null) {
+        try {
+          return callGateway(leader.gateway(), method, request).get();
+        } catch (ExecutionException e) {
+          failure = e;
+        }
+      }
+      boolean isTransferring = status.transferringShards().contains(shard);
+      if (deadline.shouldRetry(NOT_LEADER, isTransferring, loop.nanoTime())) {
+        Thread.sleep(CALL_RETRY_INTERVAL_MILLIS);
+      } else if (failure == null) {
+        return null;
+      } else {
+        throw failure;
+      }
+    }
   }
 
   /** Makes one call to the known leader of {@code shard}. Thread-safe. */

@@ -7,7 +7,6 @@ import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
-import com.vadelma.vault.testing.ExpectedFailure;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.ArrayList;
@@ -84,7 +83,6 @@ class LinkLivenessTest implements Scheduler {
 
   /** The peer cannot have run a store whose body it lacks, so the router may repeat it. */
   @Test
-  @ExpectedFailure(issue = "A11", message = "outcome of an unsent store")
   void unsentLargeStoreIsRefusedWhenTheLinkCloses() {
     channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
     var outcomes = new ArrayList<Outcome>();
@@ -98,5 +96,18 @@ class LinkLivenessTest implements Scheduler {
 
     assertThat(outcomes).hasSize(1);
     assertThat(outcomes.getFirst()).as("outcome of an unsent store").isEqualTo(Router.NOT_LEADER);
+  }
+
+  @Test
+  void sentLargeStoreIsUnknownWhenTheLinkCloses() {
+    var outcomes = new ArrayList<Outcome>();
+    var store =
+        new Operation.Store(
+            new RecordTag(1, 1), Precondition.NONE, null, new byte[] {'a'}, new byte[100 << 10]);
+    link.submitOperation("g1", store, outcomes::add);
+
+    channel.finishAndReleaseAll();
+
+    assertThat(outcomes).containsExactly(Router.UNKNOWN);
   }
 }
