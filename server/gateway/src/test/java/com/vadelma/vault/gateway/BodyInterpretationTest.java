@@ -1,5 +1,7 @@
 package com.vadelma.vault.gateway;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,5 +77,48 @@ class BodyInterpretationTest extends FakeClusterTestBase {
     var request =
         cluster.createRequest(0, "/fhir").POST(BodyPublishers.ofString(bundle.replace('\'', '"')));
     assertThat(cluster.send(request).statusCode()).isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "YQ==YQ==, 400", "YWI=YWJj, 400", "YQ\\u003d\\u003dYQ==, 400", "YQ==\\nYQ==, 400",
+    "YQ==, 2", "YQ\\u003d\\u003d, 2", "YWJj\\nYQ==\\n, 2", "'', 2"
+  })
+  void envelopeMayHavePaddingOnlyAtItsEnd(String base64, String statusPrefix) throws IOException {
+    var request =
+        cluster
+            .createRequest(0, "/v1/envelopes/padding")
+            .PUT(BodyPublishers.ofString("{\"body_base64\":\"" + base64 + "\"}"));
+    assertThat(cluster.send(request).statusCode()).asString().startsWith(statusPrefix);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "application/fhir+json, 1, 400",
+    "application/json; charset=utf-8, 1, 400",
+    "image/png, 12582912, 413",
+    "image/png, 12582000, 201"
+  })
+  void rawBinaryNeedsItsOwnMediaTypeAndMustFitInBase64(String mediaType, int size, int status)
+      throws IOException {
+    var request =
+        cluster
+            .createRequest(0, "/fhir/Binary")
+            .header("Content-Type", mediaType)
+            .POST(BodyPublishers.ofByteArray(createBody(size)));
+    assertThat(cluster.send(request).statusCode()).isEqualTo(status);
+  }
+
+  @Test
+  void oversizedHttp2HeadersGetAProblem() throws IOException {
+    try (var socket = new Http2Socket(cluster.openSocket(0), 65_535)) {
+      // Repeats one field, so that the block fits into one frame.
+      var headers = Http2Socket.createRequest("GET", "/livez");
+      for (int count = 0; count < 17; count++) {
+        headers.add("x-large", "a".repeat(1000));
+      }
+      socket.writeHeaders(1, headers, true);
+      assertThat(socket.readOutcome()).contains("urn:vadelma:problem:malformed_request");
+    }
   }
 }

@@ -128,10 +128,15 @@ class FhirClientTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "N-binary", message = "not a FHIR resource in JSON")
   void binaryIsCreatedFromItsRawContent() {
     var binary = new Binary().setContentType("application/pdf").setData(new byte[] {1, 2, 3});
-    assertThatCode(() -> client.create().resource(binary).execute()).doesNotThrowAnyException();
+    IIdType id = client.create().resource(binary).execute().getId().toUnqualifiedVersionless();
+
+    Binary created = client.read().resource(Binary.class).withId(id).execute();
+    assertThat(created.getContentType()).isEqualTo("application/pdf");
+    assertThat(created.getData()).containsExactly(1, 2, 3);
+    client.update().resource(created.setData(new byte[] {4})).execute();
+    assertThat(client.read().resource(Binary.class).withId(id).execute().getData()).containsExactly(4);
   }
 
   @Test

@@ -57,7 +57,7 @@ class Http2HeaderTest {
             encodeRequest("content-length", "%2000000000%"),
             STREAM_ERROR),
         Arguments.argumentSet(
-            "value over the limit", encodeRequest("x-large", "a".repeat(17_000)), "HEADERS 431"),
+            "value over the limit", encodeRequest("x-large", "a".repeat(17_000)), "HEADERS 400"),
         Arguments.argumentSet(
             "index outside the table", HexFormat.of().parseHex("ff7f"), "GOAWAY COMPRESSION_ERROR"),
         Arguments.argumentSet(

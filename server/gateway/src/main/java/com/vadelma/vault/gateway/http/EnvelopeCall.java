@@ -1,5 +1,7 @@
 package com.vadelma.vault.gateway.http;
 
+import java.util.regex.Pattern;
+import io.netty.util.AsciiString;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.vadelma.vault.crypto.MediaType;
@@ -20,8 +22,12 @@ final class EnvelopeCall extends RecordCall {
   private static final Reply INVALID_ENVELOPE =
       Reply.ofProblem(
           Problem.INVALID_ARGUMENT,
-          "The body must be one JSON object with \"body_base64\", in Base64 with padding, and"
+          "The body must be one JSON object in UTF-8 with \"body_base64\", in Base64 with padding, and"
               + " optionally \"media_type\". Correct it.");
+
+  /** In a JSON string with its quotes and escapes, padding that more Base64 follows. */
+  private static final Pattern INNER_PADDING =
+      Pattern.compile("(?:=|\\\\u003[dD])(?:=|\\\\u003[dD]|\\\\[nrt]| )*+[^\"]");
 
   private record Envelope(byte[] body, MediaType mediaType) {}
 
@@ -65,7 +71,7 @@ final class EnvelopeCall extends RecordCall {
       for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
         JsonToken value = parser.nextToken();
         if (key.equals("body_base64") && value == JsonToken.VALUE_STRING) {
-          body = parser.getBinaryValue();
+          body = readBase64(parser, json);
         } else if (key.equals("media_type") && value == JsonToken.VALUE_STRING) {
           mediaType = parser.getText();
         } else {
@@ -80,6 +86,18 @@ final class EnvelopeCall extends RecordCall {
       throw new ProblemException(Problem.BODY_TOO_LARGE);
     }
     return new Envelope(body, ContentTypes.parseHeader(mediaType));
+  }
+
+  /** Decodes the current string without buffering its text, which Jackson checks only in part. */
+  private static byte[] readBase64(JsonParser parser, byte[] json) throws IOException {
+    int start = (int) parser.currentTokenLocation().getByteOffset();
+    byte[] bytes = parser.getBinaryValue();
+    int end = (int) parser.currentLocation().getByteOffset();
+    // Jackson reports offsets only for UTF-8.
+    checkStructure(
+        start >= 0
+            && !INNER_PADDING.matcher(new AsciiString(json, start, end - start, false)).find());
+    return bytes;
   }
 
   private static void checkStructure(boolean isExpected) {

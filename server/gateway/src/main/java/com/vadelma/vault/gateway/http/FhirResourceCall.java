@@ -92,8 +92,15 @@ final class FhirResourceCall extends RecordCall {
         body, exchange, this::encodeRecord, record -> super.executeRequest(record, exchange));
   }
 
-  private byte[] encodeRecord(byte[] body) {
+  private byte[] encodeRecord(byte[] requestBody) {
+    byte[] body = requestBody;
     FhirResource resource = FhirResource.parseBody(body);
+    if (target.type().equals(FhirBinary.TYPE)
+        && (resource == null || !resource.getType().equals(FhirBinary.TYPE))
+        && FhirBinary.isContentType(head.contentType)) {
+      body = FhirBinary.encodeResource(resourceId, Objects.requireNonNull(head.contentType), body);
+      resource = FhirResource.parseBody(body);
+    }
     if (resource == null) {
       throw new ProblemException(
           Problem.INVALID_ARGUMENT,

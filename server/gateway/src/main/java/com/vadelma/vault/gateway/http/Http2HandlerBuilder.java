@@ -1,5 +1,10 @@
 package com.vadelma.vault.gateway.http;
 
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
@@ -40,6 +45,18 @@ final class Http2HandlerBuilder
   @Override
   protected Http2ConnectionHandler build(
       Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
-    return new Http2ConnectionHandler(decoder, encoder, settings) {};
+    return new Http2ConnectionHandler(decoder, encoder, settings) {
+      /** Replaces Netty's 431, which has no body. Netty resets the stream afterwards. */
+      @Override
+      protected void handleServerHeaderDecodeSizeError(
+          ChannelHandlerContext context, Http2Stream stream) {
+        Reply reply = Reply.ofProblem(Problem.MALFORMED_REQUEST);
+        Http2Headers headers = new DefaultHttp2Headers().status(Integer.toString(reply.status()));
+        reply.addHeaders(headers::add);
+        encoder().writeHeaders(context, stream.id(), headers, 0, false, context.newPromise());
+        encoder().writeData(context, stream.id(), Unpooled.wrappedBuffer(reply.body()), 0, true, context.newPromise());
+        flush(context);
+      }
+    };
   }
 }
