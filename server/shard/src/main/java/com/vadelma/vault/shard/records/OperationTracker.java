@@ -16,6 +16,13 @@ import java.util.function.Predicate;
 public class OperationTracker {
   public static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  /**
+   * An operation gets one more timeout for each such part of its record. A large record takes
+   * hundreds of rounds and waits for the flushes that it causes. On a busy machine one of those
+   * waits would exceed a single timeout in every attempt.
+   */
+  private static final int BYTES_PER_TIMEOUT = 2 << 20;
+
   private final LeaderContext context;
   private final ReferenceLinkedOpenHashSet<PendingOperation> pending =
       new ReferenceLinkedOpenHashSet<>();
@@ -131,8 +138,16 @@ public class OperationTracker {
     long limit = context.nanoTime() - TIMEOUT_NANOS;
     pending.stream()
         .takeWhile(operation -> operation.arrivalNanos - limit < 0)
-        .filter(operation -> operation.lastProgressNanos - limit < 0)
+        .filter(
+            operation ->
+                operation.lastProgressNanos + computeExtraNanos(operation, cause) - limit < 0)
         .toList()
         .forEach(operation -> abandonOperation(operation, cause));
+  }
+
+  private static long computeExtraNanos(PendingOperation operation, RefusalCause cause) {
+    return cause == RefusalCause.PROVIDER_UNAVAILABLE
+        ? 0
+        : operation.recordBytes / BYTES_PER_TIMEOUT * TIMEOUT_NANOS;
   }
 }

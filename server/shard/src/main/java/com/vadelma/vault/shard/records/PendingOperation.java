@@ -36,6 +36,9 @@ public final class PendingOperation {
   final long arrivalNanos;
   long lastProgressNanos;
 
+  /** The size of the record that the operation moves; 0 until a fetch has found it. */
+  int recordBytes;
+
   /** A fetch is answered when it has both passed the barrier and found its outcome. */
   boolean passedBarrier;
 
@@ -56,6 +59,7 @@ public final class PendingOperation {
     trace.enterStage(Stage.ROUND, nowNanos);
     this.operation = operation;
     this.callback = callback;
+    recordBytes = operation instanceof Operation.Store store ? store.body().length : 0;
     arrivalNanos = nowNanos;
     lastProgressNanos = nowNanos;
   }

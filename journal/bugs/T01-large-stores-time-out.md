@@ -1,0 +1,30 @@
+# T1: stores of 16 MiB failed on busy machines
+
+## Found by
+
+CI, at a load average over 300.
+
+## Symptom
+
+A store of 16 MiB got 503 `overloaded` in every attempt. With a cluster and ten busy loops on two cores, 7 of 7 attempts failed, after 3.5 to 33 s.
+
+## Cause
+
+The shard abandoned any operation after 1.5 s without progress. A large store takes hundreds of log batches, and waits for the pool credit and the backup that its own pages use up.
+The trace showed three such waits, of 1.6 to 2.4 s, with no other request queued: two for a flush, one for the backup. One wait discarded all earlier batches, and the retry started again.
+
+## Fix
+
+`OperationTracker` allows 1.5 s more for each 2 MiB of the record, unless a provider is unavailable.
+
+## Test
+
+`SlowLargeTransferTest`, `LargeTransferTimeoutTest`.
+
+## Cost
+
+A stalled store of 16 MiB holds its memory for 13.5 s, not 1.5 s.
+
+## Attempts that failed
+
+None.

@@ -1,0 +1,67 @@
+package com.vadelma.vault.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTag;
+import com.vadelma.vault.protocol.Request;
+import com.vadelma.vault.shard.ShardReplica;
+import com.vadelma.vault.shard.api.Operation;
+import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.api.ShardMetrics;
+import com.vadelma.vault.shard.api.ShardObserver;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Providers that answer probes, but no transfer for 2 s, as on a busy machine. */
+class SlowLargeTransferTest {
+  private static final byte[] ID = {'a'};
+
+  private final VirtualShard shard = new VirtualShard(1, new SplittableRandom(1));
+  private final RecordTag tag = shard.createLocator().computeTag(ID);
+  private final Operation store =
+      new Operation.Store(tag, Precondition.NONE, null, ID, new byte[Operation.MAX_BODY_BYTES]);
+  private long pauseEndNanos;
+  private final ShardReplica leader =
+      shard.startLeader(
+          ShardSettings.DEFAULT,
+          0,
+          Set.of(),
+          ShardMetrics.NONE,
+          ShardObserver.NONE,
+          transport ->
+              (node, request, timeoutNanos, callback) ->
+                  transport.send(
+                      node,
+                      request,
+                      timeoutNanos,
+                      response ->
+                          shard.scheduleTask(
+                              computeDelayNanos(request), () -> callback.accept(response))));
+
+  private long computeDelayNanos(Request request) {
+    return request instanceof Request.Probe ? 0 : Math.max(0, pauseEndNanos - shard.getNowNanos());
+  }
+
+  private Outcome runOperation(Operation operation, int pauseSeconds) {
+    var outcomes = new ArrayList<Outcome>();
+    leader.submit(operation, outcomes::add);
+    shard.runFor(MILLISECONDS.toNanos(20));
+    assertThat(outcomes).isEmpty();
+    pauseEndNanos = shard.getNowNanos() + SECONDS.toNanos(pauseSeconds);
+    while (outcomes.isEmpty()) {
+      shard.runFor(MILLISECONDS.toNanos(10));
+    }
+    return outcomes.getFirst();
+  }
+
+  @Test
+  void largeStoreOutlastsThePause() {
+    assertThat(runOperation(store, 2)).isInstanceOf(Outcome.Stored.class);
+  }
+}
