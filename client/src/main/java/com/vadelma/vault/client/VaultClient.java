@@ -287,7 +287,7 @@ public final class VaultClient implements AutoCloseable {
     }
   }
 
-  private static TrustManagerFactory readTrust(Path caFile) throws IOException {
+  static TrustManagerFactory readTrust(Path caFile) throws IOException {
     try (InputStream input = Files.newInputStream(caFile)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);

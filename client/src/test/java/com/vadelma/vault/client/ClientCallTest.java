@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ClientCallTest extends RawHttpTestBase {
@@ -42,37 +45,40 @@ class ClientCallTest extends RawHttpTestBase {
 
   @Test
   void closeOnAnIoThreadEndsUnfinishedCalls() {
-    CompletableFuture<?> fetch = sendUnansweredFetch();
+    CompletableFuture<?> fetch = sendUnansweredRequest(() -> client.getAsync("a"));
     client.getIoExecutors().getFirst().execute(client::close);
 
     assertThatThrownBy(() -> fetch.get(30, TimeUnit.SECONDS))
         .hasCauseInstanceOf(RefusedException.class);
   }
 
+  /** Keeps the I/O threads running, because their shutdown usually closes all channels too. */
   @Test
-  void closeEndsCallsOnReplacedConnections() {
-    CompletableFuture<?> fetch = sendUnansweredFetch();
-    client
-        .getIoExecutors()
-        .getFirst()
-        .execute(
-            () -> {
-              client.reopenConnections();
-              client.close();
-            });
+  void closeEndsCallsOnReplacedConnections() throws IOException {
+    var config = server.config.setAttemptTimeout(Duration.ofMinutes(1));
+    try (var transport = new Transport(config, VaultClient.readTrust(config.getCaFile()))) {
+      CompletableFuture<?> attempt =
+          sendUnansweredRequest(
+              () -> transport.sendAttempt(0, new Exchange(ApiRequest.of("GET", "/a"), 0)));
+      transport.forEachPool(ConnectionPool::reopenConnections);
+      transport.forEachPool(ConnectionPool::close);
 
-    assertThatThrownBy(() -> fetch.get(30, TimeUnit.SECONDS))
-        .hasCauseInstanceOf(RefusedException.class);
+      assertThatThrownBy(() -> attempt.get(30, TimeUnit.SECONDS))
+          .hasCauseInstanceOf(RefusedException.class);
+    }
   }
 
-  private CompletableFuture<?> sendUnansweredFetch() {
+  private CompletableFuture<?> sendUnansweredRequest(Supplier<CompletableFuture<?>> sender) {
     var arrival = new CompletableFuture<Boolean>();
     server.handler =
-        _ -> {
-          arrival.complete(true);
+        request -> {
+          // Ignores the client's own requests, such as the one for the routing table.
+          if (request.path().endsWith("/a")) {
+            arrival.complete(true);
+          }
           return "";
         };
-    CompletableFuture<?> fetch = client.getAsync("a");
+    CompletableFuture<?> fetch = sender.get();
     arrival.join();
     return fetch;
   }
