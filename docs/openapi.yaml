@@ -430,6 +430,7 @@ paths:
                 additionalProperties: true
                 properties:
                   credentials: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+                  version: {type: integer, format: int64, description: Increases with each change.}
         4XX: {$ref: "#/components/responses/Rejected"}
     post:
       operationId: issueCredential
@@ -637,7 +638,8 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     AdminFailed:
-      description: Too few gateways answered. Read the state to learn whether the change applied.
+      description: >-
+        A 503 had no effect. After a 500 or 504, read the state to learn whether the change applied.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}

@@ -16,15 +16,17 @@ The shard thread and the event loops wrote the log synchronously. Raft heartbeat
 
 Gateways and provider nodes write standard error through a 1 MiB buffer that drops when full. A halt waits for it for at most 1 s. A shard thread or a Raft log that finishes none of its work is a fault for `HealthMonitor` (A03). The transfer then waits for the shard thread for at most 1 s.
 
+A shard's timeouts run on its own thread, so `LocalShardSink` probes that thread from the event loop. After 3 s without an answer, it withdraws the queued operations and routes them again. Writes that the thread has begun end as unknown.
+
 ## Test
 
-`NodeRuntimeTest`, `NonBlockingOutputStreamTest`, `FaultyLeaderTest`. No test of the project hangs an fsync.
+`NodeRuntimeTest`, `NonBlockingOutputStreamTest`, `FaultyLeaderTest`, `StalledShardTest`. No test of the project hangs an fsync.
 
 ## Cost
 
 With every fsync of the leader delayed by strace, the shard paused for 4.0 s (one run). SIGKILL loses the log lines that are still buffered.
 
-Still open: a request that is already queued at a stalled shard thread gets no answer until the thread runs (`StalledShardTest`).
+Each operation costs a set entry and an atomic exchange at its leader; not measured.
 
 ## Attempts that failed
 

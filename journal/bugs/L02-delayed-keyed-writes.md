@@ -37,3 +37,10 @@ stays unknown. Keys take memory and snapshot space for 570 to 670 s, not 300 to 
 ## Attempts that failed
 
 None was built. An expiry by wall clocks was rejected, because a clock that is set back would admit an old write.
+
+For a write without `Vadelma-Start-Time`, no fix keeps the API of 0.3.0. A copy that was delayed before it reached a gateway has the same bytes as a new
+request, so a gateway can refuse it only in one of these ways:
+
+- Require the header. That refuses every keyed write of the 0.3.0 client, of its examples and of FHIR clients. Programs would drop the key, and lose its protection for ordinary retries too.
+- Never forget a key. The directory is in memory, so it would grow with every write and not with the records. Any finite retention only moves the limit.
+- Bound the age by the TLS connection. That covers a paused client with an open connection, but not one that reconnects, and no proxy.

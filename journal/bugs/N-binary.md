@@ -1,4 +1,4 @@
-# HAPI cannot create a `Binary` (open)
+# HAPI could not create a `Binary`
 
 ## Found by
 
@@ -6,23 +6,23 @@ A model that wrote none of the code, testing clients and connectors.
 
 ## Symptom
 
-The create gets 400, although the CapabilityStatement lists it. Nothing is stored.
+The create got 400, although the CapabilityStatement lists it. Nothing was stored.
 
 ## Cause
 
-HAPI sends a `Binary` as its raw content, and `/fhir` takes only JSON.
+HAPI sends a `Binary` as its raw content, and `/fhir` took only JSON.
 
 ## Fix
 
-None yet.
+`FhirBinary` wraps raw content in a JSON resource. A body with a media type that clients use for resources is never wrapped, so a malformed resource is still refused.
 
 ## Test
 
-`FhirClientTest.binaryIsCreatedFromItsRawContent`, which is expected to fail.
+`FhirClientTest.binaryIsCreatedFromItsRawContent`, `BodyInterpretationTest.rawBinaryNeedsItsOwnMediaTypeAndMustFitInBase64`.
 
 ## Cost
 
-None.
+Base64 limits the content to under 12 MiB.
 
 ## Attempts that failed
 

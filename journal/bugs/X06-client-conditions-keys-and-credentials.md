@@ -14,7 +14,7 @@ Null meant no condition. Only the HTTP/1.1 decoder trims values. A retry conflic
 
 ## Fix
 
-A null or empty ETag is rejected, also by `records.py`. `RequestHead` trims all values. `credentials issue` exits with 6, says that the token may be lost, and names the revocation.
+A null or empty ETag is rejected, also by `records.py`. `RequestHead` trims all values. `credentials issue` [is repeatable](N-admin-request-identity.md). If its outcome stays unknown, it exits with 6 and names the revocation.
 It does not revoke by itself, because it cannot prove that the credential is its own.
 
 ## Test
@@ -27,4 +27,4 @@ None.
 
 ## Attempts that failed
 
-None was built. A token that the client generates would make the request repeatable, but a delayed copy could then undo a revocation.
+None.

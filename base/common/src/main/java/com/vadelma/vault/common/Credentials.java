@@ -109,6 +109,15 @@ public record Credentials(long version, List<Credential> credentials) {
   public static String generateToken(SecureRandom random) {
     byte[] secret = new byte[TOKEN_BYTES];
     random.nextBytes(secret);
+    return formatToken(secret);
+  }
+
+  /** Returns the token that {@code seed} determines. The seed must have 256 random bits. */
+  public static String deriveToken(String seed) {
+    return formatToken(createDigest().digest(seed.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private static String formatToken(byte[] secret) {
     return "vdl_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
   }
 

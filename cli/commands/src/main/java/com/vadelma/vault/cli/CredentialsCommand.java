@@ -1,20 +1,15 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.cli.transfer.StandardStreams;
-import com.vadelma.vault.client.ApiRequest;
-import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.OutcomeUnknownException;
+import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.Credentials.Right;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.access.AdminReset;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Grant;
-import com.vadelma.vault.gateway.endpoints.CredentialRoutes.IssuedToken;
-import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Listing;
 import java.io.IOException;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -61,26 +56,24 @@ final class CredentialsCommand {
           @Nullable String expiry,
       @Mixin ClusterOption cluster)
       throws IOException {
-    byte[] grant =
-        Json.toBytes(
-            new Grant(
-                name,
-                rights,
-                idPrefixes,
-                requestsPerSecond,
-                expiry == null ? null : resolveExpiry(expiry)));
-    ApiResponse response;
-    try {
-      response = cluster.callApi(ApiRequest.of("POST", PATH).withBody(grant));
+    var grant =
+        new Grant(
+            name,
+            rights,
+            idPrefixes,
+            requestsPerSecond,
+            expiry == null ? null : resolveExpiry(expiry));
+    String token;
+    try (VaultClient client = cluster.openClient()) {
+      token = new CredentialChanges(client).issueCredential(grant);
     } catch (OutcomeUnknownException e) {
-      // A retry's 409 may be caused by the first attempt or by another administrator, so the
-      // credential is not revoked here.
+      // A credential of this name may be another administrator's, so it is not revoked here.
       throw e.withContext(
           "an attempt had no result, so credential %s may exist without a known token; unless it is someone else's, run 'vadelma credentials revoke %s' and issue it again"
               .formatted(name, name));
     }
     try {
-      StandardStreams.printLine(Json.fromBytes(response.getBody(), IssuedToken.class).token());
+      StandardStreams.printLine(token);
       StandardStreams.syncStandardOutput();
     } catch (IOException e) {
       throw new IOException(e.getMessage() + "; " + revokeUnwrittenToken(name, cluster), e);
@@ -120,7 +113,7 @@ final class CredentialsCommand {
   /** Revokes a credential whose only token is lost, and returns the result and the next step. */
   private static String revokeUnwrittenToken(String name, ClusterOption cluster) {
     try {
-      cluster.callApi(createRevocation(name));
+      sendRevocation(name, cluster);
       return "credential " + name + " is revoked, so issue it again with a writable output";
     } catch (IOException | VaultException e) {
       return "revoking the credential failed too (%s); run 'vadelma credentials revoke %s'"
@@ -128,15 +121,20 @@ final class CredentialsCommand {
     }
   }
 
-  private static ApiRequest createRevocation(String name) {
-    return ApiRequest.of("DELETE", PATH + "/" + URLEncoder.encode(name, StandardCharsets.UTF_8));
+  private static void sendRevocation(String name, ClusterOption cluster) throws IOException {
+    try (VaultClient client = cluster.openClient()) {
+      new CredentialChanges(client).revokeCredential(name);
+    }
   }
 
   @Command(name = "list", description = "Print one line of JSON for each credential.")
   void listCredentials(@Mixin ClusterOption cluster) throws IOException {
-    Json.fromBytes(cluster.callApi(ApiRequest.of("GET", PATH)).getBody(), Listing.class)
-        .credentials()
-        .forEach(grant -> System.out.println(Json.toText(grant)));
+    try (VaultClient client = cluster.openClient()) {
+      new CredentialChanges(client)
+          .fetchListing()
+          .credentials()
+          .forEach(grant -> System.out.println(Json.toText(grant)));
+    }
   }
 
   @Command(name = "revoke", description = "Make a token invalid at every gateway.")
@@ -145,7 +143,7 @@ final class CredentialsCommand {
           String name,
       @Mixin ClusterOption cluster)
       throws IOException {
-    cluster.callApi(createRevocation(name));
+    sendRevocation(name, cluster);
     System.out.println("Credential " + name + " is revoked.");
   }
 }

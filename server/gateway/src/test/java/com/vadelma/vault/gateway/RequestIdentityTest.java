@@ -117,7 +117,7 @@ class RequestIdentityTest extends FakeClusterTestBase {
     assertThat(cluster.send(request).statusCode()).isEqualTo(201);
   }
 
-  /** Sends what nginx sends by default if the first gateway fails before its response. */
+  /** A proxy that uses HTTP/1.1 and adds no header. {@link ProxyRetryTest} has the others. */
   @Test
   @ExpectedFailure(issue = "L17", message = "the status of an applied store")
   void plainPutThatAProxyRepeatsIsNotReportedAsRefused() throws IOException {

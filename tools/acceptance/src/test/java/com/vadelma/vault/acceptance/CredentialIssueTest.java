@@ -8,12 +8,17 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
+import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManager;
@@ -26,9 +31,15 @@ import org.junit.jupiter.api.io.TempDir;
 class CredentialIssueTest {
   private final AtomicInteger attemptCount = new AtomicInteger();
 
-  /** Answers like a gateway whose first attempt took effect without a result. */
+  /** Answers like a gateway of 0.3.0 whose first attempt took effect without a result. */
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
+      if (exchange.getRequestMethod().equals("GET")) {
+        byte[] listing = "{\"credentials\":[]}".getBytes(UTF_8);
+        exchange.sendResponseHeaders(200, listing.length);
+        exchange.getResponseBody().write(listing);
+        return;
+      }
       byte[] problem = "{\"type\":\"urn:vadelma:problem:test\"}".getBytes(UTF_8);
       exchange.getRequestBody().readAllBytes();
       exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
@@ -91,6 +102,84 @@ class CredentialIssueTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void issueWhoseReplyIsLostPrintsAValidToken(TestCluster cluster, @TempDir Path directory)
+      throws Exception {
+    CommandResult result =
+        runWithLostReply(cluster, directory, () -> {}, "issue", "lost-reply", "--rights", "read");
+
+    String token = result.assertSuccess().getText().strip();
+    var config = ClientConfig.readClusterFile(cluster.nodes.getClusterFile()).setToken(token);
+    try (var client = new VaultClient(config)) {
+      assertThat(client.get("credential-issue/absent")).isEmpty();
+    }
+  }
+
+  @Test
+  void repeatedRevocationKeepsALaterCredentialOfTheName(
+      TestCluster cluster, @TempDir Path directory) throws Exception {
+    byte[] grant = "{\"name\":\"reissued\",\"rights\":[\"READ\"]}".getBytes(UTF_8);
+    Runnable issue =
+        () -> cluster.client.call(ApiRequest.of("POST", "/v1/admin/credentials").withBody(grant));
+    issue.run();
+
+    runWithLostReply(cluster, directory, issue, "revoke", "reissued").assertExitCode(6);
+
+    assertThat(cluster.runCli("credentials", "list").getText()).contains("\"reissued\"");
+  }
+
+  /**
+   * Runs a command through a proxy that runs {@code onLoss} instead of the first change's reply.
+   */
+  private CommandResult runWithLostReply(
+      TestCluster cluster, Path directory, Runnable onLoss, String... arguments) throws Exception {
+    HttpsServer server =
+        startServer(
+            cluster,
+            exchange -> {
+              try (exchange) {
+                ApiResponse response = cluster.client.send(0, readRequest(exchange));
+                if (!exchange.getRequestMethod().equals("GET")
+                    && response.getStatus() < 300
+                    && attemptCount.incrementAndGet() == 1) {
+                  onLoss.run();
+                  return;
+                }
+                byte[] body = response.getBody();
+                if (response.getStatus() >= 400) {
+                  exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
+                }
+                exchange.sendResponseHeaders(
+                    response.getStatus(), body.length == 0 ? -1 : body.length);
+                exchange.getResponseBody().write(body);
+              }
+            });
+    try {
+      ObjectNode description = Json.readFile(cluster.nodes.getClusterFile(), ObjectNode.class);
+      description
+          .putArray("gateway_urls")
+          .add("https://127.0.0.1:" + server.getAddress().getPort());
+      Path file = Files.writeString(directory.resolve("cluster.json"), description.toString());
+      var command = new ArrayList<>(List.of("credentials"));
+      command.addAll(List.of(arguments));
+      command.add("--cluster=" + file);
+      return TestCluster.runVadelma(new byte[0], command);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static ApiRequest readRequest(HttpExchange exchange) throws IOException {
+    ApiRequest request =
+        ApiRequest.of(exchange.getRequestMethod(), exchange.getRequestURI().getRawPath())
+            .withBody(exchange.getRequestBody().readAllBytes());
+    for (String name : List.of("Vadelma-Token-Seed", "Vadelma-Credential-Id")) {
+      String value = exchange.getRequestHeaders().getFirst(name);
+      request = value == null ? request : request.withHeader(name, value);
+    }
+    return request;
   }
 
   private static HttpsServer startServer(TestCluster cluster, HttpHandler handler)

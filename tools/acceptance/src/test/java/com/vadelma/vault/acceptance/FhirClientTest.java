@@ -2,7 +2,6 @@ package com.vadelma.vault.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ca.uhn.fhir.context.FhirContext;
@@ -20,7 +19,6 @@ import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.StoredRecord;
 import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.deployment.Polling;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -136,7 +134,8 @@ class FhirClientTest {
     assertThat(created.getContentType()).isEqualTo("application/pdf");
     assertThat(created.getData()).containsExactly(1, 2, 3);
     client.update().resource(created.setData(new byte[] {4})).execute();
-    assertThat(client.read().resource(Binary.class).withId(id).execute().getData()).containsExactly(4);
+    assertThat(client.read().resource(Binary.class).withId(id).execute().getData())
+        .containsExactly(4);
   }
 
   @Test
@@ -235,6 +234,9 @@ class FhirClientTest {
     assertThat(cluster.client.call(create).getHeader("location"))
         .startsWith("/fhir/Basic/")
         .isEqualTo(cluster.client.call(create).getHeader("location"));
+    byte[] otherBody = "{\"resourceType\":\"Basic\",\"language\":\"fi\"}".getBytes(UTF_8);
+    assertThatThrownBy(() -> cluster.client.call(create.withBody(otherBody)))
+        .hasMessageStartingWith("status 422");
   }
 
   @Test

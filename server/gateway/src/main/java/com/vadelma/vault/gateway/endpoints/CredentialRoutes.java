@@ -23,6 +23,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,9 @@ public final class CredentialRoutes {
 
   private static final Duration MAX_LIFETIME = Duration.ofDays(36_525);
   private static final int MAX_REQUESTS_PER_SECOND = 100_000_000;
+
+  /** The version of the credentials that the client has listed, and 256 random bits. */
+  private static final Pattern TOKEN_SEED = Pattern.compile("[0-9]{1,18}-[0-9a-f]{64}");
 
   /** A credential without its secret. */
   public record Grant(
@@ -60,8 +64,8 @@ public final class CredentialRoutes {
   /** The only place where a token ever appears. */
   public record IssuedToken(String name, String token) {}
 
-  /** The response to a listing. */
-  public record Listing(List<ListedGrant> credentials) {}
+  /** The response to a listing. Gateways before 0.4.0 omit {@code version}. */
+  public record Listing(List<ListedGrant> credentials, @Nullable Long version) {}
 
   private final ReplicatedDocument<Credentials> document;
 
@@ -77,8 +81,9 @@ public final class CredentialRoutes {
   }
 
   private Reply listCredentials() {
+    Credentials current = document.get();
     List<ListedGrant> grants =
-        document.get().credentials().stream()
+        current.credentials().stream()
             .map(
                 each ->
                     new ListedGrant(
@@ -89,12 +94,21 @@ public final class CredentialRoutes {
                         each.requestsPerSecond(),
                         each.expiresAt()))
             .toList();
-    return Reply.ofJson(200, new Listing(grants));
+    return Reply.ofJson(200, new Listing(grants, current.version()));
   }
 
   private Reply issueCredential(Route.Request request) throws InterruptedException {
-    String token = Credentials.generateToken(new SecureRandom());
-    Credential credential = createCredential(request.parseBody(Grant.class), token);
+    String seed = request.tokenSeed();
+    checkArgument(
+        seed == null || TOKEN_SEED.matcher(seed).matches(),
+        "Vadelma-Token-Seed must be the listing's version, a hyphen and 64 random hexadecimal"
+            + " digits in lowercase");
+    Grant grant = request.parseBody(Grant.class);
+    String token =
+        seed == null
+            ? Credentials.generateToken(new SecureRandom())
+            : Credentials.deriveToken(seed + "-" + grant.name());
+    Credential credential = createCredential(grant, token);
     if (credential.needsUpgradedGateways()
         && document.get().credentials().stream().noneMatch(Credential::needsUpgradedGateways)
         && !document.areAllGatewaysUpgraded()) {
@@ -106,10 +120,20 @@ public final class CredentialRoutes {
     document.updateValue(
         current -> {
           checkCallerExists(current, request);
+          if (current.credentials().contains(credential)) {
+            return current;
+          }
           if (current.credentials().stream()
               .anyMatch(each -> each.name().equals(credential.name()))) {
             throw new ProblemException(
                 Problem.CONFLICT, "A credential has this name. Revoke it, or use another name.");
+          }
+          // Keeps a delayed copy of the request from undoing the revocation of its token.
+          if (seed != null && !seed.startsWith(current.version() + "-")) {
+            throw new ProblemException(
+                Problem.PRECONDITION_FAILED,
+                "The credentials have changed since the version in Vadelma-Token-Seed. List them"
+                    + " again, and use a new seed.");
           }
           if (current.credentials().size() >= MAX_CREDENTIALS) {
             throw new ProblemException(
@@ -206,6 +230,20 @@ public final class CredentialRoutes {
     return new ProblemException(Problem.INVALID_ARGUMENT, requirement + ". Correct the request.");
   }
 
+  /** Keeps a delayed or repeated revocation from removing a later credential of the same name. */
+  private static void checkCredentialId(Credentials current, Route.Request request) {
+    String expectedId = request.credentialId();
+    if (expectedId != null
+        && current.credentials().stream()
+            .filter(each -> each.name().equals(request.argument()))
+            .noneMatch(each -> Caller.computeCredentialId(each).equals(expectedId))) {
+      throw new ProblemException(
+          Problem.CONFLICT,
+          "The credential of this name has another id than Vadelma-Credential-Id, so it was issued"
+              + " later and stays valid. Repeat the command to revoke it.");
+    }
+  }
+
   private Reply revokeCredential(Route.Request request) throws InterruptedException {
     document.updateValue(
         current -> {
@@ -218,6 +256,7 @@ public final class CredentialRoutes {
             throw new ProblemException(
                 Problem.UNKNOWN_PATH, "No credential has this name. List them to check it.");
           }
+          checkCredentialId(current, request);
           if (remaining.stream()
               .noneMatch(
                   each ->

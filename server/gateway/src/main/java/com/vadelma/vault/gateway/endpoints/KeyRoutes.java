@@ -56,6 +56,18 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
     return Reply.ofJson(200, collectKeyStatus());
   }
 
+  /** Never refuses, because a refusal would say that the preceding change had no effect. */
+  private Reply describeChangedKeys() throws InterruptedException {
+    try {
+      return describeKeys();
+    } catch (ProblemException _) {
+      throw new ProblemException(
+          Problem.OUTCOME_UNKNOWN,
+          "Too few gateways answered after the change to report its result. Run 'vadelma keys"
+              + " status'.");
+    }
+  }
+
   private Reply copyKeyring() throws IOException {
     Keyring newest = documents.getKeyring().readCommittedValues().getLast();
     return Reply.ofJson(200, new KeyringCopy(documents.wrapKeyring(newest)));
@@ -79,7 +91,7 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
   private Reply rotateKeys() throws IOException, InterruptedException {
     documents.checkKeyWrapping();
     documents.getKeyring().updateValue(keyring -> keyring.addPendingGeneration(new SecureRandom()));
-    return describeKeys();
+    return describeChangedKeys();
   }
 
   /**
@@ -95,7 +107,7 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
               checkSavedKeys(saved, keyring);
               return keyring.activateNewestGeneration();
             });
-    return describeKeys();
+    return describeChangedKeys();
   }
 
   private Keyring openSavedKeyring(Route.Request request) throws IOException {
@@ -123,7 +135,7 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
           "Key generation %d is still needed: %s. Retry later."
               .formatted(oldestNeeded, String.join("; ", status.obstacles())));
     }
-    return describeKeys();
+    return describeChangedKeys();
   }
 
   /**

@@ -1,13 +1,13 @@
 package com.vadelma.vault.gateway.http;
 
-import java.util.regex.Pattern;
-import io.netty.util.AsciiString;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.shard.api.Operation;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /**
  * A store whose bytes and media type arrive as JSON. Generated clients send that correctly, whereas
@@ -22,8 +22,8 @@ final class EnvelopeCall extends RecordCall {
   private static final Reply INVALID_ENVELOPE =
       Reply.ofProblem(
           Problem.INVALID_ARGUMENT,
-          "The body must be one JSON object in UTF-8 with \"body_base64\", in Base64 with padding, and"
-              + " optionally \"media_type\". Correct it.");
+          "The body must be one JSON object in UTF-8 with \"body_base64\", in Base64 with padding,"
+              + " and optionally \"media_type\". Correct it.");
 
   /** In a JSON string with its quotes and escapes, padding that more Base64 follows. */
   private static final Pattern INNER_PADDING =

@@ -294,7 +294,8 @@ final class Exchange {
     }
   }
 
-  private void writeReply(Reply plainReply) {
+  private void writeReply(Reply ownReply) {
+    Reply plainReply = head.mayBeProxyRetry() ? ProxyRetries.convertRefusal(ownReply) : ownReply;
     context
         .getBodyParser()
         .parseBody(

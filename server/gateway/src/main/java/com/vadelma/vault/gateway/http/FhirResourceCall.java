@@ -21,7 +21,7 @@ final class FhirResourceCall extends RecordCall {
           "Only the current version is kept. Read the resource without _history.");
 
   private final FhirTarget target;
-  private final String resourceId;
+  private volatile String resourceId;
 
   /** The resource of a write whose response must contain it. */
   private volatile byte[] representation = Reply.NO_BODY;
@@ -43,17 +43,16 @@ final class FhirResourceCall extends RecordCall {
     };
   }
 
-  /**
-   * Derives the id from the Idempotency-Key, if any, so that a repeated create makes one record.
-   */
+  /** Returns the id of a create, or with an Idempotency-Key the id under which that is reserved. */
   private String generateId() {
     if (head.idempotencyKey == null) {
       return UUID.randomUUID().toString();
     }
-    ByteBuffer hash =
-        context
-            .getIdempotencyHash()
-            .computeHash(getActor().caller().getBytes(UTF_8), head.idempotencyKey.getBytes(UTF_8));
+    return deriveId(getActor().caller().getBytes(UTF_8), head.idempotencyKey.getBytes(UTF_8));
+  }
+
+  private String deriveId(byte[]... parts) {
+    ByteBuffer hash = context.getIdempotencyHash().computeHash(parts);
     return new UUID(hash.getLong(), hash.getLong()).toString();
   }
 
@@ -88,6 +87,32 @@ final class FhirResourceCall extends RecordCall {
       return;
     }
     setMediaType(STORED_TYPE);
+    if (target.id() == null && head.idempotencyKey != null) {
+      parseRequest(
+          body,
+          exchange,
+          this::encodeRecord,
+          record ->
+              reserveIdempotencyKey(record, exchange, () -> createKeyedResource(body, exchange)));
+    } else {
+      storeResource(body, exchange);
+    }
+  }
+
+  /**
+   * Derives the id from the key and the body. A repetition thus makes no second record, and a key
+   * that is reused after its expiry does not give the id to another resource.
+   */
+  private void createKeyedResource(byte[] body, Exchange exchange) {
+    resourceId = deriveId(NO_ID, resourceId.getBytes(UTF_8), body);
+    if (tryUpdateId()) {
+      storeResource(body, exchange);
+    } else {
+      exchange.sendReply(Reply.ofProblem(Problem.FORBIDDEN));
+    }
+  }
+
+  private void storeResource(byte[] body, Exchange exchange) {
     parseRequest(
         body, exchange, this::encodeRecord, record -> super.executeRequest(record, exchange));
   }

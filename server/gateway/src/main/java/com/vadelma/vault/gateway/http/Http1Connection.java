@@ -175,6 +175,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter
             request.headers().iteratorCharSequence());
     http10 = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
     head.expectsContinue &= !http10;
+    head.isProxied |= http10;
     keepAlive = HttpUtil.isKeepAlive(request);
     awaitingContinue = head.expectsContinue && head.contentLength != 0;
     receivingBody = true;

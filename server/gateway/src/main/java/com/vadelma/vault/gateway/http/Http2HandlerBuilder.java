@@ -1,16 +1,16 @@
 package com.vadelma.vault.gateway.http;
 
-import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2FrameListener;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
 
 /** Sets the limits of an HTTP/2 connection. Netty's public builder lacks one of them. */
 final class Http2HandlerBuilder
@@ -54,7 +54,14 @@ final class Http2HandlerBuilder
         Http2Headers headers = new DefaultHttp2Headers().status(Integer.toString(reply.status()));
         reply.addHeaders(headers::add);
         encoder().writeHeaders(context, stream.id(), headers, 0, false, context.newPromise());
-        encoder().writeData(context, stream.id(), Unpooled.wrappedBuffer(reply.body()), 0, true, context.newPromise());
+        encoder()
+            .writeData(
+                context,
+                stream.id(),
+                Unpooled.wrappedBuffer(reply.body()),
+                0,
+                true,
+                context.newPromise());
         flush(context);
       }
     };

@@ -44,6 +44,7 @@ class RecordCall extends ApiCall {
   private final Action action;
   private byte[] id = NO_ID;
   private @Nullable RecordTag tag;
+  private @Nullable Caller admittedCaller;
   private String callerName = "";
   private Precondition precondition = Precondition.NONE;
   private MediaType mediaType = MediaType.NONE;
@@ -100,6 +101,7 @@ class RecordCall extends ApiCall {
     }
     checkAvailability();
     Caller caller = authenticateCaller();
+    admittedCaller = caller;
     callerName = caller.getName();
     checkRight(caller, getRequiredRight());
     if (!caller.mayUseId(id)) {
@@ -170,12 +172,16 @@ class RecordCall extends ApiCall {
           }
           exchange.sendReply(reply);
         };
+    if (action == Action.DELETE) {
+      deleteEvent = context.getEnvironment().auditLog().announceEvent();
+    }
+    if (head.mayBeProxyRetry() && head.idempotencyKey == null && !precondition.isUnconditional()) {
+      routeProxiedWrite(body, callback);
+      return;
+    }
     if (action == Action.STORE) {
       routeStore(body, callback);
       return;
-    }
-    if (action == Action.DELETE) {
-      deleteEvent = context.getEnvironment().auditLog().announceEvent();
     }
     Operation operation =
         action == Action.DELETE
@@ -188,6 +194,55 @@ class RecordCall extends ApiCall {
                 Operation.MAX_BODY_BYTES,
                 watchesAbsence());
     context.getRouter().routeOperation(operation, callback);
+  }
+
+  private void routeProxiedWrite(byte[] body, Consumer<Outcome> callback) {
+    RecordTag recordTag = Objects.requireNonNull(tag);
+    byte[] fingerprint =
+        ByteBuffer.allocate(Long.BYTES).putLong(computeFingerprint(body, true)).array();
+    ProxyRetries.routeConditionalWrite(
+        context.getRouter(),
+        // The empty part is no valid Idempotency-Key, so no caller's key has this hash.
+        context.getIdempotencyHash().computeHash(encodeText(callerName), id, NO_ID, fingerprint),
+        (key, keyDeadline) ->
+            action == Action.STORE
+                ? new Operation.Store(
+                    recordTag, precondition, key, id, body, mediaType, keyDeadline)
+                : new Operation.Delete(recordTag, precondition, key, keyDeadline),
+        callback);
+  }
+
+  /**
+   * Records the idempotency key of a store of {@code body} without changing the record, and runs
+   * {@code action}. Answers the request instead if the key has another result.
+   */
+  final void reserveIdempotencyKey(byte[] body, Exchange exchange, Runnable action) {
+    long[] anyVersion = {Precondition.ANY_VERSION};
+    var impossibleDelete =
+        new Operation.Delete(
+            Objects.requireNonNull(tag),
+            new Precondition(anyVersion, anyVersion),
+            computeIdempotencyKey(body, true),
+            deadline);
+    context
+        .getRouter()
+        .routeOperation(
+            impossibleDelete,
+            outcome -> {
+              if (outcome instanceof Outcome.PreconditionFailed) {
+                action.run();
+              } else {
+                exchange.sendReply(toReply(outcome, exchange));
+              }
+            });
+  }
+
+  /** Applies the request to the id that {@link #decodeId} now returns, if the caller may use it. */
+  final boolean tryUpdateId() {
+    id = decodeId();
+    tag = context.getLocator().computeTag(id);
+    shard = context.getRouter().selectShard(tag);
+    return Objects.requireNonNull(admittedCaller).mayUseId(id);
   }
 
   /**
@@ -220,6 +275,12 @@ class RecordCall extends ApiCall {
     }
     KeyedHash hash = context.getIdempotencyHash();
     ByteBuffer key = hash.computeHash(encodeText(callerName), id, encodeText(head.idempotencyKey));
+    return new IdempotencyKey(
+        key.getLong(), key.getInt(), computeFingerprint(body, hashesMediaType));
+  }
+
+  private long computeFingerprint(byte[] body, boolean hashesMediaType) {
+    KeyedHash hash = context.getIdempotencyHash();
     byte[] method = encodeText(head.method);
     byte[] ifMatch = encodeText(Arrays.toString(precondition.ifMatch()));
     byte[] ifNoneMatch = encodeText(Arrays.toString(precondition.ifNoneMatch()));
@@ -227,7 +288,7 @@ class RecordCall extends ApiCall {
         hashesMediaType
             ? hash.computeHash(method, ifMatch, ifNoneMatch, body, encodeText(mediaType.getText()))
             : hash.computeHash(method, ifMatch, ifNoneMatch, body);
-    return new IdempotencyKey(key.getLong(), key.getInt(), fingerprint.getLong());
+    return fingerprint.getLong();
   }
 
   private static byte[] encodeText(String text) {

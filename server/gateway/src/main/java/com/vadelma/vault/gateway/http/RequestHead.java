@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
 import java.util.EnumMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,14 @@ final class RequestHead {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString ID_CHECKSUM = AsciiString.cached(IdChecksum.HEADER_NAME);
   private static final AsciiString END_USER = AsciiString.cached("vadelma-end-user");
+  private static final AsciiString TOKEN_SEED = AsciiString.cached(Route.TOKEN_SEED_HEADER);
+  private static final AsciiString CREDENTIAL_ID = AsciiString.cached(Route.CREDENTIAL_ID_HEADER);
+  private static final List<AsciiString> PROXY_HEADERS =
+      List.of(
+          HttpHeaderNames.VIA,
+          AsciiString.cached("forwarded"),
+          AsciiString.cached("x-forwarded-for"),
+          AsciiString.cached("x-real-ip"));
   private static final Pattern REQUEST_ID_PATTERN = Pattern.compile("[A-Za-z0-9-]{1,64}");
 
   final String method;
@@ -30,8 +39,15 @@ final class RequestHead {
   @Nullable String contentType;
   @Nullable String idChecksum;
   @Nullable String endUser;
+  @Nullable String tokenSeed;
+  @Nullable String credentialId;
   String peerAddress = "";
   boolean expectsContinue;
+
+  /** Whether a header names a proxy, or the request uses HTTP/1.0, as nginx does by default. */
+  boolean isProxied;
+
+  private final boolean hasRepeatableMethod;
 
   /** The length of the target and of all header values. */
   int byteCount;
@@ -45,6 +61,7 @@ final class RequestHead {
       Iterator<Map.Entry<CharSequence, CharSequence>> headers) {
     this.target = target;
     this.contentLength = contentLength;
+    hasRepeatableMethod = method.equals("PUT") || method.equals("DELETE");
     byteCount = target.length();
     while (headers.hasNext()) {
       Map.Entry<CharSequence, CharSequence> header = headers.next();
@@ -85,12 +102,32 @@ final class RequestHead {
       idChecksum = joinValues(idChecksum, value);
     } else if (END_USER.contentEqualsIgnoreCase(name)) {
       endUser = joinValues(endUser, value);
+    } else if (TOKEN_SEED.contentEqualsIgnoreCase(name)) {
+      tokenSeed = joinValues(tokenSeed, value);
+    } else if (CREDENTIAL_ID.contentEqualsIgnoreCase(name)) {
+      credentialId = joinValues(credentialId, value);
     } else if (HttpHeaderNames.EXPECT.contentEqualsIgnoreCase(name)
         && HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value)) {
       expectsContinue = true;
+    } else if (isProxyHeader(name)) {
+      isProxied = true;
     } else {
       readCheckedHeader(name, value);
     }
+  }
+
+  private static boolean isProxyHeader(CharSequence name) {
+    for (AsciiString header : PROXY_HEADERS) {
+      if (header.contentEqualsIgnoreCase(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a proxy may have sent this write to another gateway before. */
+  boolean mayBeProxyRetry() {
+    return isProxied && hasRepeatableMethod;
   }
 
   private void readCheckedHeader(CharSequence name, CharSequence value) {

@@ -35,6 +35,12 @@ public record Route(
     @Nullable Right right,
     @Nullable Action action,
     Handler handler) {
+  /** Makes the issue of a credential repeatable. Gateways before 0.4.0 ignore it. */
+  public static final String TOKEN_SEED_HEADER = "vadelma-token-seed";
+
+  /** Limits a revocation to one credential of a name. Gateways before 0.4.0 ignore it. */
+  public static final String CREDENTIAL_ID_HEADER = "vadelma-credential-id";
+
   private static final ObjectMapper STRICT_MAPPER =
       ((JsonMapper) Json.MAPPER)
           .rebuild()
@@ -62,8 +68,16 @@ public record Route(
    * What a handler receives.
    *
    * @param argument the rest of the path behind a prefix, not decoded
+   * @param tokenSeed the value of {@link #TOKEN_SEED_HEADER}
+   * @param credentialId the value of {@link #CREDENTIAL_ID_HEADER}
    */
-  public record Request(@Nullable Caller caller, Actor actor, String argument, byte[] body) {
+  public record Request(
+      @Nullable Caller caller,
+      Actor actor,
+      String argument,
+      byte[] body,
+      @Nullable String tokenSeed,
+      @Nullable String credentialId) {
     public Caller requireCaller() {
       return Objects.requireNonNull(caller);
     }

@@ -99,7 +99,12 @@ final class RouteCall extends ApiCall {
     Route admitted = Objects.requireNonNull(route);
     var request =
         new Route.Request(
-            admittedCaller, getActor(), path.substring(admitted.path().length()), body);
+            admittedCaller,
+            getActor(),
+            path.substring(admitted.path().length()),
+            body,
+            head.tokenSeed,
+            head.credentialId);
     if (isPublic()) {
       exchange.sendReply(runHandler(admitted, request));
       return;

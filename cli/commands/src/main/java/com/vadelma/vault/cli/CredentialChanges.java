@@ -1,0 +1,96 @@
+package com.vadelma.vault.cli;
+
+import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.PreconditionFailedException;
+import com.vadelma.vault.client.RefusedException;
+import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.common.Json;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Grant;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes.IssuedToken;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes.ListedGrant;
+import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Listing;
+import com.vadelma.vault.gateway.http.Route;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Issues and revokes credentials with requests that are tied to a listing, so that a repeated or
+ * delayed copy of one changes nothing.
+ */
+final class CredentialChanges {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int SEED_BYTES = 32;
+
+  private final VaultClient client;
+  private final long startNanos = System.nanoTime();
+
+  CredentialChanges(VaultClient client) {
+    this.client = client;
+  }
+
+  Listing fetchListing() {
+    return Json.fromBytes(
+        client.call(ApiRequest.of("GET", CredentialsCommand.PATH)).getBody(), Listing.class);
+  }
+
+  /** Returns the token. */
+  String issueCredential(Grant grant) {
+    ApiRequest request =
+        ApiRequest.of("POST", CredentialsCommand.PATH).withBody(Json.toBytes(grant));
+    while (true) {
+      Long version = fetchListing().version();
+      try {
+        ApiRequest attempt =
+            version == null
+                ? request
+                : request.withHeader(Route.TOKEN_SEED_HEADER, generateSeed(version));
+        return Json.fromBytes(client.call(attempt).getBody(), IssuedToken.class).token();
+      } catch (PreconditionFailedException e) {
+        waitForNewerListing(e);
+      }
+    }
+  }
+
+  private static String generateSeed(long version) {
+    byte[] secret = new byte[SEED_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return version + "-" + HexFormat.of().formatHex(secret);
+  }
+
+  void revokeCredential(String name) {
+    ApiRequest request =
+        ApiRequest.of(
+            "DELETE",
+            CredentialsCommand.PATH + "/" + URLEncoder.encode(name, StandardCharsets.UTF_8));
+    while (true) {
+      Optional<ListedGrant> listed =
+          fetchListing().credentials().stream().filter(each -> each.name().equals(name)).findAny();
+      // An unlisted name is sent too, because the listing may be outdated. It then gets 409.
+      String id = listed.isEmpty() ? "none" : listed.get().id();
+      try {
+        client.call(id == null ? request : request.withHeader(Route.CREDENTIAL_ID_HEADER, id));
+        return;
+      } catch (RefusedException e) {
+        if (listed.isPresent() || e.getStatus() != 409) {
+          throw e;
+        }
+        waitForNewerListing(e);
+      }
+    }
+  }
+
+  /** Throws {@code refusal} after the timeout. */
+  private void waitForNewerListing(RefusedException refusal) {
+    if (System.nanoTime() - startNanos > TIMEOUT_NANOS) {
+      throw refusal;
+    }
+    LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_BACKOFF_NANOS));
+  }
+}

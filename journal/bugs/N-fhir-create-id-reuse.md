@@ -1,0 +1,30 @@
+# A reused key gave a deleted resource's id to another
+
+## Found by
+
+A model, reading the code.
+
+## Symptom
+
+A FHIR create whose `Idempotency-Key` was reused after its expiry got the id of the earlier, deleted resource. References to that id then named another patient.
+
+## Cause
+
+The id derived from the credential and the key alone.
+
+## Fix
+
+The id derives from the body too. Keys are scoped to a record, so the create first records its key under the earlier id, with a delete whose condition cannot hold.
+Reusing the key with another body thus still gives 422, and repeating a create of 0.3.0 returns its result.
+
+## Test
+
+`FhirClientTest.repeatedCreateWithAnIdempotencyKeyMakesOneResource`.
+
+## Cost
+
+A keyed create takes two log entries and parses its body twice. During a rolling upgrade, a gateway of 0.3.0 answers the repetition of a create of 0.4.0 with 412, and creates nothing.
+
+## Attempts that failed
+
+None.

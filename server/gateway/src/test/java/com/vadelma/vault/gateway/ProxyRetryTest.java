@@ -1,0 +1,56 @@
+package com.vadelma.vault.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.vadelma.vault.shard.api.Outcome;
+import java.io.IOException;
+import java.net.Socket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sends what nginx sends by default if the first gateway fails before its response. */
+class ProxyRetryTest extends FakeClusterTestBase {
+  /** Returns the status. {@code head} is the request line and any headers. */
+  private int sendRequest(int gateway, String head, String body) throws IOException {
+    try (Socket socket = cluster.openSocket(gateway)) {
+      String request =
+          "%s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+              .formatted(head, cluster.clientConfig.getToken(), body.length(), body);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return Integer.parseInt(readHead(socket).substring(9, 12));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, HTTP/1.0, Accept: */*, 504",
+    "DELETE, HTTP/1.0, Accept: */*, 504",
+    "PUT, HTTP/1.0, Idempotency-Key: k, 504",
+    "PUT, HTTP/1.1, X-Forwarded-For: 192.0.2.1, 504",
+    "PUT, HTTP/1.1, Via: 1.1 proxy, 504",
+    "PUT, HTTP/1.1, Accept: */*, 503",
+    "POST, HTTP/1.0, Vadelma-Method: PUT, 503",
+    "GET, HTTP/1.0, Accept: */*, 503"
+  })
+  void onlyAWriteThatAProxyMayHaveRepeatedIsUnknown(
+      String method, String version, String header, int status) throws IOException {
+    cluster.store.outcomeEditor =
+        _ -> new Outcome.Refused(Outcome.RefusalCause.PROVIDER_UNAVAILABLE);
+
+    String head = "%s /v1/records/outage %s\r\n%s".formatted(method, version, header);
+    assertThat(sendRequest(2, head, "")).isEqualTo(status);
+  }
+
+  @Test
+  void conditionThatFailsBecauseOfAnEarlierCopyIsUnknown() throws IOException {
+    String head = "PUT /v1/records/created HTTP/1.0\r\nIf-None-Match: *";
+    assertThat(sendRequest(1, head, "first")).isEqualTo(201);
+
+    assertThat(sendRequest(2, head, "first")).as("the status of a copy").isEqualTo(504);
+    assertThat(sendRequest(2, head, "other")).as("the status of another body").isEqualTo(412);
+    cluster.send(cluster.createRequest(1, "/v1/records/created").DELETE());
+    assertThat(sendRequest(2, head, "first")).as("the status after a delete").isEqualTo(201);
+  }
+}
