@@ -59,6 +59,7 @@ final class ServerClient {
   private final Label writeProbeExtent;
   private final GatewayConfig config;
   private final Connector connector = new Connector();
+  private final DuplicateStandbyDetector duplicateDetector = new DuplicateStandbyDetector();
   private final AtomicLong nextMaintenanceNanos = new AtomicLong(System.nanoTime());
   private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_REQUESTS);
   private final Semaphore sessionPermits;
@@ -122,7 +123,7 @@ final class ServerClient {
         session = null;
       }
       if (session == null) {
-        session = Session.open(connector, config, name, this::isLowOnSpace);
+        session = Session.open(connector, config, name, duplicateDetector, this::isLowOnSpace);
       }
       if (request instanceof Request.ListExtents
           && claimPeriod(nextMaintenanceNanos, MAINTENANCE_PERIOD_NANOS)) {
@@ -217,6 +218,7 @@ final class ServerClient {
   private void maintainTables(Session session) throws SQLException {
     // No listing covers a write probe, and one that its leader left would pin its partition.
     session.deleteUnlockedExtent(writeProbeExtent);
+    session.addMissingOwnerColumn();
     session.truncateEmptyPartition();
     Long capacityMib = config.readPostgresqlConnection(name).capacityMib();
     isNearCapacity =

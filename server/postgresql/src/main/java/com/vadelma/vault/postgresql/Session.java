@@ -78,7 +78,11 @@ final class Session {
 
   /** Connects, refuses a server whose commits are not durable, and binds the member's schema. */
   static Session open(
-      Connector connector, GatewayConfig config, String memberName, BooleanSupplier isLowOnSpace)
+      Connector connector,
+      GatewayConfig config,
+      String memberName,
+      DuplicateStandbyDetector duplicateDetector,
+      BooleanSupplier isLowOnSpace)
       throws SQLException {
     PostgresqlConnection settings = config.readPostgresqlConnection(memberName);
     boolean requiresStandby = settings.requiresStandby();
@@ -86,6 +90,9 @@ final class Session {
     try (Statement statement = connection.createStatement()) {
       int abandonedAfterMillis = connection.getNetworkTimeout() / 100 * ABANDONED_TIMEOUT_PERCENT;
       statement.execute(Statements.TERMINATE_ABANDONED_BACKENDS.formatted(abandonedAfterMillis));
+      if (requiresStandby) {
+        duplicateDetector.recordDuplicates(connection);
+      }
       checkDurability(statement.executeQuery(Statements.formatDurabilityCheck(requiresStandby)));
       statement.execute(Statements.CONFIGURE_SESSION);
       UUID databaseId =
@@ -163,6 +170,12 @@ final class Session {
     }
   }
 
+  void addMissingOwnerColumn() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(Statements.ADD_MISSING_OWNER_COLUMN);
+    }
+  }
+
   void truncateEmptyPartition() throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(Statements.TRUNCATE_EMPTY_PARTITION);
@@ -203,6 +216,7 @@ final class Session {
           toUuid(put.extent()),
           createArray(put.labels()),
           shares,
+          put.owner(),
           put.owner(),
           shareBytes);
       // The results of BEGIN, the insert, COMMIT and the wait precede that of the check.

@@ -56,6 +56,33 @@ final class Statements {
       "DO $$ BEGIN PERFORM pg_advisory_xact_lock(hashtext('vadelma_v1_shares')); END $$";
 
   /**
+   * Gives each new share a copy of its extent's owner, from which a lost count row is restored. The
+   * value is a default, so that a put also works before the tables of release 0.3.0 have the
+   * column.
+   */
+  private static final String ADD_OWNER_COLUMN =
+      """
+      ALTER TABLE vadelma_v1_shares ADD COLUMN owner bigint;
+      ALTER TABLE vadelma_v1_shares
+        ALTER owner SET DEFAULT nullif(current_setting('vadelma.owner', true), '')::bigint
+      """;
+
+  /** Requests queue behind the lock, so the attempt times out and is repeated later. */
+  static final String ADD_MISSING_OWNER_COLUMN =
+      """
+      DO $$ BEGIN
+        IF NOT EXISTS (SELECT FROM pg_attribute
+            WHERE attrelid = 'vadelma_v1_shares'::regclass AND attname = 'owner') THEN
+          SET LOCAL lock_timeout = '50ms';
+          %s;
+        END IF;
+      EXCEPTION WHEN lock_not_available OR disk_full OR duplicate_column OR insufficient_privilege
+        THEN NULL;
+      END $$
+      """
+          .formatted(ADD_OWNER_COLUMN);
+
+  /**
    * Creates the missing tables. An extent has one count row for each server process, so concurrent
    * puts never wait for one row's lock and a listing does not scan the shares. Shares are stored
    * EXTERNAL, because they are incompressible.
@@ -77,6 +104,7 @@ final class Statements {
               PRIMARY KEY (label, partition_index))
             PARTITION BY LIST (partition_index);
           ALTER TABLE vadelma_v1_shares ALTER share SET STORAGE EXTERNAL;
+          %s;
           CREATE INDEX ON vadelma_v1_shares (extent);
           FOR i IN 0 .. %d - 1 LOOP
             EXECUTE 'CREATE TABLE vadelma_v1_shares_' || i
@@ -95,7 +123,7 @@ final class Statements {
         END IF;
       END $$
       """
-          .formatted(PARTITION_COUNT);
+          .formatted(ADD_OWNER_COLUMN, PARTITION_COUNT);
 
   /** Changes with a restart, a failover, and when the tables are emptied or created again. */
   static final String GET_INCARNATION =
@@ -120,6 +148,7 @@ final class Statements {
         INSERT INTO vadelma_v1_shares
         SELECT label, extent, partition_index, share
         FROM target, unnest(?::uuid[], ?::bytea[]) AS input (label, share)
+        WHERE (SELECT set_config('vadelma.owner', ?::bigint::text, true)) IS NOT NULL
         ON CONFLICT DO NOTHING RETURNING label)
       INSERT INTO vadelma_v1_extents AS stored
       SELECT extent, pg_backend_pid(), partition_index, ?, row_count, row_count * ?
@@ -223,9 +252,28 @@ final class Statements {
           .formatted(DELETE.replace("?", "'{%1$s}'"));
 
   /**
+   * A PL/pgSQL block that restores the count rows of the first extents in partition {@code i}, so
+   * that their owners list them and delete those that they have released.
+   */
+  private static final String RESTORE_COUNT_ROWS =
+      """
+      BEGIN
+        INSERT INTO vadelma_v1_extents
+        SELECT extent, 0, i, min(owner), count(*), sum(length(share)) FROM vadelma_v1_shares
+        WHERE partition_index = i AND extent = ANY (ARRAY(
+          SELECT DISTINCT extent FROM (SELECT extent, owner FROM vadelma_v1_shares
+              WHERE partition_index = i AND extent < '%s' ORDER BY extent LIMIT 10000) AS first_rows
+          WHERE owner IS NOT NULL))
+        GROUP BY extent ON CONFLICT DO NOTHING;
+      EXCEPTION WHEN undefined_column OR data_corrupted OR index_corrupted THEN NULL;
+      END
+      """
+          .formatted(TOMBSTONE_EXTENT);
+
+  /**
    * Truncates one partition without extents and without shares; missing counts alone do not prove
-   * it empty. It checks again under the partition's lock, which a put holds until it commits.
-   * Requests queue behind the lock, so the attempt times out and is repeated later.
+   * it empty, and are restored. It checks again under the partition's lock, which a put holds until
+   * it commits. Requests queue behind the lock, so the attempt times out and is repeated later.
    */
   static final String TRUNCATE_EMPTY_PARTITION =
       """
@@ -237,7 +285,10 @@ final class Statements {
             share_query := 'SELECT extent FROM vadelma_v1_shares_' || i
               || ' WHERE extent < ''%s'' ORDER BY extent LIMIT 1';
             EXECUTE share_query INTO live_extent;
-            CONTINUE WHEN live_extent IS NOT NULL;
+            IF live_extent IS NOT NULL THEN
+              %s;
+              CONTINUE;
+            END IF;
             EXECUTE 'LOCK TABLE vadelma_v1_shares_' || i;
             EXECUTE share_query INTO live_extent;
             IF live_extent IS NULL THEN
@@ -254,7 +305,7 @@ final class Statements {
       EXCEPTION WHEN lock_not_available OR disk_full THEN NULL;
       END $$
       """
-          .formatted(PARTITION_COUNT, TOMBSTONE_EXTENT);
+          .formatted(PARTITION_COUNT, TOMBSTONE_EXTENT, RESTORE_COUNT_ROWS);
 
   /**
    * Ends the server processes of this role that have waited for the given number of milliseconds.
@@ -292,6 +343,11 @@ final class Statements {
       """
           .formatted(STANDBY_NAMES);
 
+  /** The name of the empty table whose existence means that two standbys have used {@code name}. */
+  static final String DUPLICATE_MARKER_NAME =
+      "('vadelma_v1_duplicate_' || left(encode(sha256(convert_to(name, 'UTF8')), 'hex'),"
+          + " 16))::name";
+
   /**
    * Selects why the names in synchronous_standby_names do not each identify one streaming standby,
    * or null. A wildcard or a default name also matches standbys that are disconnected, and thus
@@ -304,6 +360,9 @@ final class Statements {
           WHEN name IN ('*', 'walreceiver', lower(current_setting('cluster_name')))
             THEN ' is a wildcard or a default name; give each standby its own application_name,'
               || ' and list those in synchronous_standby_names'
+          WHEN EXISTS (SELECT FROM pg_class WHERE relname = %2$s)
+            THEN ' has ' || count(*) || ' connections, and two standbys have used that name; give'
+              || ' each a new application_name, or destroy one and run DROP TABLE ' || %2$s
           WHEN count(*) = 0
             THEN ' is not connected; start it, or replace it in synchronous_standby_names'
           WHEN count(*) > 1
@@ -312,9 +371,9 @@ final class Statements {
             THEN ' is not streaming; if it is not catching up, rewind it or copy it again'
         END
         FROM pg_stat_replication WHERE lower(application_name) = name), '; ')
-      FROM %s
+      FROM %1$s
       """
-          .formatted(STANDBY_NAMES);
+          .formatted(STANDBY_NAMES, DUPLICATE_MARKER_NAME);
 
   /**
    * Waits until every named standby has flushed all commits so far. The server itself may wait for

@@ -129,12 +129,26 @@ class PostgresqlIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "L5", message = "extents that a leader can find and erase")
   void extentWithoutCountsIsListed() throws SQLException {
     server.executeSql("TRUNCATE vadelma_v1_extents");
     assertThat(listExtents(storedPut.owner()))
         .as("extents that a leader can find and erase")
-        .hasSize(1);
+        .containsExactly(new Response.ExtentSummary(storedPut.extent(), 1, 0));
+    assertThat(listExtents(storedPut.owner() + 1)).isEmpty();
+  }
+
+  @Test
+  void tablesOfAnEarlierReleaseGetTheOwnerColumn() throws IOException, SQLException {
+    server.executeSql("ALTER TABLE vadelma_v1_shares DROP COLUMN owner");
+    removeIdentity(client, "public");
+    client.assertShare(client.storeShare(2));
+    assertThat(listExtents(storedPut.owner())).hasSize(1);
+    Request.Put laterPut = client.storeShare(3);
+
+    server.executeSql("TRUNCATE vadelma_v1_extents");
+    client.restartTransport();
+    assertThat(listExtents(laterPut.owner())).hasSize(1);
+    client.assertShare(storedPut);
   }
 
   @Test
@@ -145,7 +159,7 @@ class PostgresqlIdentityTest {
 
   @Test
   void sharesWithoutCountsAreNotTruncated() throws IOException, SQLException {
-    server.executeSql("TRUNCATE vadelma_v1_extents");
+    server.executeSql("TRUNCATE vadelma_v1_extents", "UPDATE vadelma_v1_shares SET owner = NULL");
     assertThat(listExtents(storedPut.owner())).isEmpty();
     client.assertShare(storedPut);
 

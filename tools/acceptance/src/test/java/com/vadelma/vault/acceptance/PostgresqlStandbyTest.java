@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PostgresqlStandbyTest {
   private static final String STANDBY_NAMES = "synchronous_standby_names";
+  private static final String DUPLICATE_MARKER = "vadelma_v1_duplicate_3e23e8160039594a";
 
   @AutoClose private static PostgresqlServer primary;
   @AutoClose private static PostgresqlServer standby;
@@ -85,26 +86,48 @@ class PostgresqlStandbyTest {
   }
 
   @Test
-  void twoStandbysWithOneNameAreRefused() throws IOException {
+  void twoStandbysWithOneNameAreRefused() throws IOException, SQLException {
     try (var _ = primary.startStandby("b")) {
       client.waitForProbe("standby b has 2 connections");
       client.assertPutIsRefused("standby b has 2 connections");
+    } finally {
+      primary.executeSql("DROP TABLE IF EXISTS " + DUPLICATE_MARKER);
     }
   }
 
   @Test
-  @ExpectedFailure(issue = "L6", message = "a put that a standby named b lacks")
   void disconnectedStandbyWithADuplicateNameIsDetected() throws IOException, SQLException {
     try (var duplicate = primary.startStandby("b")) {
-      client.waitForProbe("standby b has 2 connections");
+      client.waitForProbe("standby b has 2 connections, and two standbys have used that name");
       duplicate.killProcesses();
       primary.executeSql(
           "DO $$ BEGIN WHILE (SELECT count(*) FROM pg_stat_replication) > 1 LOOP"
-              + " PERFORM pg_sleep(0.01); END LOOP; END $$");
+              + " PERFORM pg_sleep(0.01); PERFORM pg_stat_clear_snapshot(); END LOOP; END $$");
       assertThat(client.sendRequest(StorageClient.createPut(new Random(3), 1)))
           .as("a put that a standby named b lacks")
           .isInstanceOf(Response.Unreachable.class);
+      try (var otherGateway = createClient()) {
+        otherGateway.assertPutIsRefused("DROP TABLE " + DUPLICATE_MARKER);
+      }
+    } finally {
+      primary.executeSql("DROP TABLE IF EXISTS " + DUPLICATE_MARKER);
     }
+    client.storeShare(3);
+  }
+
+  /** A paused standby has a connection that flushes nothing, like one that lingers. */
+  @Test
+  void lingeringConnectionIsNotRecordedAsADuplicate() throws IOException, SQLException {
+    try (var lingering = primary.startStandby("b")) {
+      primary.executeSql(
+          "DO $$ BEGIN WHILE (SELECT count(replay_lsn) FROM pg_stat_replication) < 2 LOOP"
+              + " PERFORM pg_sleep(0.01); PERFORM pg_stat_clear_snapshot(); END LOOP; END $$");
+      lingering.pauseProcesses();
+      for (int attempt = 0; attempt < 10; attempt++) {
+        client.assertPutIsRefused("standby b has 2 connections; give");
+      }
+    }
+    client.waitForProbe("Done");
   }
 
   @ParameterizedTest

@@ -1,0 +1,82 @@
+package com.vadelma.vault.postgresql;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records in the database each name that two standbys have used at the same time. The primary
+ * forgets a standby that disconnects, although its operator may still promote it. Thread-safe.
+ *
+ * <p>Two connections alone prove nothing, because the old connection of a restarted standby can
+ * linger. Both must flush WAL that was written after both were seen.
+ */
+final class DuplicateStandbyDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(DuplicateStandbyDetector.class);
+
+  /** Returns the process ids of the connections that share their name, or null. */
+  private static final String LIST_DUPLICATE_PIDS =
+      """
+      SELECT array_agg(pid ORDER BY pid)::text FROM pg_stat_replication AS standby
+      WHERE EXISTS (SELECT FROM pg_stat_replication
+        WHERE pid <> standby.pid AND lower(application_name) = lower(standby.application_name))
+      """;
+
+  /** Writes an empty WAL record, and returns its end. */
+  private static final String WRITE_WAL_RECORD =
+      """
+      SELECT pg_logical_emit_message(true, 'vadelma', '')::text,
+        set_config('synchronous_commit', 'local', true)
+      """;
+
+  /** The connection of a WAL archiver or of a base backup has no replay_lsn. */
+  private static final String CREATE_MARKER_TABLES =
+      """
+      DO $$ DECLARE marker text; BEGIN
+        SET LOCAL synchronous_commit = local;
+        FOR marker IN SELECT %s FROM pg_stat_replication, lower(application_name) AS name
+            WHERE pid = ANY ('%s') AND replay_lsn IS NOT NULL
+              AND least(sent_lsn, flush_lsn) >= '%s' AND flush_lsn IS NOT NULL
+            GROUP BY name HAVING count(*) > 1 LOOP
+          EXECUTE 'CREATE TABLE IF NOT EXISTS ' || marker || ' ()';
+        END LOOP;
+      END $$
+      """;
+
+  /** {@code walPosition} was written after the connections {@code pids} were seen. */
+  private record Observation(String pids, String walPosition) {}
+
+  private volatile @Nullable Observation observation;
+
+  /** Call it repeatedly while the server is refused. It does not wait for the standbys. */
+  void recordDuplicates(Connection connection) {
+    try (Statement statement = connection.createStatement()) {
+      String pids = queryText(statement, LIST_DUPLICATE_PIDS);
+      Observation previous = observation;
+      if (pids == null) {
+        observation = null;
+      } else if (previous == null || !previous.pids().equals(pids)) {
+        observation =
+            new Observation(pids, Objects.requireNonNull(queryText(statement, WRITE_WAL_RECORD)));
+      } else {
+        statement.execute(
+            CREATE_MARKER_TABLES.formatted(
+                Statements.DUPLICATE_MARKER_NAME, pids, previous.walPosition()));
+      }
+    } catch (SQLException e) {
+      LOG.debug("Cannot record duplicate standbys: {}", ServerClient.describeFailure(e));
+    }
+  }
+
+  private static @Nullable String queryText(Statement statement, String sql) throws SQLException {
+    try (ResultSet rows = statement.executeQuery(sql)) {
+      rows.next();
+      return rows.getString(1);
+    }
+  }
+}
