@@ -99,7 +99,7 @@ final class UpgradeCheck {
     var silentNames = new ArrayList<String>();
     for (StorageMember node : report.membership().nodes()) {
       if (node.kind() == StorageKind.POSTGRESQL) {
-        checkPostgresql(node.name(), config);
+        checkPostgresql(node, config);
         continue;
       }
       NodeProbe.Result probe = Objects.requireNonNull(probes.get(node.name()));
@@ -157,8 +157,9 @@ final class UpgradeCheck {
     }
   }
 
-  private void checkPostgresql(String name, GatewayConfig config) {
-    Optional<String> problem = ServerCheck.findProblem(config, name);
+  private void checkPostgresql(StorageMember node, GatewayConfig config) {
+    String name = node.name();
+    Optional<String> problem = ServerCheck.findProblem(config, node);
     if (problem.isPresent()) {
       addFinding(
           Kind.BEFORE,

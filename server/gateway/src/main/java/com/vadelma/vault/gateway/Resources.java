@@ -5,6 +5,7 @@ import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.common.Scheduler;
 import com.vadelma.vault.network.EventLoops;
+import com.vadelma.vault.postgresql.DatabaseRegistry;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.NettyStorageTransport;
 import com.vadelma.vault.protocol.StorageEventLoops;
@@ -58,9 +59,15 @@ final class Resources implements AutoCloseable {
         addGroup(EventLoops.createGroup("storage-bulk", threadCount), QUIET_PERIOD_MILLIS));
   }
 
-  /** Returns a transport, with connections of its own, to the members of every kind. */
+  /** Returns a transport for a tool, which creates no tables at a PostgreSQL member. */
   StorageTransport addStorageTransport(GatewayConfig config, StorageEventLoops loops, NodeTls tls) {
-    return add(new PostgresqlStorageTransport(config, 1))
+    return addStorageTransport(config, DatabaseRegistry.readSnapshot(config), loops, tls);
+  }
+
+  /** Returns a transport, with connections of its own, to the members of every kind. */
+  StorageTransport addStorageTransport(
+      GatewayConfig config, DatabaseRegistry registry, StorageEventLoops loops, NodeTls tls) {
+    return add(new PostgresqlStorageTransport(config, registry, 1))
         .combineWith(add(new NettyStorageTransport(loops, tls)));
   }
 

@@ -73,7 +73,8 @@ final class ShardHost implements ReplicaHost, AutoCloseable {
     this.instrumentation = instrumentation;
     this.frontEnd = frontEnd;
     this.storageLoops = storageLoops;
-    postgresql = new PostgresqlStorageTransport(config);
+    postgresql =
+        new PostgresqlStorageTransport(config, frontEnd.getDocuments().getDatabaseRegistry());
     taskMetrics = new ShardTaskMetrics(frontEnd.getMetrics().getRegistry());
     cacheMemory =
         config.cacheMib() == null

@@ -16,16 +16,19 @@ public final class PostgresqlStorageTransport implements StorageTransport, AutoC
   private static final int MAX_SHARD_SESSIONS = 14;
 
   private final GatewayConfig config;
+  private final DatabaseRegistry registry;
   private final int maxSessions;
   private final Map<String, ServerClient> clients = new ConcurrentHashMap<>();
 
   /** The connection settings are read again while running, so a password or capacity can change. */
-  public PostgresqlStorageTransport(GatewayConfig config) {
-    this(config, MAX_SHARD_SESSIONS);
+  public PostgresqlStorageTransport(GatewayConfig config, DatabaseRegistry registry) {
+    this(config, registry, MAX_SHARD_SESSIONS);
   }
 
   /** Opens at most {@code maxSessions} connections to each server. */
-  public PostgresqlStorageTransport(GatewayConfig config, int maxSessions) {
+  public PostgresqlStorageTransport(
+      GatewayConfig config, DatabaseRegistry registry, int maxSessions) {
+    this.registry = registry;
     this.config = config;
     this.maxSessions = maxSessions;
   }
@@ -41,7 +44,7 @@ public final class PostgresqlStorageTransport implements StorageTransport, AutoC
   public void send(
       StorageMember node, Request request, long timeoutNanos, Consumer<Response> callback) {
     clients
-        .computeIfAbsent(node.name(), _ -> new ServerClient(node, config, maxSessions))
+        .computeIfAbsent(node.name(), _ -> new ServerClient(node, config, registry, maxSessions))
         .send(request, timeoutNanos, callback);
   }
 

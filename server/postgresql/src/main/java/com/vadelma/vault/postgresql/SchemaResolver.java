@@ -1,6 +1,7 @@
 package com.vadelma.vault.postgresql;
 
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -22,7 +23,8 @@ final class SchemaResolver {
   private final Connection connection;
   private final GatewayConfig config;
   private final Identity identity;
-  private final DatabaseIdFile idFile;
+  private final StorageMember member;
+  private final DatabaseRegistry registry;
 
   private record Identity(String clusterId, String memberName) {
     @Override
@@ -38,19 +40,26 @@ final class SchemaResolver {
    */
   record Schema(String quotedName, boolean isInSearchPath, Map<Identity, UUID> databaseIds) {}
 
-  SchemaResolver(Connection connection, GatewayConfig config, String memberName) {
+  /** The database of a session. {@code holdsShares} is false if the id was already recorded. */
+  record Binding(UUID databaseId, boolean holdsShares) {}
+
+  SchemaResolver(
+      Connection connection,
+      GatewayConfig config,
+      StorageMember member,
+      DatabaseRegistry registry) {
     this.connection = connection;
     this.config = config;
-    identity = new Identity(config.clusterId(), memberName);
-    idFile =
-        new DatabaseIdFile(config.dataDirectory().resolve("postgresql-" + memberName + ".json"));
+    identity = new Identity(config.clusterId(), member.name());
+    this.member = member;
+    this.registry = registry;
   }
 
   /**
-   * Restricts the connection's search_path to the member's schema, and returns its database id. At
-   * the member's first use, it stores the identity and creates the missing tables.
+   * Restricts the connection's search_path to the member's schema. At the member's first use, it
+   * stores the identity and creates the missing tables.
    */
-  UUID bindSchema(boolean requiresStandby) throws SQLException {
+  Binding bindSchema(boolean requiresStandby) throws SQLException {
     Schema schema = findSchema();
     UUID databaseId = getDatabaseId(schema);
     if (databaseId == null) {
@@ -58,17 +67,33 @@ final class SchemaResolver {
     } else {
       setSearchPath(schema);
     }
-    if (requiresStandby && idFile.readId() == null) {
-      // The file must not name an id that a failover can lose.
+    if (registry.findId(member) != null) {
+      return new Binding(databaseId, false);
+    }
+    if (requiresStandby) {
+      // The registry must not name an id that a failover can lose.
       executeSql(Statements.WAIT_FOR_STANDBYS);
     }
-    checkDatabaseId(idFile.writeIdIfAbsent(databaseId), databaseId);
-    return databaseId;
+    return new Binding(databaseId, hasRows(Statements.FIND_ANY_SHARE.formatted("")));
+  }
+
+  /** Throws unless the gateways agree that {@code member} uses the database of {@code binding}. */
+  static void checkBinding(Binding binding, StorageMember member, DatabaseRegistry registry)
+      throws SQLException {
+    boolean mayBeUnrecorded =
+        registry.findId(member) == null
+            && registry.proposeId(member, binding.databaseId(), binding.holdsShares());
+    UUID recordedId = registry.findId(member);
+    if (recordedId == null && !mayBeUnrecorded) {
+      throw createRefusal(
+          "the gateways have not yet recorded its database_id; start or upgrade the other"
+              + " gateways");
+    }
+    checkDatabaseId(recordedId, binding.databaseId());
   }
 
   /** Returns the member's schema, or null if its tables are yet to be created. Only reads. */
   @Nullable Schema findSchema() throws SQLException {
-    UUID expectedId = idFile.readId();
     List<Schema> schemas = listSchemas();
     List<Schema> candidates = schemas.stream().filter(each -> getDatabaseId(each) != null).toList();
     if (candidates.isEmpty()) {
@@ -87,7 +112,12 @@ final class SchemaResolver {
     if (schema != null && databaseId == null) {
       checkUnclaimedSchema(schema);
     }
-    checkDatabaseId(expectedId, databaseId);
+    checkDatabaseId(registry.findId(member), databaseId);
+    if (schema == null && !registry.isNewMember(member)) {
+      throw createRefusal(
+          "the database has no tables, and %s is not known to be new; correct the URL or the role's privileges, or start the other gateways"
+              .formatted(member.name()));
+    }
     return schema;
   }
 
@@ -105,7 +135,7 @@ final class SchemaResolver {
           subject + " have no identity and are outside the search_path; add the schema to it");
     }
     if (MembershipFile.read(config.membershipFile()).findNode(identity.memberName()).isEmpty()
-        && hasRows(Statements.FIND_ANY_SHARE.formatted(schema.quotedName()))) {
+        && hasRows(Statements.FIND_ANY_SHARE.formatted(schema.quotedName() + "."))) {
       throw createRefusal(subject + " already hold shares; " + advice);
     }
     if (!hasRows(Statements.CHECK_CREATE_PRIVILEGE, schema.quotedName())) {
@@ -113,12 +143,12 @@ final class SchemaResolver {
     }
   }
 
-  private void checkDatabaseId(@Nullable UUID expectedId, @Nullable UUID actualId)
+  private static void checkDatabaseId(@Nullable UUID expectedId, @Nullable UUID actualId)
       throws SQLException {
     if (expectedId != null && !expectedId.equals(actualId)) {
       throw createRefusal(
-          "the database has no tables with database_id %s, which %s records; correct the URL or the role's privileges"
-              .formatted(expectedId, idFile.path()));
+          "the database has no tables with database_id %s, which the gateways have recorded; correct the URL or the role's privileges"
+              .formatted(expectedId));
     }
   }
 

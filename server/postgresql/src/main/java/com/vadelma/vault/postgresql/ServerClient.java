@@ -56,6 +56,8 @@ final class ServerClient {
   private static final long MIN_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final String name;
+  private final StorageMember member;
+  private final DatabaseRegistry registry;
   private final Label writeProbeExtent;
   private final GatewayConfig config;
   private final Connector connector = new Connector();
@@ -70,7 +72,10 @@ final class ServerClient {
   private volatile long fullUntilNanos = System.nanoTime();
   private volatile boolean isClosed;
 
-  ServerClient(StorageMember member, GatewayConfig config, int maxSessions) {
+  ServerClient(
+      StorageMember member, GatewayConfig config, DatabaseRegistry registry, int maxSessions) {
+    this.member = member;
+    this.registry = registry;
     sessionPermits = new Semaphore(maxSessions, true);
     name = member.name();
     writeProbeExtent = Label.getWriteProbeExtent(member.id());
@@ -123,8 +128,11 @@ final class ServerClient {
         session = null;
       }
       if (session == null) {
-        session = Session.open(connector, config, name, duplicateDetector, this::isLowOnSpace);
+        session =
+            Session.open(
+                connector, config, member, registry, duplicateDetector, this::isLowOnSpace);
       }
+      SchemaResolver.checkBinding(session.getBinding(), member, registry);
       if (request instanceof Request.ListExtents
           && claimPeriod(nextMaintenanceNanos, MAINTENANCE_PERIOD_NANOS)) {
         maintainTables(session);

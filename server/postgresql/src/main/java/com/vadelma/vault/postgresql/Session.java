@@ -1,6 +1,7 @@
 package com.vadelma.vault.postgresql;
 
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -43,6 +44,7 @@ final class Session {
 
   private final Connection connection;
   private final PostgresqlConnection settings;
+  private final SchemaResolver.Binding binding;
   private final String prelude;
   private final String putAndCheck;
   private final double partitionSeconds;
@@ -56,13 +58,14 @@ final class Session {
   private Session(
       Connection connection,
       PostgresqlConnection settings,
-      UUID databaseId,
+      SchemaResolver.Binding binding,
       long erasureDeadlineSeconds,
       BooleanSupplier isLowOnSpace) {
     this.isLowOnSpace = isLowOnSpace;
     partitionSeconds = (double) erasureDeadlineSeconds / Statements.PARTITION_COUNT;
     this.connection = connection;
     this.settings = settings;
+    this.binding = binding;
     boolean requiresStandby = settings.requiresStandby();
     String durabilityCheck = Statements.formatDurabilityCheck(requiresStandby);
     prelude =
@@ -70,7 +73,7 @@ final class Session {
             .formatted(
                 durabilityCheck,
                 Statements.GET_INCARNATION,
-                Statements.COUNT_IDENTITIES.formatted(databaseId));
+                Statements.COUNT_IDENTITIES.formatted(binding.databaseId()));
     String standbyWait = requiresStandby ? Statements.WAIT_FOR_STANDBYS : "SELECT 0::bigint";
     putAndCheck =
         prelude + String.join(";", "BEGIN", Statements.PUT, "COMMIT", standbyWait, durabilityCheck);
@@ -80,11 +83,12 @@ final class Session {
   static Session open(
       Connector connector,
       GatewayConfig config,
-      String memberName,
+      StorageMember member,
+      DatabaseRegistry registry,
       DuplicateStandbyDetector duplicateDetector,
       BooleanSupplier isLowOnSpace)
       throws SQLException {
-    PostgresqlConnection settings = config.readPostgresqlConnection(memberName);
+    PostgresqlConnection settings = config.readPostgresqlConnection(member.name());
     boolean requiresStandby = settings.requiresStandby();
     Connection connection = connector.openConnection(settings);
     try (Statement statement = connection.createStatement()) {
@@ -95,13 +99,13 @@ final class Session {
       }
       checkDurability(statement.executeQuery(Statements.formatDurabilityCheck(requiresStandby)));
       statement.execute(Statements.CONFIGURE_SESSION);
-      UUID databaseId =
-          new SchemaResolver(connection, config, memberName).bindSchema(requiresStandby);
+      SchemaResolver.Binding binding =
+          new SchemaResolver(connection, config, member, registry).bindSchema(requiresStandby);
       var session =
           new Session(
               connection,
               settings,
-              databaseId,
+              binding,
               config.shardSettings().erasureDeadlineSeconds(),
               isLowOnSpace);
       session.executeUpdate("");
@@ -110,6 +114,10 @@ final class Session {
       closeConnection(connection);
       throw e;
     }
+  }
+
+  SchemaResolver.Binding getBinding() {
+    return binding;
   }
 
   /** Returns whether a later connection of this process went to another host of the URL. */

@@ -41,7 +41,8 @@ final class Statements {
 
   static final String INSERT_IDENTITY = "INSERT INTO vadelma_v1_identity VALUES (?, ?, ?)";
 
-  static final String FIND_ANY_SHARE = "SELECT label FROM %s.vadelma_v1_shares LIMIT 1";
+  /** Takes a schema with its dot, or an empty string. */
+  static final String FIND_ANY_SHARE = "SELECT label FROM %svadelma_v1_shares LIMIT 1";
 
   static final String CHECK_CREATE_PRIVILEGE =
       "SELECT 0::bigint WHERE has_schema_privilege(to_regnamespace(?)::oid, 'CREATE')";

@@ -28,6 +28,7 @@ final class PostgresqlClient implements AutoCloseable {
 
   final GatewayConfig config;
   final StorageMember member;
+  final InMemoryDatabaseRegistry registry = new InMemoryDatabaseRegistry();
   private PostgresqlStorageTransport transport;
 
   PostgresqlClient(
@@ -61,7 +62,7 @@ final class PostgresqlClient implements AutoCloseable {
             1, memberName, 0, "operator", StorageKind.POSTGRESQL, "machine", "127.0.0.1", 0, false);
     MembershipFile.writeDurably(
         config.membershipFile(), new Membership(1, List.of(), List.of(member)));
-    transport = new PostgresqlStorageTransport(config);
+    transport = new PostgresqlStorageTransport(config, registry);
     setConnection(connection);
   }
 
@@ -74,7 +75,7 @@ final class PostgresqlClient implements AutoCloseable {
   /** The next request opens a session, and the next listing maintains the tables. */
   void restartTransport() {
     transport.close();
-    transport = new PostgresqlStorageTransport(config);
+    transport = new PostgresqlStorageTransport(config, registry);
   }
 
   Response sendRequest(Request request) {

@@ -9,7 +9,6 @@ import com.vadelma.vault.deployment.Polling;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
-import com.vadelma.vault.testing.ExpectedFailure;
 import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,14 +117,28 @@ class PostgresqlIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "L4", message = "a put into the wrong database")
   void gatewayWithEmptyDataDirectoryRefusesAnEmptyDatabase() throws IOException, SQLException {
     server.executeSql("CREATE DATABASE wrong");
     try (var newGateway =
         new PostgresqlClient(directory, "cluster", "p0-pg", describeConnection("/wrong?"))) {
-      assertThat(newGateway.sendRequest(storedPut))
-          .as("a put into the wrong database")
-          .isInstanceOf(Response.Unreachable.class);
+      newGateway.registry.hasCaughtUp = false;
+      newGateway.assertPutIsRefused("has no tables, and p0-pg is not known to be new");
+      newGateway.setConnection(describeConnection("/postgres?"));
+      newGateway.assertShare(storedPut);
+
+      newGateway.registry.idsByName.put("p0-pg", new UUID(1, 1));
+      newGateway.assertPutIsRefused("no tables with database_id");
+    }
+  }
+
+  @Test
+  void emptyTablesAreRefusedUntilTheirIdIsRecorded() throws IOException {
+    deleteExtents(storedPut);
+    try (var newGateway = createClient("cluster", "p0-pg")) {
+      newGateway.registry.hasCaughtUp = false;
+      newGateway.assertPutIsRefused("have not yet recorded its database_id");
+      newGateway.registry.hasCaughtUp = true;
+      newGateway.storeShare(2);
     }
   }
 
@@ -307,11 +321,11 @@ class PostgresqlIdentityTest {
     return new PostgresqlConnection(url, PostgresqlServer.USER, "unused", null, true);
   }
 
-  /** Leaves {@code schema} and the gateway's data directory as release 0.3.0 writes them. */
+  /** Leaves {@code schema} and the registry as release 0.3.0 writes them. */
   private static void removeIdentity(PostgresqlClient target, String schema)
       throws IOException, SQLException {
     server.executeSql("DROP TABLE IF EXISTS " + schema + ".vadelma_v1_identity");
-    Files.deleteIfExists(target.config.dataDirectory().resolve("postgresql-p0-pg.json"));
+    target.registry.idsByName.clear();
     target.restartTransport();
   }
 }

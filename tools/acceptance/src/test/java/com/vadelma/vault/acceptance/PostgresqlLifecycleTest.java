@@ -3,6 +3,7 @@ package com.vadelma.vault.acceptance;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.verification.instrumentation.PostgresqlServer;
@@ -10,6 +11,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,6 +97,48 @@ class PostgresqlLifecycleTest {
       cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
       cluster.restoreNodes();
       cluster.assertRecords(records);
+    }
+  }
+
+  /** g0 has an empty disk. g1 and g2 lack only the recorded id, as after an upgrade. */
+  @Test
+  void gatewaysWithoutARecordedIdRefuseAnEmptyDatabase() throws Exception {
+    try (var server = PostgresqlServer.startPrimary();
+        var cluster =
+            TestCluster.start(
+                TestCluster.createOptions()
+                    .setShardCount(1)
+                    .setPostgresqlProvider(
+                        0, PostgresqlServer.describeConnection(server.getPort())))) {
+      Map<String, byte[]> records = TestCluster.generateRecords("stored", 50, 3000, 1);
+      cluster.storeRecords(records);
+      server.executeSql("CREATE DATABASE wrong");
+      cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
+      for (String name : cluster.nodes.getGatewayNames()) {
+        Path directory = cluster.nodes.getDataDirectory(name);
+        Files.deleteIfExists(directory.resolve("databases.json"));
+        Files.deleteIfExists(directory.resolve("databases.json.ballot"));
+      }
+      DurableFiles.deleteRecursively(cluster.nodes.getDataDirectory("g0"));
+      replaceInUrls(cluster, "/postgres?", "/wrong?");
+      for (String name : cluster.nodes.getGatewayNames()) {
+        cluster.nodes.startNode(name);
+      }
+
+      assertThat(cluster.runCli("status", "--wait", "12").assertExitCode(5).outputText())
+          .contains("the database has no tables");
+
+      replaceInUrls(cluster, "/wrong?", "/postgres?");
+      cluster.restoreNodes();
+      cluster.assertRecords(records);
+    }
+  }
+
+  private static void replaceInUrls(TestCluster cluster, String target, String replacement)
+      throws IOException {
+    for (String name : cluster.nodes.getGatewayNames()) {
+      Path file = cluster.nodes.getNode(name).bundleDirectory().resolve("postgresql/p0-pg.json");
+      DurableFiles.writeAtomically(file, Files.readString(file).replace(target, replacement));
     }
   }
 

@@ -6,6 +6,7 @@ import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.network.EventLoops;
+import com.vadelma.vault.postgresql.DatabaseRegistry;
 import com.vadelma.vault.postgresql.PostgresqlStorageTransport;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.NettyStorageTransport;
@@ -34,7 +35,7 @@ final class StorageClient implements AutoCloseable {
     members = MembershipFile.read(gateway.membershipFile()).nodes();
     NodeTls tls = NodeTls.load(cluster.getNode(certificateOwner).bundleDirectory().resolve("tls"));
     transport = new NettyStorageTransport(loops, tls);
-    postgresql = new PostgresqlStorageTransport(gateway);
+    postgresql = new PostgresqlStorageTransport(gateway, DatabaseRegistry.readSnapshot(gateway));
   }
 
   static Request.Put createPut(Random random, int shareCount) {

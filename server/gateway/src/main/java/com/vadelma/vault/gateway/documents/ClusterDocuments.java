@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.documents;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Credentials;
+import com.vadelma.vault.common.DatabaseIds;
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.KeyWrapping;
@@ -16,6 +17,7 @@ import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import com.vadelma.vault.gateway.routing.ShardMap;
 import com.vadelma.vault.network.PeriodicTasks;
+import com.vadelma.vault.postgresql.DatabaseRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +78,10 @@ public final class ClusterDocuments implements AutoCloseable {
   /** Separate, because gateways of release 0.2.0 have no shard map and never answer for it. */
   private final AcceptorCatchUp shardMapCatchUp;
 
+  /** Separate for the same reason, with gateways of release 0.3.0. */
+  private final AcceptorCatchUp databasesCatchUp;
+
+  private final DatabaseRegistry databaseRegistry;
   private volatile @Nullable PeerCaller caller;
 
   /** Reads the documents from the bundle and serves them to other gateways. */
@@ -121,12 +127,18 @@ public final class ClusterDocuments implements AutoCloseable {
             ShardMapFile::read,
             (value, file) -> ShardMapFile.writeDurably(value, file, clusterId));
     shardMap = new ReplicatedDocument<>(shardMapFormat, handlers, this::getQuorum);
-    documents = List.of(membership, credentials, keyring, shardMap);
+    ReplicatedDocument<DatabaseIds> databases =
+        new ReplicatedDocument<>(
+            ReplicatedDatabaseRegistry.openFormat(config), handlers, this::getQuorum);
+    documents = List.of(membership, credentials, keyring, shardMap, databases);
     catchUp =
         createCatchUp(
             List.of(membership, credentials, keyring),
             () -> files.recordFingerprint(keyring.get()));
     shardMapCatchUp = createCatchUp(List.of(shardMap), () -> {});
+    databasesCatchUp = createCatchUp(List.of(databases), () -> {});
+    databaseRegistry =
+        new ReplicatedDatabaseRegistry(databases, membership, databasesCatchUp::isDone);
     handlers.addHandler(PULL, this::collectNewerValues);
   }
 
@@ -143,6 +155,7 @@ public final class ClusterDocuments implements AutoCloseable {
     caller = peerCaller;
     catchUp.start();
     shardMapCatchUp.start();
+    databasesCatchUp.start();
     PeriodicTasks.scheduleRepeating(
         timer, TICK_MILLIS, this::pullFromPeers, EventLoopScheduler::haltProcess);
   }
@@ -181,6 +194,7 @@ public final class ClusterDocuments implements AutoCloseable {
   public void overrideVoteThreshold() {
     catchUp.overrideQuorum();
     shardMapCatchUp.overrideQuorum();
+    databasesCatchUp.overrideQuorum();
   }
 
   /** Returns whether this gateway has caught up since its start, and so votes on changes. */
@@ -203,6 +217,10 @@ public final class ClusterDocuments implements AutoCloseable {
 
   public ReplicatedDocument<Keyring> getKeyring() {
     return keyring;
+  }
+
+  public DatabaseRegistry getDatabaseRegistry() {
+    return databaseRegistry;
   }
 
   /** Opens a copy of a gateway's keyring file; see {@link KeyWrapping#unwrapSecret}. */
@@ -345,5 +363,6 @@ public final class ClusterDocuments implements AutoCloseable {
     timer.shutdownNow();
     catchUp.close();
     shardMapCatchUp.close();
+    databasesCatchUp.close();
   }
 }
