@@ -1,6 +1,9 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
+import com.vadelma.vault.client.ClientConfig;
+import com.vadelma.vault.client.VaultClient;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.common.Json;
@@ -23,6 +26,10 @@ final class KeysCommand {
   static final String PATH = "/v1/admin/keys";
   private static final String RETIRE_PATH = PATH + "/retire";
   private static final int MAX_KEYRING_BYTES = 1 << 20;
+
+  /** A change runs up to ten key commands in series, of at most 60 s each. */
+  private static final Duration KEY_CALL_TIMEOUT = Duration.ofMinutes(11);
+
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   @Command(name = "status", description = "Show the key generations and what still needs old ones.")
@@ -142,7 +149,15 @@ final class KeysCommand {
 
   private static KeyStatus requestStatus(ClusterOption cluster, ApiRequest request)
       throws IOException {
-    return Json.fromBytes(cluster.callApi(request).getBody(), KeyStatus.class);
+    return Json.fromBytes(
+        callKeyApi(cluster.readClientConfig(), request).getBody(), KeyStatus.class);
+  }
+
+  /** Makes a call during which gateways may run their key commands. */
+  static ApiResponse callKeyApi(ClientConfig config, ApiRequest request) throws IOException {
+    try (var client = new VaultClient(config.setAttemptTimeout(KEY_CALL_TIMEOUT))) {
+      return client.call(request);
+    }
   }
 
   static boolean hasPendingGeneration(KeyStatus status) {

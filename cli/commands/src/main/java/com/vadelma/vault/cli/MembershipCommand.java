@@ -1,6 +1,7 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.client.ApiRequest;
+import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.GatewayConfig;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -64,8 +66,7 @@ final class MembershipCommand {
       for (Optional<MembershipChange> step = MembershipChange.planStep(current, target);
           step.isPresent();
           step = MembershipChange.planStep(current, target)) {
-        current = step.get().next();
-        putMembership(observer, current, waitOption.getTimeout());
+        current = putMembership(observer, step.get().next(), waitOption.getTimeout());
         waitForAddedNodes(observer, step.get());
         deployment.recordMembership(current);
       }
@@ -94,16 +95,21 @@ final class MembershipCommand {
   /**
    * Repeats a refused change until {@code timeout}. Waiting first would not suffice: after a change
    * of leader, no node counts as drained or in service until the new leader has checked it.
+   *
+   * @return the committed value, whose version is higher than that of {@code next} after an
+   *     override
    */
-  private static void putMembership(ClusterObserver observer, Membership next, Duration timeout)
+  private static Membership putMembership(
+      ClusterObserver observer, Membership next, Duration timeout)
       throws IOException, InterruptedException {
     ApiRequest request = ApiRequest.of("PUT", "/v1/admin/membership").withBody(Json.toBytes(next));
+    var response = new AtomicReference<ApiResponse>();
     List<String> refusals =
         observer.waitUntilClear(
             timeout,
             report -> {
               try {
-                observer.getClient().call(request);
+                response.set(observer.getClient().call(request));
                 return List.of();
               } catch (VaultException e) {
                 if (e.getStatus() != HttpURLConnection.HTTP_CONFLICT
@@ -113,9 +119,8 @@ final class MembershipCommand {
                 return List.of(String.valueOf(e.getMessage()));
               }
             });
-    if (!refusals.isEmpty()) {
-      observer.getClient().call(request);
-    }
+    ApiResponse last = refusals.isEmpty() ? response.get() : observer.getClient().call(request);
+    return Json.fromBytes(last.getBody(), Membership.class);
   }
 
   /**

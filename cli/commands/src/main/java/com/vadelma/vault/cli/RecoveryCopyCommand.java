@@ -38,11 +38,13 @@ final class RecoveryCopyCommand {
       @Mixin DirectoryOption directory)
       throws IOException {
     Deployment deployment = directory.openDeployment();
+    ClientConfig keyConfig = ClientConfig.readClusterFile(deployment.getClusterFile());
     try (var observer =
         new ClusterObserver(ClientConfig.readClusterFile(deployment.getClusterFile()))) {
       ClusterReport report = observer.fetchReport();
       Membership membership = report.membership();
-      ApiResponse keyring = observer.getClient().call(ApiRequest.of("GET", "/v1/admin/keys/copy"));
+      ApiResponse keyring =
+          KeysCommand.callKeyApi(keyConfig, ApiRequest.of("GET", "/v1/admin/keys/copy"));
       ShardMap map = fetchShardMap(observer, report, deployment);
       RecoveryCopy copy =
           RecoveryCopy.createDurably(
@@ -60,7 +62,7 @@ final class RecoveryCopyCommand {
           "Saved "
               + target
               + ". It holds TLS keys; keep it secret, and apart from the passphrase.");
-      return reportProblems(copy, observer);
+      return reportProblems(copy, observer, keyConfig);
     }
   }
 
@@ -77,7 +79,7 @@ final class RecoveryCopyCommand {
       throws IOException {
     RecoveryCopy copy = RecoveryCopy.open(copyDirectory);
     try (var observer = new ClusterObserver(cluster.readClientConfig())) {
-      return reportProblems(copy, observer);
+      return reportProblems(copy, observer, cluster.readClientConfig());
     }
   }
 
@@ -99,8 +101,8 @@ final class RecoveryCopyCommand {
     return map;
   }
 
-  private static int reportProblems(RecoveryCopy copy, ClusterObserver observer)
-      throws IOException {
+  private static int reportProblems(
+      RecoveryCopy copy, ClusterObserver observer, ClientConfig keyConfig) throws IOException {
     ClusterReport report = observer.fetchReport();
     Membership membership = report.membership();
     var problems =
@@ -108,11 +110,10 @@ final class RecoveryCopyCommand {
             copy.listProblems(membership, RevocationPublisher.fetchList(observer.getClient())));
     for (Path file : copy.listKeyringFiles(membership)) {
       try {
-        observer
-            .getClient()
-            .call(
-                ApiRequest.of("POST", "/v1/admin/keys/check")
-                    .withBody(KeysCommand.encodeKeyringFile(file)));
+        KeysCommand.callKeyApi(
+            keyConfig,
+            ApiRequest.of("POST", "/v1/admin/keys/check")
+                .withBody(KeysCommand.encodeKeyringFile(file)));
       } catch (VaultException e) {
         if (e.getStatus() != HttpURLConnection.HTTP_BAD_REQUEST
             && e.getStatus() != HttpURLConnection.HTTP_CONFLICT) {

@@ -145,6 +145,11 @@ public final class Keyring {
                 ancestor.indexSecret, ancestor.generations.tailMap(oldestGeneration, true), false));
   }
 
+  /** Returns whether {@code generation} is older than every generation of this keyring. */
+  public boolean hasRetired(int generation) {
+    return generation < generations.firstKey();
+  }
+
   /** Returns a public identifier that all keyrings of one cluster share. */
   public String computeFingerprint() {
     return HexFormat.of().formatHex(deriveBytes(indexSecret, "keyring-fingerprint", SECRET_BYTES));

@@ -16,6 +16,7 @@ import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.documents.BundleFiles;
 import com.vadelma.vault.gateway.documents.DocumentBackup;
 import com.vadelma.vault.gateway.documents.DocumentType;
+import com.vadelma.vault.gateway.documents.RecoveredKeyMarker;
 import com.vadelma.vault.gateway.documents.ShardMapFile;
 import com.vadelma.vault.gateway.membership.MembershipChange;
 import com.vadelma.vault.gateway.membership.NodeProbe;
@@ -152,6 +153,9 @@ public final class GatewayRecovery {
         config
             .keyWrapping()
             .writeSecretDurably(config.keyringFile(), keyring.activateNewestGeneration().toBytes());
+      }
+      if (options.acceptsDamage() || options.acceptsEmptyShard()) {
+        RecoveredKeyMarker.writeDurably(config, keyring);
       }
       List<MemberSeed> seeds = new ArrayList<>();
       for (int shard : shards) {

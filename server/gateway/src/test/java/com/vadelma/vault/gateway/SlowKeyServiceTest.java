@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.common.KeyWrapping;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Test;
 
 class SlowKeyServiceTest extends FakeClusterTestBase {
   @Test
-  @ExpectedFailure(issue = "A14", message = "status of the rotation")
   void rotationWaitsForASlowKeyService() throws IOException {
     byte[] keyring = cluster.readKeyring(0).toBytes();
     for (int gateway : List.of(1, 2)) {

@@ -147,9 +147,7 @@ final class Session {
         }
         case Request.ListErasureTokens _ -> {
           List<Label> tokens = executeQuery(Session::readLabel, Statements.LIST_ERASURE_TOKENS);
-          if (settings.requiresStandby()) {
-            executeUpdate(Statements.WAIT_FOR_REPLAY);
-          }
+          executeUpdate(Statements.WAIT_FOR_REPLAY.formatted(settings.requiresStandby()));
           yield new Response.Labels(state, tokens);
         }
         case Request.Repair _, Request.RepairStripes _ ->
@@ -163,7 +161,7 @@ final class Session {
         return new Response.Rejected(state, "the server's disk is full; add space");
       }
       if (Statements.REPLAY_TIMEOUT.equals(e.getSQLState())) {
-        return new Response.Rejected(state, "the WAL replay of a standby lags");
+        return new Response.Rejected(state, "a standby is disconnected, or its WAL replay lags");
       }
       if (request instanceof Request.Delete && isCorruption(e)) {
         return new Response.Rejected(state, "a block is corrupted; fail over to a standby");

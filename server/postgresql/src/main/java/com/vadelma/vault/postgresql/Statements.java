@@ -400,13 +400,19 @@ final class Statements {
   static final String REPLAY_TIMEOUT = "VV001";
 
   /**
-   * Waits until every named standby has replayed all commits so far. A standby keeps the files of a
-   * truncated partition until it replays the truncation.
+   * Waits until every standby that the primary knows has replayed all commits so far: the named
+   * ones if the parameter is true, the connected ones, and those that have a replication slot. A
+   * standby keeps the files of a truncated partition until it replays the truncation.
    */
   static final String WAIT_FOR_REPLAY =
       """
       DO $$ DECLARE target_lsn pg_lsn := pg_current_wal_flush_lsn(); BEGIN
-        WHILE EXISTS (SELECT FROM %s
+        WHILE EXISTS (SELECT FROM pg_stat_replication WHERE replay_lsn < target_lsn
+              AND pid NOT IN (SELECT active_pid FROM pg_replication_slots
+                WHERE slot_type = 'logical' AND active))
+            OR EXISTS (SELECT FROM pg_replication_slots
+              WHERE slot_type = 'physical' AND NOT active AND restart_lsn IS NOT NULL)
+            OR %%b AND EXISTS (SELECT FROM %s
             WHERE (SELECT bool_and(coalesce(replay_lsn >= target_lsn, false))
               FROM pg_stat_replication WHERE lower(application_name) = name) IS NOT TRUE) LOOP
           IF clock_timestamp() > statement_timestamp() + interval '1 s' THEN

@@ -125,7 +125,7 @@ class PostgresqlLifecycleTest {
         cluster.nodes.startNode(name);
       }
 
-      assertThat(cluster.runCli("status", "--wait", "12").assertExitCode(5).outputText())
+      assertThat(cluster.runCli("status", "--wait", "12").assertExitCode(5).getText())
           .contains("the database has no tables");
 
       replaceInUrls(cluster, "/wrong?", "/postgres?");

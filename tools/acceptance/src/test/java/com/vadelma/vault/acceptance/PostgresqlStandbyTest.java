@@ -29,6 +29,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PostgresqlStandbyTest {
   private static final String STANDBY_NAMES = "synchronous_standby_names";
   private static final String DUPLICATE_MARKER = "vadelma_v1_duplicate_3e23e8160039594a";
+  private static final String PAUSE_REPLAY =
+      "DO $$ BEGIN PERFORM pg_wal_replay_pause(); WHILE pg_get_wal_replay_pause_state() <> 'paused'"
+          + " LOOP PERFORM pg_sleep(0.01); END LOOP; END $$";
+  private static final String WAIT_FOR_TWO_STANDBYS =
+      "DO $$ BEGIN WHILE (SELECT count(replay_lsn) FROM pg_stat_replication) < 2 LOOP"
+          + " PERFORM pg_sleep(0.01); PERFORM pg_stat_clear_snapshot(); END LOOP; END $$";
 
   @AutoClose private static PostgresqlServer primary;
   @AutoClose private static PostgresqlServer standby;
@@ -67,16 +73,35 @@ class PostgresqlStandbyTest {
   void erasureIsConfirmedOnlyAfterTheStandbyReplaysIt() throws IOException, SQLException {
     var request = new Request.ListErasureTokens();
     client.storeShare(4);
-    standby.executeSql(
-        "SELECT pg_wal_replay_pause()",
-        "DO $$ BEGIN WHILE pg_get_wal_replay_pause_state() <> 'paused' LOOP"
-            + " PERFORM pg_sleep(0.01); END LOOP; END $$");
+    standby.executeSql(PAUSE_REPLAY);
     try {
       primary.executeSql("TRUNCATE vadelma_v1_shares, vadelma_v1_extents");
       assertThat(client.sendRequest(request)).isInstanceOf(Response.Rejected.class);
       client.assertShare(client.storeShare(5));
     } finally {
       standby.executeSql("SELECT pg_wal_replay_resume()");
+    }
+    assertThat(
+            Polling.waitUntil(
+                PostgresqlClient.TIMEOUT,
+                () -> client.sendRequest(request) instanceof Response.Labels))
+        .isTrue();
+  }
+
+  @Test
+  void erasureWaitsForStandbysOutsideTheSetting() throws IOException, SQLException {
+    var request = new Request.ListErasureTokens();
+    try (var unnamed = primary.startStandby("unnamed")) {
+      unnamed.executeSql(PAUSE_REPLAY);
+      client.storeShare(6);
+      primary.executeSql(WAIT_FOR_TWO_STANDBYS);
+      assertThat(client.sendRequest(request)).isInstanceOf(Response.Rejected.class);
+    }
+    primary.executeSql("SELECT pg_create_physical_replication_slot('disconnected', true)");
+    try {
+      assertThat(client.sendRequest(request)).isInstanceOf(Response.Rejected.class);
+    } finally {
+      primary.executeSql("SELECT pg_drop_replication_slot('disconnected')");
     }
     assertThat(
             Polling.waitUntil(
@@ -119,9 +144,7 @@ class PostgresqlStandbyTest {
   @Test
   void lingeringConnectionIsNotRecordedAsADuplicate() throws IOException, SQLException {
     try (var lingering = primary.startStandby("b")) {
-      primary.executeSql(
-          "DO $$ BEGIN WHILE (SELECT count(replay_lsn) FROM pg_stat_replication) < 2 LOOP"
-              + " PERFORM pg_sleep(0.01); PERFORM pg_stat_clear_snapshot(); END LOOP; END $$");
+      primary.executeSql(WAIT_FOR_TWO_STANDBYS);
       lingering.pauseProcesses();
       for (int attempt = 0; attempt < 10; attempt++) {
         client.assertPutIsRefused("standby b has 2 connections; give");

@@ -69,7 +69,7 @@ final class AcceptorCatchUp implements AutoCloseable {
         if (!isEnough(quorum, reachableCount)) {
           Thread.sleep(POLL_INTERVAL);
         } else if (adoptStates(quorum)) {
-          documents.forEach(ReplicatedDocument::startVoting);
+          documents.forEach(document -> document.startVoting(isOverridden));
           completionListener.run();
           isDone = true;
           return;

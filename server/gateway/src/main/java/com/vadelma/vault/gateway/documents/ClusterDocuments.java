@@ -53,7 +53,8 @@ public final class ClusterDocuments implements AutoCloseable {
 
   private record KnownVersions(Map<String, Long> versions) {}
 
-  private record NewerValues(Map<String, byte[]> values) {}
+  /** {@code requiredGeneration} is a key generation that the caller must not have retired. */
+  private record NewerValues(Map<String, byte[]> values, @Nullable Integer requiredGeneration) {}
 
   private static final PeerMethod<KnownVersions, NewerValues> PULL =
       new PeerMethod<>("documents.pull", KnownVersions.class, NewerValues.class);
@@ -70,6 +71,7 @@ public final class ClusterDocuments implements AutoCloseable {
   private final Set<String> pendingPulls = ConcurrentHashMap.newKeySet();
   private final Set<String> conflictingPeers = ConcurrentHashMap.newKeySet();
   private final PassphraseMonitor passphraseMonitor;
+  private final RecoveredKeyMarker recoveredKeyMarker;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("documents").daemon().factory());
@@ -112,11 +114,14 @@ public final class ClusterDocuments implements AutoCloseable {
             clusterId,
             Credentials::read,
             (value, file) -> value.writeDurably(file, clusterId));
-    var keyringFormat = new KeyringFormat(config.keyringFile(), config.keyWrapping());
+    recoveredKeyMarker = new RecoveredKeyMarker(config);
+    var keyringFormat =
+        new KeyringFormat(config.keyringFile(), config.keyWrapping(), recoveredKeyMarker);
     membership = new ReplicatedDocument<>(membershipFormat, handlers, this::getQuorum);
     credentials = new ReplicatedDocument<>(credentialsFormat, handlers, this::getQuorum);
     keyring = new ReplicatedDocument<>(keyringFormat, handlers, this::getQuorum);
     files.checkKeyring(keyring.get());
+    keyring.addListener(recoveredKeyMarker::onKeyringChanged);
     var shardMapFormat =
         new JsonFormat<>(
             "shards",
@@ -296,7 +301,8 @@ public final class ClusterDocuments implements AutoCloseable {
         values.put(document.getName(), document.encodeValue());
       }
     }
-    return new NewerValues(values);
+    return new NewerValues(
+        values, recoveredKeyMarker.isSet() ? keyring.get().getCurrentGeneration() : null);
   }
 
   /**
@@ -337,7 +343,9 @@ public final class ClusterDocuments implements AutoCloseable {
       return;
     }
     byte[] peerKeyring = newer.values().get(keyring.getName());
-    if (peerKeyring != null && keyring.hasConflict(peerKeyring)) {
+    Integer requiredGeneration = newer.requiredGeneration();
+    if ((peerKeyring != null && keyring.hasConflict(peerKeyring))
+        || (requiredGeneration != null && keyring.get().hasRetired(requiredGeneration))) {
       conflictingPeers.add(peer);
       pulls.removePull(peer);
       return;

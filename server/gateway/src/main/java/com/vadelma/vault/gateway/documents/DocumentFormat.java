@@ -11,7 +11,19 @@ interface DocumentFormat<T> {
   long getVersion(T value);
 
   /** Returns whether neither value can be a later version of the other. */
-  default boolean hasConflict(T left, T right) {
+  default boolean hasConflict(T received, T committed) {
+    return false;
+  }
+
+  /** Returns {@code value} with a version that is higher by {@code count}, if the format can. */
+  default T skipVersions(T value, long count) {
+    return value;
+  }
+
+  /**
+   * Returns whether a peer may run commands to store a value, which can outlast a call's timeout.
+   */
+  default boolean mayRunExternalCommands() {
     return false;
   }
 

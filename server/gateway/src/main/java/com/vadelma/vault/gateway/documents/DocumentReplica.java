@@ -7,6 +7,7 @@ import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -59,6 +60,10 @@ final class DocumentReplica<T> {
   private AcceptorState state = new AcceptorState(FORMAT_VERSION, 0, null);
   private boolean isVoting;
   private boolean isDurable = true;
+
+  /** Whether the state file holds an outdated value, which may include a retired key. */
+  private boolean isStateOutdated;
+
   private volatile @Nullable String writeFailure;
 
   DocumentReplica(DocumentFormat<T> format) throws IOException {
@@ -72,6 +77,7 @@ final class DocumentReplica<T> {
     if (Files.exists(stateFile)) {
       state = Json.fromBytes(format.readProtectedFile(stateFile), AcceptorState.class);
       ConfigFiles.checkFormatVersion(stateFile, state.formatVersion(), FORMAT_VERSION);
+      isStateOutdated = isOutdated(state.accepted());
     }
   }
 
@@ -114,21 +120,45 @@ final class DocumentReplica<T> {
     checkNoConflict(value);
     boolean isNewer = format.getVersion(value) > format.getVersion(committed);
     if (isNewer) {
-      if (format.appliesBeforeDurable()) {
-        isDurable = false;
-      } else {
-        writeValue(value);
-      }
-      committed = value;
-      listeners.forEach(listener -> listener.accept(value));
+      applyValue(value);
     }
+    completeWrites();
+    return isNewer;
+  }
+
+  /**
+   * Adopts the value of a majority if this replica has another one with the same version. Files of
+   * releases before 0.4.0 have no checksum, so this is the only evidence of their damage.
+   */
+  synchronized void replaceDamagedValue(byte[] majorityEncoding) throws IOException {
+    T value = format.decode(majorityEncoding);
+    if (format.getVersion(value) == format.getVersion(committed)
+        && !Arrays.equals(
+            majorityEncoding, format.encode(format.decode(format.encode(committed))))) {
+      LOG.warn("{} differs from the file of most gateways; replacing it", format.getFile());
+      applyValue(value);
+      completeWrites();
+    }
+  }
+
+  private void applyValue(T value) throws IOException {
+    if (format.appliesBeforeDurable()) {
+      isDurable = false;
+    } else {
+      writeValue(value);
+    }
+    committed = value;
+    isStateOutdated = isOutdated(state.accepted());
+    listeners.forEach(listener -> listener.accept(value));
+  }
+
+  private void completeWrites() throws IOException {
     if (!isDurable) {
       writeValue(committed);
     }
-    if (isOutdated(state.accepted())) {
+    if (isStateOutdated) {
       saveState(state.promisedBallot(), state.accepted());
     }
-    return isNewer;
   }
 
   private void writeValue(T value) throws IOException {
@@ -190,10 +220,9 @@ final class DocumentReplica<T> {
   synchronized void restoreLostFile() {
     if (isDurable) {
       file.restoreIfLost(committed);
-      return;
     }
     try {
-      writeValue(committed);
+      completeWrites();
     } catch (IOException e) {
       LOG.debug("Cannot write {}: {}", format.getFile(), e.toString());
     }
@@ -234,5 +263,6 @@ final class DocumentReplica<T> {
     var next = new AcceptorState(FORMAT_VERSION, promisedBallot, kept);
     format.writeProtectedFileDurably(stateFile, Json.toBytes(next));
     state = next;
+    isStateOutdated = false;
   }
 }

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.documents;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.ChecksummedFiles;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Json;
@@ -31,6 +32,12 @@ record JsonFormat<T>(
   @Override
   public long getVersion(T value) {
     return versionGetter.applyAsLong(value);
+  }
+
+  @Override
+  public T skipVersions(T value, long count) {
+    ObjectNode tree = Json.MAPPER.valueToTree(value);
+    return decode(Json.toBytes(tree.put("version", getVersion(value) + count)));
   }
 
   @Override

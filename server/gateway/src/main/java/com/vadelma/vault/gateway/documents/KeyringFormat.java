@@ -7,7 +7,8 @@ import java.nio.file.Path;
 import java.util.Collections;
 
 /** The keyring, which travels only inside mutual TLS and reaches a disk only wrapped. */
-record KeyringFormat(Path file, KeyWrapping wrapping) implements DocumentFormat<Keyring> {
+record KeyringFormat(Path file, KeyWrapping wrapping, RecoveredKeyMarker marker)
+    implements DocumentFormat<Keyring> {
   @Override
   public String getName() {
     return "keyring";
@@ -25,8 +26,14 @@ record KeyringFormat(Path file, KeyWrapping wrapping) implements DocumentFormat<
   }
 
   @Override
-  public boolean hasConflict(Keyring left, Keyring right) {
-    return !left.canDescendFrom(right) && !right.canDescendFrom(left);
+  public boolean mayRunExternalCommands() {
+    return true;
+  }
+
+  @Override
+  public boolean hasConflict(Keyring received, Keyring committed) {
+    return (!received.canDescendFrom(committed) && !committed.canDescendFrom(received))
+        || (marker.isSet() && received.hasRetired(committed.getCurrentGeneration()));
   }
 
   @Override

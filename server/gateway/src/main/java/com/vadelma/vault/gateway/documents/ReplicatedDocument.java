@@ -9,8 +9,11 @@ import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.routing.CallHandlers;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,6 +21,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,12 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   /** The random low bits of a ballot tell proposers apart. The high bits count rounds. */
   private static final int BALLOT_RANDOM_BITS = 36;
 
+  /** Exceeds the number of changes that a silent gateway can be ahead after an override. */
+  private static final long OVERRIDE_VERSION_GAP = 1_000_000;
+
+  /** A commit wraps and unwraps two files, and each command may take 60 s. */
+  private static final Duration EXTERNAL_COMMANDS_TIMEOUT = Duration.ofMinutes(4);
+
   private final DocumentFormat<T> format;
   private final DocumentReplica<T> replica;
   private final Supplier<GatewayQuorum> quorumSource;
@@ -46,6 +56,9 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   private final PeerMethod<byte[], Boolean> commitMethod;
   private final PeerMethod<Boolean, String> releaseMethod;
   private final List<BiConsumer<T, T>> proposerListeners = new CopyOnWriteArrayList<>();
+
+  /** Whether a gateway that has been silent since an override may hold unknown changes. */
+  private volatile boolean mayLackChanges;
 
   ReplicatedDocument(
       DocumentFormat<T> format, CallHandlers handlers, Supplier<GatewayQuorum> quorumSource)
@@ -120,6 +133,9 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
       GatewayQuorum quorum = quorumSource.get();
       List<Vote> votes = collectVotes(quorum, promiseMethod, ballot);
       List<Vote> promises = selectAgreeing(votes, ballot);
+      if (promises.size() == quorum.membership().gateways().size()) {
+        mayLackChanges = false;
+      }
       if (quorum.isMajority(promises.size())) {
         return proposeChange(quorum, ballot, selectNewestValue(promises), change);
       }
@@ -141,9 +157,16 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
   /** Calls every gateway. One whose value conflicts with this gateway's counts as unreachable. */
   private <Q> List<Vote> collectVotes(
       GatewayQuorum quorum, PeerMethod<Q, VoteMessage> method, Q request) {
-    return quorum.callAll(method, request).stream()
+    return callAcceptors(quorum, method, request).stream()
         .flatMap(message -> Stream.ofNullable(replica.resolveVote(message)))
         .toList();
+  }
+
+  private <Q, R> List<R> callAcceptors(GatewayQuorum quorum, PeerMethod<Q, R> method, Q request) {
+    return quorum.callAll(
+        method,
+        request,
+        format.mayRunExternalCommands() ? EXTERNAL_COMMANDS_TIMEOUT : Duration.ZERO);
   }
 
   private static long createBallotAbove(long ballot) {
@@ -186,16 +209,21 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
       replicateValue(quorum, ballot, current);
       throw refusal;
     }
-    replicateValue(quorum, ballot, next);
-    proposerListeners.forEach(listener -> listener.accept(current, next));
-    return next;
+    // The silent gateway's changes must neither tie with this one nor replace it.
+    T proposed =
+        mayLackChanges && format.getVersion(next) > format.getVersion(current)
+            ? format.skipVersions(next, OVERRIDE_VERSION_GAP)
+            : next;
+    replicateValue(quorum, ballot, proposed);
+    proposerListeners.forEach(listener -> listener.accept(current, proposed));
+    return proposed;
   }
 
   private void replicateValue(GatewayQuorum quorum, long ballot, T value) {
     byte[] encoded = format.encode(value);
     List<Vote> votes = collectVotes(quorum, acceptMethod, new Proposal(ballot, encoded));
     if (!quorum.isMajority(selectAgreeing(votes, ballot).size())
-        || !quorum.isMajority(quorum.callAll(commitMethod, encoded).size())) {
+        || !quorum.isMajority(callAcceptors(quorum, commitMethod, encoded).size())) {
       throw new ProblemException(
           Problem.OUTCOME_UNKNOWN,
           "A gateway failed or another change interfered, so this change may or may not take"
@@ -209,10 +237,22 @@ public final class ReplicatedDocument<T> implements Supplier<T> {
     for (Vote vote : votes) {
       replica.adoptVote(vote);
     }
+    // Encodes each value again, because releases differ in how they encode equal values.
+    Map<ByteBuffer, Long> countsByValue =
+        votes.stream()
+            .map(vote -> ByteBuffer.wrap(format.encode(format.decode(vote.committed()))))
+            .collect(Collectors.groupingBy(value -> value, Collectors.counting()));
+    for (var entry : countsByValue.entrySet()) {
+      if (quorum.isMajority(entry.getValue())) {
+        replica.replaceDamagedValue(entry.getKey().array());
+      }
+    }
     return votes.size();
   }
 
-  void startVoting() {
+  /** {@code isOverridden} is true if the catch-up may have heard from too few gateways. */
+  void startVoting(boolean isOverridden) {
+    mayLackChanges = isOverridden;
     replica.startVoting();
   }
 

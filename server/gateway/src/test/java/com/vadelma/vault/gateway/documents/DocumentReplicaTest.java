@@ -1,11 +1,14 @@
 package com.vadelma.vault.gateway.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.shard.api.SplitEnvironment;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +32,27 @@ class DocumentReplicaTest {
     DocumentReplica.Vote vote = proposer.resolveVote(message);
     assertThat(vote.committed()).isEqualTo(committed);
     assertThat(vote.accepted().value()).isEqualTo(proposed);
+  }
+
+  @Test
+  void outdatedProposalIsOverwrittenAfterAFailedWrite(@TempDir Path directory) throws IOException {
+    DocumentReplica<String> acceptor = createReplica(directory.resolve("acceptor"));
+    acceptor.startVoting();
+    byte[] retired = Json.toBytes("retired");
+    acceptor.acceptProposal(new DocumentReplica.Proposal(1, retired));
+    Path ballot = directory.resolve("acceptor.ballot");
+    byte[] outdatedState = Files.readAllBytes(ballot);
+    // No file can replace a directory.
+    Files.delete(ballot);
+    Files.createDirectory(ballot);
+    assertThatIOException().isThrownBy(() -> acceptor.commitValue(Json.toBytes("the successor")));
+    Files.delete(ballot);
+    Files.write(ballot, outdatedState);
+    assertThat(ballot).content().contains(Base64.getEncoder().encodeToString(retired));
+
+    acceptor.restoreLostFile();
+
+    assertThat(ballot).content().doesNotContain(Base64.getEncoder().encodeToString(retired));
   }
 
   /** The version of the document is its length. */
