@@ -35,8 +35,7 @@ final class ConnectionPool {
   final Gateway gateway;
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
-  private final SslContext sslContext;
-  private final int maxConnections;
+    private final int maxConnections;
   private final int maxOnDemandHandshakes;
   private final int maxQueuedRequests;
   private final long timeoutNanos;
@@ -52,6 +51,7 @@ final class ConnectionPool {
   /** One element for each further request that a connection can carry. */
   private final ArrayDeque<Connection> freeSlots = new ArrayDeque<>();
 
+  private SslContext sslContext;
   private boolean closed;
 
   ConnectionPool(
@@ -125,13 +125,27 @@ final class ConnectionPool {
 
   /** Closes every connection once it is idle, and opens the maximum number of new ones at once. */
   void reopenConnections() {
+    drainConnections();
+    for (int count = connectingChannels.size(); count < maxConnections; count++) {
+      openConnection();
+    }
+  }
+
+  /** Sends no further request on a connection of the previous context. */
+  void replaceSslContext(SslContext newContext) {
+    sslContext = newContext;
+    List<Channel> handshakingChannels = List.copyOf(connectingChannels);
+    connectingChannels.clear();
+    handshakingChannels.forEach(Channel::close);
+    drainConnections();
+    dispatchQueue();
+  }
+
+  private void drainConnections() {
     List.copyOf(connections.values()).forEach(Connection::closeWhenIdle);
     drainingChannels.addAll(connections.keySet());
     connections.clear();
     freeSlots.clear();
-    for (int count = connectingChannels.size(); count < maxConnections; count++) {
-      openConnection();
-    }
   }
 
   void close() {

@@ -1,5 +1,7 @@
 package com.vadelma.vault.client;
 
+import javax.net.ssl.TrustManager;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,11 +20,12 @@ final class ResponseStreams {
   private static final int TIMEOUT_MILLIS = 60_000;
   private static final int MAX_PROBLEM_BYTES = 1 << 16;
 
-  private final TrustManagerFactory trust;
+  private final Supplier<GatewayTrustManager> trustSource;
+  private @Nullable GatewayTrustManager factoryTrust;
   private @Nullable SSLSocketFactory socketFactory;
 
-  ResponseStreams(TrustManagerFactory trust) {
-    this.trust = trust;
+  ResponseStreams(Supplier<GatewayTrustManager> trustSource) {
+    this.trustSource = trustSource;
   }
 
   InputStream openStream(Gateway gateway, ApiRequest plainRequest) throws IOException {
@@ -91,12 +94,15 @@ final class ResponseStreams {
 
   /**
    * Returns one lazily created factory, because the JDK reuses a connection only for the same one.
+   * A new revocation replaces it.
    */
   private synchronized SSLSocketFactory getSocketFactory() {
-    if (socketFactory == null) {
+    GatewayTrustManager trust = trustSource.get();
+    if (socketFactory == null || !trust.equals(factoryTrust)) {
       try {
         SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, trust.getTrustManagers(), null);
+        context.init(null, new TrustManager[] {trust}, null);
+ factoryTrust = trust;
         socketFactory = context.getSocketFactory();
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException("the JDK has no TLS implementation", e);

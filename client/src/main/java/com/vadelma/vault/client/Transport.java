@@ -1,5 +1,6 @@
 package com.vadelma.vault.client;
 
+import javax.net.ssl.X509ExtendedTrustManager;
 import com.vadelma.vault.network.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -29,8 +30,16 @@ final class Transport implements AutoCloseable {
   /** One more connection to each gateway, so that a probe never queues behind slow requests. */
   private final ConnectionPool[] probePools;
 
-  Transport(ClientConfig config, TrustManagerFactory trust) throws IOException {
-    SslContext sslContext = createSslContext(trust, config.http2);
+  private final boolean http2;
+  private volatile GatewayTrustManager trust;
+
+  Transport(ClientConfig config, TrustManagerFactory authorities) throws IOException {
+    http2 = config.http2;
+    trust =
+        RevocationMonitor.addListFile(
+            new GatewayTrustManager((X509ExtendedTrustManager) authorities.getTrustManagers()[0]),
+            config.getCaFile());
+    SslContext sslContext = createSslContext(trust, http2);
     gateways = config.getGatewayUrls().stream().map(url -> new Gateway(url, config.token)).toList();
     group = EventLoops.createGroup("vault-client", config.threadCount);
     group.forEach(executor -> eventLoops.add((EventLoop) executor));
@@ -49,7 +58,7 @@ final class Transport implements AutoCloseable {
     probePools = createPools.apply(eventLoops.get(0), 1);
   }
 
-  private static SslContext createSslContext(TrustManagerFactory trust, boolean http2)
+  private static SslContext createSslContext(GatewayTrustManager trust, boolean http2)
       throws IOException {
     SslContextBuilder builder =
         SslContextBuilder.forClient().trustManager(trust).endpointIdentificationAlgorithm("HTTPS");
@@ -63,6 +72,23 @@ final class Transport implements AutoCloseable {
               ApplicationProtocolNames.HTTP_1_1));
     }
     return builder.build();
+  }
+
+  GatewayTrustManager getTrust() {
+    return trust;
+  }
+
+  /** A change replaces all connections and TLS sessions, which no trust manager checks again. */
+  void setTrust(GatewayTrustManager newTrust) throws IOException {
+    if (newTrust.equals(trust)) {
+      return;
+    }
+    SslContext sslContext = createSslContext(newTrust, http2);
+    trust = newTrust;
+    forEachPool(pool -> pool.replaceSslContext(sslContext));
+    for (ConnectionPool pool : probePools) {
+      eventLoops.get(0).execute(() -> pool.replaceSslContext(sslContext));
+    }
   }
 
   /** Makes one attempt. A call from an I/O thread stays on that thread. */

@@ -1,5 +1,6 @@
 package com.vadelma.vault.common;
 
+import com.vadelma.vault.network.RevocationFormat;
 import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
@@ -18,8 +19,6 @@ import javax.net.ssl.SSLSession;
  *     the key and its generation, so one revocation covers every certificate of a stolen key.
  */
 public record NodeCertificate(NodeIdentity identity, long keyGeneration) {
-  private static final int RANDOM_BITS = 127;
-
   /** Parses {@code certificate} without verifying it. */
   public static NodeCertificate fromCertificate(X509Certificate certificate)
       throws CertificateException {
@@ -38,11 +37,11 @@ public record NodeCertificate(NodeIdentity identity, long keyGeneration) {
 
   public static BigInteger createSerialNumber(long keyGeneration) {
     return BigInteger.valueOf(keyGeneration)
-        .shiftLeft(RANDOM_BITS)
-        .or(new BigInteger(RANDOM_BITS, new SecureRandom()));
+        .shiftLeft(RevocationFormat.RANDOM_BITS)
+        .or(new BigInteger(RevocationFormat.RANDOM_BITS, new SecureRandom()));
   }
 
   public static long getKeyGeneration(BigInteger serialNumber) {
-    return serialNumber.shiftRight(RANDOM_BITS).longValue();
+    return RevocationFormat.getKeyGeneration(serialNumber);
   }
 }

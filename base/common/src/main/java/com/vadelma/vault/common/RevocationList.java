@@ -1,5 +1,6 @@
 package com.vadelma.vault.common;
 
+import com.vadelma.vault.network.RevocationFormat;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -30,19 +31,15 @@ import java.util.Set;
  * if it has all of the other's revocations and more. The list does not expire.
  */
 public final class RevocationList {
-  public static final String FILE_NAME = "revocations.crl";
+  public static final String FILE_NAME = RevocationFormat.FILE_NAME;
 
-  /** The last arc is the format version. */
-  public static final String NODE_NAME_OID = "2.25.90953597824463302699742288481983326744.1";
+  public static final String NODE_NAME_OID = RevocationFormat.NODE_NAME_OID;
 
   /** The list of a cluster that has revoked nothing. Its encoding has zero bytes. */
   public static final RevocationList EMPTY = new RevocationList(new byte[0], Set.of());
 
   /** Enough for 7,000 revocations. */
   private static final int MAX_BYTES = 1 << 20;
-
-  /** The DER tags and lengths of the extension's OCTET STRING and UTF8String. */
-  private static final int NAME_OFFSET = 4;
 
   /** One revocation of the node {@code nodeName}. */
   public record Revocation(String nodeName, BigInteger serialNumber, Instant revocationTime) {}
@@ -142,14 +139,8 @@ public final class RevocationList {
   }
 
   private static Revocation parseRevocation(X509CRLEntry crlEntry) throws CRLException {
-    byte[] extension = crlEntry.getExtensionValue(NODE_NAME_OID);
-    if (extension == null || extension.length <= NAME_OFFSET) {
-      throw new CRLException(
-          "a revocation in the list lacks the extension %s; run the same release on all nodes"
-              .formatted(NODE_NAME_OID));
-    }
     return new Revocation(
-        new String(extension, NAME_OFFSET, extension.length - NAME_OFFSET, StandardCharsets.UTF_8),
+        RevocationFormat.parseNodeName(crlEntry),
         crlEntry.getSerialNumber(),
         crlEntry.getRevocationDate().toInstant());
   }

@@ -66,6 +66,10 @@ final class BundleWriter {
     for (Topology.Gateway gateway : topology.gateways()) {
       nodes.add(writeGatewayBundle(gateway));
     }
+    if (!revocations.isEmpty()) {
+      // Clients look for the list beside their CA file.
+      revocations.writeDurably(deployment.getCaFile().resolveSibling(RevocationList.FILE_NAME));
+    }
     return new ClusterFile(
         topology.gateways().stream().map(Topology.Gateway::formatUrl).toList(),
         deployment.getCaFile(),

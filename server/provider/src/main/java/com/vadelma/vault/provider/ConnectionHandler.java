@@ -120,7 +120,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
       String address = String.valueOf(context.channel().remoteAddress());
       requestLog.appendRequest(peer.name(), address, requestId, request);
     }
-    if (peer.isGateway()
+    if (request instanceof Request.Delete && !gate.allowsDeletes()) {
+      sendReply(context, requestId, service.createReply("a delete needs contact with two gateways since the node's start"));
+    } else if (peer.isGateway()
         || request instanceof Request.Get
         || request instanceof Request.ListLabels) {
       service.handleRequest(request, reply -> sendReply(context, requestId, reply));

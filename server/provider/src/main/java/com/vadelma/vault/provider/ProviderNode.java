@@ -107,7 +107,7 @@ public final class ProviderNode implements Closeable {
       requestLog = new RequestLog(config.requestLog(), service::getShareBytes);
       resources.addLast(requestLog);
     }
-    startListener(config, network, tls, service, requestLog);
+    startListener(config, network, tls, service, requestLog, new StartupGate(directory.wasEmpty()));
     LOG.info(
         "Node {} of provider {} listens on {}:{} after {} ms",
         config.name(),
@@ -122,12 +122,11 @@ public final class ProviderNode implements Closeable {
       StorageEventLoops network,
       NodeTls tls,
       StorageService service,
-      @Nullable RequestLog requestLog) {
+      @Nullable RequestLog requestLog, StartupGate gate) {
     SslContext context =
         tls.createServerContext(peer -> peer.isGateway() || peer.provider() == config.provider());
     ChannelGroup channels = new DefaultChannelGroup(network.interactive().next(), true);
     resources.addFirst(() -> channels.close().awaitUninterruptibly());
-    var gate = new StartupGate();
     Consumer<Channel> acceptor =
         channel -> {
           if (channels.size() > MAX_CONNECTIONS) {

@@ -14,7 +14,10 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The node may have missed a revocation while it was down. A gateway sends its revocation list
  * before its first request, and one stolen key cannot act as two gateways. Each shard's leader
- * probes an unreachable node every 100 ms.
+ * probes an unreachable node every 100 ms, and each follower every 10 s.
+ *
+ * <p>The timeout does not apply to deletes, which gateways repeat. It lets a tool with one gateway's
+ * certificate read, and a leader write before its followers have reconnected.
  */
 final class StartupGate {
   /** Shorter than a gateway's request timeout. */
@@ -25,17 +28,29 @@ final class StartupGate {
   private final Set<String> gatewayNames = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> opening = new CompletableFuture<>();
 
+  private volatile boolean allowsDeletes;
+
+  /** A node that starts empty gets its first share from a gateway that has sent the list. */
+  StartupGate(boolean wasEmpty) {
+    allowsDeletes = wasEmpty;
+  }
+
   void startTimeout(Scheduler scheduler) {
     scheduler.schedule(TIMEOUT_NANOS, () -> opening.complete(null));
   }
 
   void recordRequest(NodeIdentity sender) {
-    if (!isOpen() && sender.isGateway()) {
+    if (!(isOpen() && allowsDeletes) && sender.isGateway()) {
       gatewayNames.add(sender.name());
       if (gatewayNames.size() >= REQUIRED_GATEWAY_COUNT) {
+        allowsDeletes = true;
         opening.complete(null);
       }
     }
+  }
+
+  boolean allowsDeletes() {
+    return allowsDeletes;
   }
 
   boolean isOpen() {

@@ -69,13 +69,17 @@ final class CopiedCertificate implements AutoCloseable {
 
   /** Deletes an extent that does not exist, on the connection of the last call if it is open. */
   boolean isDeleteAnswered(String nodeName) {
+    return sendDelete(nodeName) instanceof Response.Reply;
+  }
+
+  Response sendDelete(String nodeName) {
     var node = membership.findNode(nodeName).orElseThrow();
     var response =
         transport.sendAsync(
             node,
             new Request.Delete(List.of(new Label(1, 2))),
             TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
-    return response.join() instanceof Response.Reply;
+    return response.join();
   }
 
   Socket connectToRaftPort(String gateway) throws IOException {

@@ -1,5 +1,6 @@
 package com.vadelma.vault.acceptance;
 
+import com.vadelma.vault.protocol.Response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -70,14 +71,27 @@ class MissedRevocationTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "H10", message = "delete with a revoked certificate")
   void providerNodeThatNoGatewayReachesRefusesTheDelete() throws Exception {
+    var config = ProviderConfig.load(nodes.getNode("p0-n0").bundleDirectory());
+    ProviderNode.start(config).close();
+    try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
+        var first = new CopiedCertificate(nodes, "g1", directory.resolve("g1"));
+        var _ = ProviderNode.start(config)) {
+      assertThat(revoked.sendDelete("p0-n0"))
+          .as("delete with a revoked certificate")
+          .isInstanceOf(Response.Rejected.class);
+      assertThat(first.sendDelete("p0-n0")).isInstanceOf(Response.Done.class);
+      assertThat(revoked.isDeleteAnswered("p0-n0")).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(issue = "H10", message = "reply to a revoked certificate")
+  void providerNodeThatNoGatewayReachesAnswersNoRevokedCertificate() throws Exception {
     var config = ProviderConfig.load(nodes.getNode("p0-n0").bundleDirectory());
     try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
         var _ = ProviderNode.start(config)) {
-      assertThat(revoked.isDeleteAnswered("p0-n0"))
-          .as("delete with a revoked certificate")
-          .isFalse();
+      assertThat(revoked.isDeleteAnswered("p0-n0")).as("reply to a revoked certificate").isFalse();
     }
   }
 
@@ -98,13 +112,13 @@ class MissedRevocationTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "H10", message = "token sent to a revoked certificate")
   void clientSendsNoTokenToARevokedCertificate() throws Exception {
     var hasReceivedToken = new AtomicBoolean();
     HttpsServer server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     var url = URI.create("https://127.0.0.1:" + server.getAddress().getPort());
     ClientConfig files = ClientConfig.readClusterFile(nodes.getClusterFile());
     try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"))) {
+      nodes.getDeployment().writeBundles();
       server.setHttpsConfigurator(new HttpsConfigurator(revoked.getContext()));
       server.createContext(
           "/",

@@ -50,6 +50,7 @@ class OpenApiTest {
             "/v1/export",
             "/v1/export/0",
             "/v1/routing",
+            "/v1/revocations",
             "/v1/status",
             "/livez",
             "/readyz",

@@ -53,17 +53,18 @@ public final class RevocationRoutes {
 
   public List<Route> getRoutes() {
     return List.of(
-        Route.ofAdmin(
-            "GET",
-            "revocations",
-            Action.INSPECT,
-            _ -> Reply.ofJson(200, new EncodedList(tls.getRevocations().getList().getEncoded()))),
+        Route.ofAuthenticated("/v1/revocations", _ -> describeList()),
+        Route.ofAdmin("GET", "revocations", Action.INSPECT, _ -> describeList()),
         Route.ofAdmin(
             "PUT",
             "revocations",
             Action.REVOKE_CERTIFICATES,
             request ->
                 Reply.ofJson(200, distributeList(request.parseBody(EncodedList.class).crl()))));
+  }
+
+  private Reply describeList() {
+    return Reply.ofJson(200, new EncodedList(tls.getRevocations().getList().getEncoded()));
   }
 
   private boolean offerList(byte[] der) {
