@@ -25,6 +25,11 @@ promotion, and the setting is the only state that both sides read.
   to follow it.
 - The manual could demand a comparison of both standbys before each promotion. No gateway can verify that, and one
   mistake loses records.
+- A gateway could record in the database that `c` is out of date. `c` is disconnected, so it never gets that record.
+
+No safe fix exists. A put that is acknowledged without `c` is safe only if whoever promotes a standby learns that first. The gateway can
+write only to the primary, the primary cannot reach `c`, and after the loss of the primary, `c` looks the same in both cases. The
+provider's failover manager has that channel, so removing `c` from the setting is its job.
 
 ## Test
 

@@ -14,16 +14,18 @@ The output was read to its end, which the child held open. A change makes at lea
 
 ## Fix
 
-The output is read until the command exits. The slow key service is open.
+The output is read until the command exits. A call to the keyring's acceptors that times out is repeated for up to 4 minutes; a silent
+gateway still fails at once, by its heartbeats. The commands that reach a key service wait for 11 minutes, and the client's own
+probes still move them away from a paused gateway.
 
 ## Test
 
-`KeyWrappingTest`; `SlowKeyServiceTest` is expected to fail.
+`KeyWrappingTest` and `SlowKeyServiceTest`.
 
 ## Cost
 
-None.
+A gateway whose key service or bundle disk hangs delays a change of the keys by up to 4 minutes for each phase.
 
 ## Attempts that failed
 
-A longer timeout in `vadelma keys` was written and dropped: by reading, it also lengthens the TLS handshake, which ends failover from a paused gateway.
+None.

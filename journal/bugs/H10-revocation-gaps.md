@@ -1,4 +1,4 @@
-# H10: three places miss a revocation (open)
+# H10: three places miss a revocation (partly open)
 
 ## Found by
 
@@ -12,27 +12,33 @@ Models reading the documentation and the code. The tests below reproduce each pa
 
 ## Cause
 
-Each decides without the current list. Clients never get one, `StartupGate` opens on a timeout, and metrics and status are exempt from the
+Each decides without the current list. Clients got none, `StartupGate` opened on a timeout, and metrics and status were exempt from the
 check that the credentials are current.
 
 ## Fix
 
-None yet. Left to try:
+1. Clients enforce `revocations.crl` beside their CA file, and fetch `/v1/revocations` from another gateway every 10 s. A new revocation
+   replaces their connections and TLS sessions. A client that has an old file and reaches only the thief cannot learn of it.
+2. A node that restarts with data rejects deletes until two gateways have contacted it. A put cannot change an existing share.
+3. `/metrics` is refused while the credentials may be outdated.
 
-1. Put the signed list beside `cluster.json`, let clients fetch newer ones from the gateways, and check each connection against it.
-2. Let a node wait for two gateways without a timeout. Tools that use one gateway's bundle, such as `recover`, then need another way in.
-3. An isolated gateway cannot tell a revoked token from a valid one, so it would refuse metrics and status to all. Diagnosing the loss of
-   a majority then needs a local interface.
+Two parts are open, because the member cannot tell the revoked caller from one that must be served:
+
+- Such a node answers reads and puts after 1 s. `recover` reads with one gateway's certificate while all gateways are down, and a
+  follower contacts a node only every 10 s.
+- An isolated gateway serves `/v1/status` and `/v1/cluster`, from which `status` explains the loss of a majority. Refusing them needs
+  a local interface for that diagnosis.
 
 ## Test
 
-Expected failures: `MissedRevocationTest.clientSendsNoTokenToARevokedCertificate` and `providerNodeThatNoGatewayReachesRefusesTheDelete`;
-`IsolatedGatewayAccessTest`.
+`MissedRevocationTest`, `ClientRevocationTest` and `IsolatedGatewayAccessTest`. Expected failures:
+`providerNodeThatNoGatewayReachesAnswersNoRevokedCertificate` and `gatewayThatMissedARevocationRefusesItsStatus`.
 
 ## Cost
 
-None.
+Each client sends one more request every 10 s. A restarted node can reject deletes for 10 s, or for as long as only one gateway reaches it;
+leaders repeat them. A gateway without a majority exports no metrics.
 
 ## Attempts that failed
 
-None was made.
+None.

@@ -20,22 +20,26 @@ that had moved away.
   members at `init`, a renamed host and a pooler. Every request checks the row.
 - Tables of an earlier release get the identity of the existing member that opens them first. A joining member is
   refused if they hold shares. `upgrade check` writes nothing.
-- Each gateway records the `database_id`, so a URL that leads to an empty or another database is refused.
+- The gateways agree on each member's `database_id` in a replicated document before its first share, so a URL that leads to an empty
+  or another database is refused. A gateway creates tables only after it has caught up on that document. One that finds Raft state but
+  no document, as after an upgrade, creates none for the existing members.
 - `OrphanCollector` deletes no live extent from a PostgreSQL member, which protects clusters that already share tables.
 - A PostgreSQL member's host and port can change.
 
-One gap remains: a gateway that has both an empty data directory and a URL of an empty database takes the member for
-new.
+Release 0.3.0 does not vote on the document, so during an upgrade a database that already holds shares is used unrecorded.
 
 ## Test
 
-`PostgresqlIdentityTest`, and `PostgresqlLifecycleTest.addressChangesAndASecondMemberOnTheSameTablesDeletesNothing`.
+`PostgresqlIdentityTest`, `DatabaseRegistryTest`, and in `PostgresqlLifecycleTest`, `addressChangesAndASecondMemberOnTheSameTablesDeletesNothing` and
+`gatewaysWithoutARecordedIdRefuseAnEmptyDatabase`.
 
 ## Cost
 
-One more table, which release 0.3.0 ignores, and one file for each member in a gateway's data directory. Three more
-round trips for a new session, and one more index lookup for a request; not measured.
+One more table, which release 0.3.0 ignores, and `databases.json` in a gateway's data directory. Three more
+round trips for a new session, and one more index lookup for a request; not measured. A PostgreSQL member that is added during
+an upgrade serves the upgraded gateways only once it holds a share.
 
 ## Attempts that failed
 
-None.
+Each gateway first kept the id to itself. One with an empty disk, or at its first start of 0.4.0, then took an empty database for new.
+The membership cannot carry the id, because release 0.3.0 drops unknown keys when it passes that document on.

@@ -22,18 +22,21 @@ truncation took a partition without count rows for empty.
 - A partition is truncated only if a query under its exclusive lock finds no share. That also covers a restore that
   loads the shares before the counts.
 - docs/storage.md has the SQL that merges the two sets of tables which the bug leaves.
+- Each share names its owner too. When a partition has shares but no count rows, the maintenance restores those rows, so that the
+  owners list the extents and delete the released ones.
 
-One gap remains: no listing shows an extent that has lost its count rows, because only those name its owner. Its shares can
-keep their partition from being erased until the operator deletes them, as docs/storage.md describes.
+Shares that release 0.3.0 wrote have no owner. If they lose their counts before the sweep rewrites them, the operator must delete
+them as docs/storage.md describes. Listing them for every owner is unsafe: a document's backup deletes the extents that it cannot open.
 
 ## Test
 
 `PostgresqlIdentityTest`: `newSchemaInTheSearchPathChangesNothing`, `tablesOutsideTheSearchPathNeedAnIdentity`,
-`twoSchemasWithoutIdentityAreRefused` and `sharesWithoutCountsAreNotTruncated`.
+`twoSchemasWithoutIdentityAreRefused`, `sharesWithoutCountsAreNotTruncated`, `extentWithoutCountsIsListed` and
+`tablesOfAnEarlierReleaseGetTheOwnerColumn`.
 
 ## Cost
 
-A truncation first scans the index entries that autovacuum has not yet removed; not measured.
+A truncation first scans the index entries that autovacuum has not yet removed; not measured. A row takes 8 more bytes.
 
 ## Attempts that failed
 

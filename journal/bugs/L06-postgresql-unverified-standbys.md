@@ -19,19 +19,22 @@ The wait after a commit accepted a connection whose position was hidden, and any
 - Every request refuses a role without the privilege, and a name with several connections.
 - `*`, `walreceiver` and the primary's `cluster_name` are refused even with one connection, because a second standby
   with that name is invisible while it is disconnected.
+- A gateway that sees two standbys of one name flush new WAL creates a marker table. The name then stays refused after one of them
+  disconnects, also after a failover. One connection that only lingers flushes nothing, and leaves no marker.
 
-The primary cannot show that an operator gave one explicit name to two standbys that are never connected at the same
-time.
+Two standbys of one name that no gateway sees at the same time cannot be detected. The primary keeps no state of a disconnected standby, and
+the sequence equals the replacement of a lost machine. Promoting the older one is like restoring a backup, which the manual forbids.
 
 ## Test
 
-`PostgresqlStandbyTest`: `roleWithoutStatisticsIsRefused`, `twoStandbysWithOneNameAreRefused` and
-`nameThatAnyStandbyCanHaveIsRefused`.
+`PostgresqlStandbyTest`: `roleWithoutStatisticsIsRefused`, `twoStandbysWithOneNameAreRefused`,
+`nameThatAnyStandbyCanHaveIsRefused`, `disconnectedStandbyWithADuplicateNameIsDetected` and `lingeringConnectionIsNotRecordedAsADuplicate`.
 
 ## Cost
 
 Such servers must be reconfigured before the upgrade; `upgrade check` names them. If a standby reconnects while its old
-connection lingers, requests are refused until that one ends, at most for `wal_sender_timeout`.
+connection lingers, requests are refused until that one ends, at most for `wal_sender_timeout`. After a duplicate, the provider must rename both
+standbys or drop the marker. A new session takes one more round trip.
 
 ## Attempts that failed
 

@@ -14,16 +14,18 @@ The erasure tokens came from the catalog of the primary. A standby removes the f
 
 ## Fix
 
-After it reads the tokens, the session waits up to 1 s until each named standby has replayed all commits, and otherwise rejects the request.
-Standbys outside `synchronous_standby_names`, and those of a member with `replicated_storage`, are not checked.
+After it reads the tokens, the session waits up to 1 s until each named or connected standby has replayed all commits, and otherwise rejects the request.
+An inactive physical replication slot counts as a standby that has not. The primary knows nothing of a disconnected standby without a name
+or a slot, and hides all positions from a role without `pg_read_all_stats`, which a member with `replicated_storage` need not have.
 
 ## Test
 
-`PostgresqlStandbyTest.erasureIsConfirmedOnlyAfterTheStandbyReplaysIt`.
+`PostgresqlStandbyTest.erasureIsConfirmedOnlyAfterTheStandbyReplaysIt` and `erasureWaitsForStandbysOutsideTheSetting`.
 
 ## Cost
 
-One more round trip per inspection; not measured. `erased_before` does not advance while the replay of a named standby lags by over 1 s.
+One more round trip per inspection; not measured. `erased_before` does not advance while the replay of a standby lags by over 1 s,
+so a deliberately delayed standby stops it.
 
 ## Attempts that failed
 
