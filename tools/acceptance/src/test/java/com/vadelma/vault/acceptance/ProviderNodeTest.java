@@ -216,6 +216,10 @@ class ProviderNodeTest {
     ProviderNode node =
         ProviderNode.start(ProviderConfig.load(cluster.getNode(name).bundleDirectory()));
     waitUntilReachable(name);
+    // A restarted node takes deletes only after contact with a second gateway.
+    try (var secondGateway = new StorageClient(cluster, "g1")) {
+      secondGateway.call(name, new Request.Probe());
+    }
     return node;
   }
 
