@@ -120,7 +120,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
       String address = String.valueOf(context.channel().remoteAddress());
       requestLog.appendRequest(peer.name(), address, requestId, request);
     }
-    if (request instanceof Request.Delete && !gate.allowsDeletes()) {
+    if (peer.isGateway() && request instanceof Request.Delete && !gate.allowsDeletes()) {
       sendReply(context, requestId, service.createReply("a delete needs contact with two gateways since the node's start"));
     } else if (peer.isGateway()
         || request instanceof Request.Get
