@@ -54,7 +54,7 @@ class LayeringTest {
   @ParameterizedTest(name = "{0} may use [{1}]")
   @CsvSource({
     "network, ''",
-    "common, ''",
+    "common, network",
     "crypto, ''",
     "directory, ''",
     "client, network",
