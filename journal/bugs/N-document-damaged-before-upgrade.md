@@ -14,8 +14,8 @@ Gateways compared only versions.
 
 ## Fix
 
-Before it serves, a started gateway replaces its value if a majority has another one with the same version. Damage that raises the version
-number of such a file still looks like a change.
+Before it serves, a started gateway replaces its value if a majority has another one with the same version. Addresses are not compared, because
+a wrong one shows in `status`. Damage that raises the version number of such a file still looks like a change.
 
 ## Test
 

@@ -35,7 +35,7 @@ final class ConnectionPool {
   final Gateway gateway;
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
-    private final int maxConnections;
+  private final int maxConnections;
   private final int maxOnDemandHandshakes;
   private final int maxQueuedRequests;
   private final long timeoutNanos;

@@ -58,7 +58,8 @@ final class GatewayTrustManager extends X509ExtendedTrustManager {
     var merged = new HashMap<>(revokedGenerations);
     for (X509CRLEntry entry :
         Objects.requireNonNullElse(list.getRevokedCertificates(), Set.<X509CRLEntry>of())) {
-      var subject = new X500Principal("CN=" + RevocationFormat.parseNodeName(entry) + ",OU=gateway");
+      var subject =
+          new X500Principal("CN=" + RevocationFormat.parseNodeName(entry) + ",OU=gateway");
       merged.merge(
           new Holder(issuer, subject),
           RevocationFormat.getKeyGeneration(entry.getSerialNumber()),
@@ -78,7 +79,8 @@ final class GatewayTrustManager extends X509ExtendedTrustManager {
 
   private void checkNotRevoked(X509Certificate certificate) throws CertificateException {
     X500Principal subject = certificate.getSubjectX500Principal();
-    Long revoked = revokedGenerations.get(new Holder(certificate.getIssuerX500Principal(), subject));
+    Long revoked =
+        revokedGenerations.get(new Holder(certificate.getIssuerX500Principal(), subject));
     if (revoked != null
         && RevocationFormat.getKeyGeneration(certificate.getSerialNumber()) <= revoked) {
       throw new CertificateException(

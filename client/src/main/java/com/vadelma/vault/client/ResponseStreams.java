@@ -1,7 +1,5 @@
 package com.vadelma.vault.client;
 
-import javax.net.ssl.TrustManager;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -9,10 +7,11 @@ import java.net.Proxy;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.util.Objects;
+import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** Reads unbounded responses through blocking sockets, which give backpressure. Thread-safe. */
@@ -102,7 +101,7 @@ final class ResponseStreams {
       try {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(null, new TrustManager[] {trust}, null);
- factoryTrust = trust;
+        factoryTrust = trust;
         socketFactory = context.getSocketFactory();
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException("the JDK has no TLS implementation", e);

@@ -27,7 +27,8 @@ final class RevocationMonitor {
   }
 
   /** Returns {@code trust} with the revocations beside {@code caFile}, if there are any. */
-  static GatewayTrustManager addListFile(GatewayTrustManager trust, Path caFile) throws IOException {
+  static GatewayTrustManager addListFile(GatewayTrustManager trust, Path caFile)
+      throws IOException {
     Path file = caFile.resolveSibling(RevocationFormat.FILE_NAME);
     try {
       return Files.exists(file) ? trust.addRevocations(Files.readAllBytes(file)) : trust;

@@ -1,6 +1,5 @@
 package com.vadelma.vault.client;
 
-import javax.net.ssl.X509ExtendedTrustManager;
 import com.vadelma.vault.network.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 
 /** The I/O threads, each with its own connections to every gateway. Thread-safe. */
 final class Transport implements AutoCloseable {

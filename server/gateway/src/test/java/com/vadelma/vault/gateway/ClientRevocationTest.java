@@ -61,7 +61,8 @@ class ClientRevocationTest extends FakeClusterTestBase {
     Files.writeString(directory.resolve("revocations.crl"), "damaged");
     assertThatIOException()
         .isThrownBy(
-            () -> new VaultClient(new ClientConfig(files.getGatewayUrls(), caFile, "token")).close())
+            () ->
+                new VaultClient(new ClientConfig(files.getGatewayUrls(), caFile, "token")).close())
         .withMessageContaining("revocations.crl");
   }
 }

@@ -37,10 +37,7 @@ class IsolatedGatewayAccessTest extends FakeClusterTestBase {
 
   private int fetchStatusCode(int gateway, String path, String token) throws IOException {
     return cluster
-        .send(
-            cluster
-                .createRequest(gateway, path)
-                .setHeader("Authorization", "Bearer " + token))
+        .send(cluster.createRequest(gateway, path).setHeader("Authorization", "Bearer " + token))
         .statusCode();
   }
 }

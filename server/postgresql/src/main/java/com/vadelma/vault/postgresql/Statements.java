@@ -428,7 +428,8 @@ final class Statements {
 
   /**
    * Returns a query for the reason why a commit would not be durable, which is null if there is
-   * none. Settings can change at any reload.
+   * none. Settings can change at any reload. A restore creates each primary key after its table's
+   * rows.
    */
   static String formatDurabilityCheck(boolean requiresStandby) {
     return """
@@ -450,6 +451,11 @@ final class Statements {
           SELECT to_regclass('vadelma_v1_identity')::oid UNION ALL
           SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass('vadelma_v1_shares')))
         THEN 'a table is unlogged; run ALTER TABLE ... SET LOGGED'
+      WHEN EXISTS (SELECT FROM unnest(ARRAY[to_regclass('vadelma_v1_shares'),
+            to_regclass('vadelma_v1_extents'), to_regclass('vadelma_v1_identity')]) AS table_id
+          WHERE table_id IS NOT NULL AND NOT EXISTS (SELECT FROM pg_index
+            WHERE indrelid = table_id AND indisprimary AND indisvalid))
+        THEN 'a table lacks its primary key; let the restore of its dump finish'
       WHEN %1$b AND NOT pg_has_role('pg_read_all_stats', 'USAGE')
         THEN 'the WAL positions of its standbys are hidden; grant pg_read_all_stats to the role '
           || current_user

@@ -121,7 +121,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
       requestLog.appendRequest(peer.name(), address, requestId, request);
     }
     if (peer.isGateway() && request instanceof Request.Delete && !gate.allowsDeletes()) {
-      sendReply(context, requestId, service.createReply("a delete needs contact with two gateways since the node's start"));
+      sendReply(
+          context,
+          requestId,
+          service.createReply("a delete needs contact with two gateways since the node's start"));
     } else if (peer.isGateway()
         || request instanceof Request.Get
         || request instanceof Request.ListLabels) {

@@ -122,7 +122,8 @@ public final class ProviderNode implements Closeable {
       StorageEventLoops network,
       NodeTls tls,
       StorageService service,
-      @Nullable RequestLog requestLog, StartupGate gate) {
+      @Nullable RequestLog requestLog,
+      StartupGate gate) {
     SslContext context =
         tls.createServerContext(peer -> peer.isGateway() || peer.provider() == config.provider());
     ChannelGroup channels = new DefaultChannelGroup(network.interactive().next(), true);

@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
  * before its first request, and one stolen key cannot act as two gateways. Each shard's leader
  * probes an unreachable node every 100 ms, and each follower every 10 s.
  *
- * <p>The timeout does not apply to deletes, which gateways repeat. It lets a tool with one gateway's
- * certificate read, and a leader write before its followers have reconnected.
+ * <p>The timeout does not apply to deletes, which gateways repeat. It lets a tool with one
+ * gateway's certificate read, and a leader write before its followers have reconnected.
  */
 final class StartupGate {
   /** Shorter than a gateway's request timeout. */

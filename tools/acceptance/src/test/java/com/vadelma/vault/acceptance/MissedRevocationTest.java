@@ -1,6 +1,5 @@
 package com.vadelma.vault.acceptance;
 
-import com.vadelma.vault.protocol.Response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -20,6 +19,7 @@ import com.vadelma.vault.consensus.group.ConsensusServer;
 import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.provider.ProviderNode;
 import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session uses only its member's tables, and never destroys their shares. */
 class PostgresqlIdentityTest {
@@ -163,6 +164,25 @@ class PostgresqlIdentityTest {
     client.restartTransport();
     assertThat(listExtents(laterPut.owner())).hasSize(1);
     client.assertShare(storedPut);
+  }
+
+  /** These are the states in which the restore of a dump leaves the tables until its end. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE vadelma_v1_extents DROP CONSTRAINT vadelma_v1_extents_pkey",
+        "ALTER TABLE vadelma_v1_shares DROP CONSTRAINT vadelma_v1_shares_pkey;"
+            + " ALTER TABLE ONLY vadelma_v1_shares ADD PRIMARY KEY (label, partition_index)"
+      })
+  void unfinishedRestoreIsRefused(String sql) throws SQLException {
+    server.executeSql(sql);
+    for (Request request :
+        List.of(new Request.ListErasureTokens(), new Request.Delete(List.of(storedPut.extent())))) {
+      assertThat(client.sendRequest(request))
+          .isInstanceOfSatisfying(
+              Response.Unreachable.class,
+              refusal -> assertThat(refusal.reason()).contains("let the restore"));
+    }
   }
 
   @Test

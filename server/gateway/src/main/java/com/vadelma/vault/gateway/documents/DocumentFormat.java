@@ -15,6 +15,11 @@ interface DocumentFormat<T> {
     return false;
   }
 
+  /** Returns whether two values with the same version differ in a way that can go unnoticed. */
+  default boolean hasOtherContent(T left, T right) {
+    return false;
+  }
+
   /** Returns {@code value} with a version that is higher by {@code count}, if the format can. */
   default T skipVersions(T value, long count) {
     return value;

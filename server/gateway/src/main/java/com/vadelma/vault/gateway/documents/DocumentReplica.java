@@ -7,7 +7,6 @@ import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -133,8 +132,7 @@ final class DocumentReplica<T> {
   synchronized void replaceDamagedValue(byte[] majorityEncoding) throws IOException {
     T value = format.decode(majorityEncoding);
     if (format.getVersion(value) == format.getVersion(committed)
-        && !Arrays.equals(
-            majorityEncoding, format.encode(format.decode(format.encode(committed))))) {
+        && format.hasOtherContent(value, committed)) {
       LOG.warn("{} differs from the file of most gateways; replacing it", format.getFile());
       applyValue(value);
       completeWrites();

@@ -1,11 +1,13 @@
 package com.vadelma.vault.gateway.documents;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.vadelma.vault.common.ChecksummedFiles;
 import com.vadelma.vault.common.Credentials;
 import com.vadelma.vault.common.Json;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -19,6 +21,9 @@ record JsonFormat<T>(
     Function<Path, T> reader,
     FileWriter<T> writer)
     implements DocumentFormat<T> {
+  private static final List<String> ADDRESS_KEYS =
+      List.of("host", "port", "http_port", "forward_port", "raft_port");
+
   @FunctionalInterface
   interface FileWriter<T> {
     void writeDurably(T value, Path file) throws IOException;
@@ -32,6 +37,19 @@ record JsonFormat<T>(
   @Override
   public long getVersion(T value) {
     return versionGetter.applyAsLong(value);
+  }
+
+  /** Ignores addresses: a wrong one fails the TLS handshake, which the status shows. */
+  @Override
+  public boolean hasOtherContent(T left, T right) {
+    return !removeAddresses(left).equals(removeAddresses(right));
+  }
+
+  private JsonNode removeAddresses(T value) {
+    // Decoding sorts the sets.
+    JsonNode tree = Json.MAPPER.valueToTree(decode(encode(value)));
+    tree.findParents("host").forEach(member -> ((ObjectNode) member).remove(ADDRESS_KEYS));
+    return tree;
   }
 
   @Override
