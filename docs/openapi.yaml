@@ -230,6 +230,18 @@ paths:
                       unreadable_id_hashes: {type: array, items: {type: string}}
         4XX: {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Refused"}
+  /v1/revocations:
+    get:
+      operationId: getRevocationsForClient
+      summary: Fetch the certificate revocation list, with any token
+      responses:
+        "200":
+          description: The list that this gateway enforces.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RevocationList"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
   /v1/routing:
     get:
       operationId: getRouting
@@ -565,6 +577,7 @@ paths:
             text/plain:
               schema: {type: string}
         4XX: {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Refused"}
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}

@@ -47,13 +47,14 @@ public final class VaultClient implements AutoCloseable {
   /** Creates a client. Connections are opened when requests need them. */
   public VaultClient(ClientConfig config) throws IOException {
     TrustManagerFactory trust = readTrust(config.getCaFile());
-    streams = new ResponseStreams(trust);
     transport = new Transport(config, trust);
+    streams = new ResponseStreams(transport::getTrust);
     router = new Router(transport.gateways, config.routeCacheSize);
     retryTimeoutNanos = config.retryTimeout.toNanos();
     retryBudget = new RetryBudget(System.nanoTime());
     endUser = null;
     new GatewayMonitor(transport, router).start();
+    new RevocationMonitor(transport, config.getCaFile()).start();
   }
 
   private VaultClient(VaultClient parent, String endUser) {

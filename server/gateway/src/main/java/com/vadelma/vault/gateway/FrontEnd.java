@@ -116,7 +116,11 @@ final class FrontEnd {
             budget,
             new RequestMetrics(metrics.getRegistry()));
     StorageTransport probeTransport =
-        resources.addStorageTransport(config, new StorageEventLoops(eventLoops, eventLoops), tls);
+        resources.addStorageTransport(
+            config,
+            documents.getDatabaseRegistry(),
+            new StorageEventLoops(eventLoops, eventLoops),
+            tls);
     httpServer =
         resources.add(
             new HttpServer(

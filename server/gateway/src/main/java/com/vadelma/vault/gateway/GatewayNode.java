@@ -52,7 +52,12 @@ public final class GatewayNode implements AutoCloseable {
     var storageLoops = resources.addStorageLoops();
     var host = resources.add(new ShardHost(config, instrumentation, frontEnd, storageLoops));
     startDocumentBackups(
-        config, resources.addStorageTransport(config, storageLoops, frontEnd.getTls()));
+        config,
+        resources.addStorageTransport(
+            config,
+            frontEnd.getDocuments().getDatabaseRegistry(),
+            storageLoops,
+            frontEnd.getTls()));
     var consensusConfig =
         instrumentation
             .consensusDecorator()

@@ -158,6 +158,10 @@ abstract class ApiCall {
     if (!context.getEnvironment().auditLog().isAvailable()) {
       throw new ProblemException(Problem.AUDIT_UNAVAILABLE);
     }
+    checkCredentialsAreCurrent();
+  }
+
+  final void checkCredentialsAreCurrent() {
     if (!credentialsCurrent) {
       throw new ProblemException(Problem.NO_QUORUM);
     }

@@ -36,9 +36,12 @@ final class RouteCall extends ApiCall {
   void admitRequest() {
     Route found = findRoute();
     route = found;
-    // Skips the check for metrics and status, with which operators diagnose an outage.
+    // Skips the check for the status, with which operators diagnose an outage. Metrics are
+    // also needed while the audit log fails.
     if (found.needsToken() && found.right() != Right.MONITOR) {
       checkAvailability();
+    } else if (found.path().equals("/metrics")) {
+      checkCredentialsAreCurrent();
     }
     if (found.needsToken()) {
       Caller caller = authenticateCaller();
