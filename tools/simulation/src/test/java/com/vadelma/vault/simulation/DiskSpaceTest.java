@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.provider.StorageSettings;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +86,55 @@ class DiskSpaceTest {
     loadUntilRefused();
 
     assertThat(smallNodes).noneMatch(SimulatedStorageNode::isLowOnSpace);
+  }
+
+  /** The new nodes can hold the present shares, but the drain is slower than the stores. */
+  @Test
+  void storesLeaveTheSpaceOfAnAcceptedDrain() {
+    createCluster(64, 3);
+    cluster.transportDecorator =
+        transport ->
+            (node, request, timeoutNanos, callback) ->
+                transport.send(
+                    node,
+                    request instanceof Request.RepairStripes ? new Request.Probe() : request,
+                    timeoutNanos,
+                    callback);
+    cluster.startNodes();
+    for (int index = 0; index < 16; index++) {
+      cluster.events.runFor(MILLISECONDS.toNanos(100));
+      assertThat(
+              new SimulatedClients(cluster, recorder, "old" + index + "-")
+                  .storeAllRecords(TIMEOUT_NANOS))
+          .isTrue();
+    }
+    for (int index = 0; index < 3; index++) {
+      cluster.addStorageNode(0);
+      setCapacity(cluster.storageNodes.getLast(), CAPACITY_BYTES);
+    }
+    cluster.drainNodes(node -> node.id() <= 3);
+    long drainingBytes = cluster.storageNodes.getFirst().getShareBytes();
+
+    loadUntilRefused();
+
+    assertThat(drainingBytes).isBetween(CAPACITY_BYTES / 4L, CAPACITY_BYTES * 2L / 3);
+    assertThat(
+            cluster.storageNodes.getFirst().getShareBytes()
+                + cluster.storageNodes.getLast().getShareBytes())
+        .as("bytes of one copy after the drain")
+        .isLessThan(CAPACITY_BYTES * 3L / 4);
+  }
+
+  @Test
+  @ExpectedFailure(issue = "N-foreign-full-disk", message = "deletes on full disks")
+  void deletesContinueOnDisksThatAnotherProgramHasFilled() {
+    createCluster(64, 3);
+    cluster.startNodes();
+    var clients = new SimulatedClients(cluster, recorder, "r");
+    assertThat(clients.storeAllRecords(TIMEOUT_NANOS)).isTrue();
+
+    cluster.getProviderNodes(0).forEach(node -> node.setDiskFull(true));
+    assertThat(clients.deleteAllRecords(TIMEOUT_NANOS)).as("deletes on full disks").isTrue();
   }
 
   /** Nodes do not log deletions, so a restart makes the extents in their free segments live. */

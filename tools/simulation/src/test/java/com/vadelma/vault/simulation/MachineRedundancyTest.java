@@ -9,6 +9,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Repairs and drains at a provider with several nodes on each machine, in virtual time. */
 class MachineRedundancyTest {
   @Test
+  void backlogShowsAChangeOfMachinesBeforeTheLeadersNextTick() {
+    var shard = new RepairFixture(4, 4);
+    assertThat(shard.getBacklog()).isZero();
+
+    shard.cluster.limitMachineCount(3);
+
+    assertThat(shard.getBacklog()).isPositive();
+  }
+
+  @Test
   void longOutageOfTwoMachinesDoesNotGatherCopiesOnTheThird() {
     var shard = new RepairFixture(9, 3);
     shard.listNodesOfMachine(1).forEach(SimulatedStorageNode::crash);

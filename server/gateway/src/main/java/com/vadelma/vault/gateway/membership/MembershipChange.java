@@ -118,7 +118,7 @@ public record MembershipChange(Membership current, Membership next) {
       return obstacles;
     }
     return IntStream.range(0, Membership.PROVIDER_COUNT)
-        .filter(this::startsDrain)
+        .filter(provider -> startsDrain(provider) || changesMachine(provider))
         .mapToObj(provider -> new SpaceCheck(report).findObstacle(next, provider, 1))
         .flatMap(Optional::stream)
         .toList();
@@ -236,6 +236,16 @@ public record MembershipChange(Membership current, Membership next) {
     return !subtractByName(
             current.listActiveNodes(provider), next.listActiveNodes(provider), StorageMember::name)
         .isEmpty();
+  }
+
+  private boolean changesMachine(int provider) {
+    return next.listActiveNodes(provider).stream()
+        .anyMatch(
+            node ->
+                current
+                    .findNode(node.name())
+                    .filter(old -> !old.machine().equals(node.machine()))
+                    .isPresent());
   }
 
   private static List<Object> listFixedValues(StorageMember node) {

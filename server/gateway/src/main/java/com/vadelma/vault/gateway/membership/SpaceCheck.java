@@ -13,8 +13,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Estimates from the nodes' reports whether a provider can hold its shares after a drain or during
- * a split, without its nodes' reserves. PostgreSQL members report no space, and always pass.
+ * Estimates from the nodes' reports whether a provider can hold its shares after a drain or a
+ * change of machines, or during a split, without its nodes' reserves. PostgreSQL members report no
+ * space, and always pass.
  */
 record SpaceCheck(ClusterReport report) {
   /** A node with less than this fraction of the fullest node's bytes is new, or already drained. */

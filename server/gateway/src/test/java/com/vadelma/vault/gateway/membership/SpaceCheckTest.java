@@ -8,7 +8,6 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.routing.ShardMap;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +56,6 @@ class SpaceCheckTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "N-machine-change", message = "obstacles to three machines")
   void changeOfMachinesThatDoesNotFitIsRefused() {
     setNodes(0, 6, 15, 25);
     ClusterReport report = createReport();

@@ -82,6 +82,11 @@ public final class LeaderContext {
     return isReceivingHandover;
   }
 
+  /** Returns whether the shard was created by a split, and serves. */
+  public boolean isActivatedChild() {
+    return directory.getOwnership().isActivated();
+  }
+
   public void setReceivingHandover(boolean isReceiving) {
     isReceivingHandover = isReceiving;
   }

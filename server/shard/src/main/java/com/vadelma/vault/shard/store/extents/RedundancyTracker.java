@@ -47,6 +47,9 @@ final class RedundancyTracker {
   private boolean isScanning;
   private boolean hasAssessedAllParts;
 
+  /** Whether a node's machine has changed since the start of the last complete scan. */
+  private boolean hasUnassessedMachine;
+
   /** Everything about a node on which the redundancy of its extents depends, at one time. */
   private record NodeCondition(
       StorageMember member, boolean isReachable, boolean isVerified, boolean hasFailed) {
@@ -112,6 +115,7 @@ final class RedundancyTracker {
         inheritedOutageNanos.remove(node.getId());
       }
       NodeCondition current = getCondition(node);
+      hasUnassessedMachine |= hasOtherMachine(node.getMember());
       NodeCondition previous = conditionsByNodeId.put(node.getId(), current);
       if (previous == null
           || !current.member().equals(previous.member())
@@ -122,6 +126,17 @@ final class RedundancyTracker {
     if (!isScanning && !changedProviders.isEmpty()) {
       scanChangedProviders();
     }
+  }
+
+  /** Returns whether the recorded condition of {@code member} names another machine. */
+  private boolean hasOtherMachine(StorageMember member) {
+    NodeCondition condition = conditionsByNodeId.get(member.id());
+    return condition != null && !condition.member().machine().equals(member.machine());
+  }
+
+  private boolean hasAssessedMachines() {
+    return !hasUnassessedMachine
+        && nodes.getLatestMembership().nodes().stream().noneMatch(this::hasOtherMachine);
   }
 
   private void scanChangedProviders() {
@@ -139,6 +154,7 @@ final class RedundancyTracker {
         () -> {
           isScanning = false;
           hasAssessedAllParts = true;
+          hasUnassessedMachine &= !changedProviders.isEmpty();
         });
   }
 
@@ -188,7 +204,7 @@ final class RedundancyTracker {
 
   /** Returns the number of extents that lack a copy; all count until they have been assessed. */
   int countBacklog() {
-    return hasAssessedAllParts
+    return hasAssessedAllParts && hasAssessedMachines()
         ? closedBacklog.size()
             + (int) index.getOpenExtents().stream().filter(this::isInBacklog).count()
         : context.pages.getExtents().size();
@@ -202,6 +218,7 @@ final class RedundancyTracker {
   /** Returns whether every part has been assessed with the current conditions of the nodes. */
   boolean isUpToDate() {
     return hasAssessedAllParts
+        && hasAssessedMachines()
         && !isScanning
         && changedProviders.isEmpty()
         && conditionsByNodeId.size() == nodes.getNodes().size()

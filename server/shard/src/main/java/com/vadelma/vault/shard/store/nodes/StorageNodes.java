@@ -115,6 +115,11 @@ public final class StorageNodes implements ProviderHealth {
     return layout.formatVersion() == ExtentFormat.FIRST_VERSION ? firstFormatCode : ShareCode.of(1);
   }
 
+  /** Returns the number of shards that use these nodes. */
+  public int getShardCount() {
+    return shardCount.getAsInt();
+  }
+
   /** Returns the redundancy of a new striped extent at {@code provider}. */
   public Redundancy getRedundancy(int provider) {
     return redundancies.get(provider);
@@ -418,6 +423,11 @@ public final class StorageNodes implements ProviderHealth {
     node.probing = true;
     node.lastProbeNanos = context.nanoTime();
     sendRequest(node, new Request.Probe(), _ -> node.probing = false);
+  }
+
+  /** Returns the membership that the next {@link #refreshMembership} applies. */
+  public Membership getLatestMembership() {
+    return membershipSource.get();
   }
 
   public void refreshMembership() {

@@ -1,12 +1,9 @@
 package com.vadelma.vault.shard.store.pages;
 
-import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.NodeSpace;
 import com.vadelma.vault.shard.core.LeaderContext;
 import com.vadelma.vault.shard.core.RequestSizes;
-import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
-import java.util.LinkedHashMap;
 
 /**
  * Decides how many slots may lie ahead of the sweep: the space factor times the live pages, or
@@ -15,7 +12,8 @@ import java.util.LinkedHashMap;
  * <p>An extent stays until the sweep has passed the last page that uses its pads, up to the longest
  * pad delay later. A freshly loaded store has no such extents yet, so it grows even if it is only
  * read. The budget allows for that growth before it happens. Each shard may grow by the fraction by
- * which the fullest provider may, so shards need no coordination.
+ * which the fullest provider may, so shards need no coordination. A shard that a split created
+ * applies that fraction to the size of the average shard, if it is smaller.
  */
 final class SpaceBudget {
   /**
@@ -42,6 +40,7 @@ final class SpaceBudget {
 
   private final LeaderContext context;
   private final StorageNodes nodes;
+  private final ProviderSpace providerSpace;
   private double diskSlotLimit = Double.POSITIVE_INFINITY;
   private double minSpareRatio;
   private long lowSpaceSlotLimit = Long.MAX_VALUE;
@@ -49,6 +48,7 @@ final class SpaceBudget {
   SpaceBudget(LeaderContext context, StorageNodes nodes) {
     this.context = context;
     this.nodes = nodes;
+    providerSpace = new ProviderSpace(context, nodes);
   }
 
   /** Returns whether stores must be refused, to leave the remaining space to relocation. */
@@ -94,9 +94,18 @@ final class SpaceBudget {
     double storedPerAllowedSlot = 1 + slotsBehind / allowedSlots;
     // A child grows from nothing, into space that was checked when its split was accepted.
     double growthLimit =
-        context.isReceivingHandover() ? Double.POSITIVE_INFINITY : computeGrowthLimit();
-    diskSlotLimit = Math.max(1, storedSlots) * (1 + growthLimit) / storedPerAllowedSlot;
-    minSpareRatio = getMinSlots() * storedPerAllowedSlot / Math.max(1, storedSlots) - 1;
+        context.isReceivingHandover()
+            ? Double.POSITIVE_INFINITY
+            : providerSpace.computeSpareRatio();
+    double currentSlots = Math.max(1, storedSlots);
+    // An activated child is densely packed, whereas its parent still holds the moved records'
+    // slots.
+    double growthBaseSlots =
+        context.isActivatedChild() && growthLimit > 0 && Double.isFinite(growthLimit)
+            ? Math.max(currentSlots, providerSpace.computeSpareSlotsPerShard() / growthLimit)
+            : currentSlots;
+    diskSlotLimit = (currentSlots + growthBaseSlots * growthLimit) / storedPerAllowedSlot;
+    minSpareRatio = (getMinSlots() * storedPerAllowedSlot - currentSlots) / growthBaseSlots;
     if (!isSpaceLow()) {
       lowSpaceSlotLimit = Long.MAX_VALUE;
     } else if (lowSpaceSlotLimit == Long.MAX_VALUE) {
@@ -106,20 +115,5 @@ final class SpaceBudget {
 
   private double getMinSlots() {
     return Math.min(context.settings.spaceFactor(), MIN_SPACE_FACTOR) * context.estimateLivePages();
-  }
-
-  /** Returns the lowest ratio of spare to used bytes among the providers that report them. */
-  private double computeGrowthLimit() {
-    double limit = Double.POSITIVE_INFINITY;
-    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
-      var spaces = new LinkedHashMap<Membership.StorageMember, NodeSpace>();
-      for (StorageNode node : nodes.getNodes(provider)) {
-        if (node.isReachable() && node.isVerified() && node.isEligible()) {
-          spaces.put(node.getMember(), new NodeSpace(node.getUsedBytes(), node.getSpareBytes()));
-        }
-      }
-      limit = Math.min(limit, NodeSpace.computeSpareRatio(spaces, nodes.getRedundancy(provider)));
-    }
-    return limit;
   }
 }

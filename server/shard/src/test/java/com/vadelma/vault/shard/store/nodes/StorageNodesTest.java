@@ -6,6 +6,7 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.ShardFixture;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -94,6 +95,30 @@ class StorageNodesTest {
       assertThat(nodes.isWritable()).as("after %d early ends", count).isEqualTo(count < 4);
       nodes.recordBatch(0, 1L << 40, false);
     }
+  }
+
+  /** The provider stores every probe, and fails every batch for 400 s. */
+  @Test
+  @ExpectedFailure(issue = "N-write-pause", message = "writes a minute after the fault")
+  void writesResumeSoonAfterAFaultThatProbesDoNotShow() throws Exception {
+    var fixture = new ShardFixture(1);
+    var context = fixture.createContext();
+    var nodes =
+        fixture.createNodes(
+            context,
+            (_, _, _, callback) ->
+                callback.accept(new Response.Done(new Response.NodeState(1, false))));
+    context.runPeriodically(Duration.ofSeconds(1).toNanos(), nodes::probeSilentNodes);
+    for (int second = 0; second < 400; second++) {
+      if (nodes.isWritable()) {
+        nodes.recordBatch(0, 1L << 40, false);
+      }
+      fixture.runFor(Duration.ofSeconds(1));
+    }
+
+    fixture.runFor(Duration.ofMinutes(1));
+
+    assertThat(nodes.isWritable()).as("writes a minute after the fault").isTrue();
   }
 
   @Test
