@@ -67,6 +67,7 @@ public final class Extent {
   int referenceCount;
   int quarantinedShareCount;
   int recentlyRetiredCount;
+  long lastWindowRemoval;
   long lastReferencingExtent;
 
   Extent(
@@ -167,6 +168,14 @@ public final class Extent {
   /** Returns whether a new leader would read one of this extent's pages to refill its pool. */
   public boolean hasRecentlyRetiredPage() {
     return recentlyRetiredCount > 0;
+  }
+
+  /**
+   * Returns {@link PageTable#getWindowRemovalCount} as of when a page of this extent last left the
+   * window.
+   */
+  public long getLastWindowRemoval() {
+    return lastWindowRemoval;
   }
 
   /** Returns whether a quarantined page has a share here. */

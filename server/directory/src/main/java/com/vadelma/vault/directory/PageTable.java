@@ -52,6 +52,7 @@ public final class PageTable {
 
   private long nextExtentNumber;
   private long pageCount;
+  private long windowRemovalCount;
 
   /** The pages that the log entry being applied has added to {@link #recentlyRetired}. */
   private int newRetiredCount;
@@ -128,8 +129,17 @@ public final class PageTable {
     return recentlyRetired.size();
   }
 
+  /** Returns how many stored pages have left the window. It differs between replicas. */
+  public long getWindowRemovalCount() {
+    return windowRemovalCount;
+  }
+
   public long[] getQuarantinedPages() {
     return quarantined.toLongArray();
+  }
+
+  boolean isQuarantined(long slot) {
+    return quarantined.contains(slot);
   }
 
   public int getQuarantinedPageCount() {
@@ -483,6 +493,7 @@ public final class PageTable {
     Extent extent = findExtent(Slots.getExtentNumber(slot));
     if (extent != null) {
       extent.recentlyRetiredCount--;
+      extent.lastWindowRemoval = ++windowRemovalCount;
     }
   }
 

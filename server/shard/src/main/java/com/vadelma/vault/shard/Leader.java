@@ -83,6 +83,7 @@ final class Leader {
   private final long startTerm;
   private final ArrayDeque<PendingOperation> earlyOperations = new ArrayDeque<>();
   private Phase phase = Phase.BEGINNING;
+  private long inheritedWindowRemovalCount;
 
   /** Creates a leader. {@code onFailure} must stop it, and may start another in the same term. */
   Leader(
@@ -234,6 +235,7 @@ final class Leader {
   private void beginServing() {
     enterPhase(Phase.SERVING);
     store.loadPads();
+    inheritedWindowRemovalCount = context.pages.getWindowRemovalCount();
     records.getRetiredPages().beginRefill();
     store.startBackup();
     context.runPeriodically(SLOW_TICK_NANOS, this::runSlowTick);
@@ -268,8 +270,10 @@ final class Leader {
     earlyOperations.removeIf(PendingOperation::isFinished);
     if (phase == Phase.SERVING && outage == null) {
       store.maintainSpace(tracker.hasRecentArrival());
-      // A release would make the refill skip pages, and so show that they are dead.
-      if (!records.getInheritance().isRefilling()) {
+      // Any other release would make the refill skip pages, and so show that they are dead.
+      if (records.getInheritance().isRefilling()) {
+        store.getLog().releaseExtentsOutsideRefill(inheritedWindowRemovalCount);
+      } else {
         store.releaseExtents();
       }
       records.getRetiredPages().refuseBlockedFetches();

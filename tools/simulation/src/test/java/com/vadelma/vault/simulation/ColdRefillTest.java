@@ -56,5 +56,7 @@ class ColdRefillTest {
       assertThat(stores.failureCount).isZero();
       assertThat(shard.getWindowPages()).isLessThan(3 * shard.computeMaxPoolDelay() / 2);
     }
+    // The window's pages, and as many unused slots in the extents that the leaders left open.
+    assertThat(shard.getLogSlots()).isLessThan(3L * shard.computeMaxPoolDelay());
   }
 }

@@ -180,6 +180,10 @@ final class FailoverFixture {
     return replica.getDirectory().getPages().getRecentlyRetiredCount();
   }
 
+  long getLogSlots() {
+    return replica.getDirectory().getPages().getLogExtents().getWrittenSlotCount();
+  }
+
   int computeMaxPoolDelay() {
     return options
         .createSettings()

@@ -11,7 +11,6 @@ import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.ShardMetrics.Counter;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -154,7 +153,6 @@ class RejectedWritesTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "A16", message = "the growth of a healthy node")
   void diskUseStopsGrowingWhileAProviderKeepsReportingLosses() {
     startCluster(3);
     reportLossesRepeatedly();

@@ -215,6 +215,10 @@ final class LogExtents {
    * stays, or its early deletion would show that its records were overwritten.
    */
   void releaseExtents() {
+    releaseExtents(_ -> true);
+  }
+
+  void releaseExtents(Predicate<Extent> mayRelease) {
     long minIntervalNanos =
         Math.min(
             MAX_RELEASE_DELAY_NANOS, SCAN_NANOS_PER_EXTENT * context.pages.getLogExtents().size());
@@ -225,7 +229,9 @@ final class LogExtents {
     var unneeded = new ArrayList<Extent>();
     scanner.startScan(
         extent -> {
-          if (isUnneeded(extent) && unneeded.size() < Sweeper.MAX_RELEASES_PER_TICK) {
+          if (isUnneeded(extent)
+              && mayRelease.test(extent)
+              && unneeded.size() < Sweeper.MAX_RELEASES_PER_TICK) {
             unneeded.add(extent);
           }
         },

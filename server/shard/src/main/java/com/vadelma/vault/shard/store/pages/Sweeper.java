@@ -50,6 +50,10 @@ public final class Sweeper {
   private static final int MAX_FENCES_PER_LOG_ENTRY = 8;
 
   private static final int MAX_CURSOR_STEPS = 128;
+
+  /** A change of leader leaves three such extents, which the cursor releases in order. */
+  private static final int MAX_UNUSED_EXTENTS = 8;
+
   private static final long NO_EXTENT = -1;
   private static final long COLD_CACHE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
@@ -390,12 +394,16 @@ public final class Sweeper {
         return;
       }
       if (!extent.isReferenced()) {
-        uncommittedReleases++;
-        proposer.enqueueCommand(
-            new Command.AdvanceExtent(extent.getNumber(), State.RELEASED),
-            result -> finishRelease(extent, result));
+        proposeRelease(extent);
       }
     }
+  }
+
+  private void proposeRelease(Extent extent) {
+    uncommittedReleases++;
+    proposer.enqueueCommand(
+        new Command.AdvanceExtent(extent.getNumber(), State.RELEASED),
+        result -> finishRelease(extent, result));
   }
 
   private long findOldestExtentOf(long pageSlot) {
@@ -409,9 +417,31 @@ public final class Sweeper {
   private void finishRelease(Extent extent, Result result) {
     uncommittedReleases--;
     if (result.status() == Result.Status.APPLIED) {
-      pagesBehindCursor -= extent.getPageCount();
-      padSlotsBehindCursor -= countPadSlots(extent);
+      if (extent.getNumber() < cursorExtent) {
+        pagesBehindCursor -= extent.getPageCount();
+        padSlotsBehindCursor -= countPadSlots(extent);
+      }
       onReleased.accept(extent);
+    }
+  }
+
+  /** Returns whether no page has had a share in {@code extent}, and a provider has no pad left. */
+  private static boolean hasOnlyDroppedPads(Extent extent) {
+    return extent.getState() != State.OPEN
+        && extent.getPageCount() == 0
+        && extent.getLastReferencingExtent() == extent.getNumber()
+        && IntStream.range(0, Membership.PROVIDER_COUNT)
+            .anyMatch(provider -> extent.getUnusedPadCount(provider) == 0);
+  }
+
+  /**
+   * Releases an extent of dropped pads or failed flushes out of write order. While a provider keeps
+   * losing pads, no entry can be relocated, so the older extents stay.
+   */
+  private void releaseDroppedPads(Extent extent) {
+    if (uncommittedReleases < MAX_RELEASES_PER_TICK && padPool.prepareFence(extent)) {
+      proposer.enqueueCommand(new Command.AdvanceExtent(extent.getNumber(), State.FENCED));
+      proposeRelease(extent);
     }
   }
 
@@ -452,7 +482,10 @@ public final class Sweeper {
         || (isBeyondRepair(extent) && (hasDrainingNode(extent) || hasTooFewNodes(extent)));
   }
 
-  /** Finds how far the cursor must go before every urgent extent can be released. */
+  /**
+   * Finds how far the cursor must go before every urgent extent can be released. The same scan
+   * releases the extents of dropped pads and failed flushes beyond {@link #MAX_UNUSED_EXTENTS}.
+   */
   void findUrgentExtents() {
 
     var scan = new UrgencyScan(hasWriteCredit() ? findLastExtentOnOldPads() : NO_EXTENT);
@@ -465,6 +498,7 @@ public final class Sweeper {
     private long lastReferencingExtent = NO_EXTENT;
     private long lastOutdated = NO_EXTENT;
     private long visitedPageCount;
+    private int unusedExtentCount;
     private long pageCount;
 
     UrgencyScan(long minLastExtent) {
@@ -477,6 +511,9 @@ public final class Sweeper {
       if (mustBeReplaced(extent)) {
         lastExtent = Math.max(lastExtent, lastReferencingExtent);
         lastOutdated = isOutdated(extent) ? lastReferencingExtent : lastOutdated;
+      }
+      if (hasOnlyDroppedPads(extent) && ++unusedExtentCount > MAX_UNUSED_EXTENTS) {
+        releaseDroppedPads(extent);
       }
       visitedPageCount += extent.getUnreadPageCount();
       if (extent.getNumber() <= lastExtent) {

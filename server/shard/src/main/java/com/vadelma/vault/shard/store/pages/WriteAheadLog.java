@@ -83,6 +83,17 @@ public final class WriteAheadLog {
         .sendPut();
   }
 
+  /**
+   * Releases the unneeded extents without a page in the inherited window, which was frozen at
+   * {@code windowRemovalCount}.
+   */
+  public void releaseExtentsOutsideRefill(long windowRemovalCount) {
+    extents.releaseExtents(
+        extent ->
+            extent.getEpoch() == context.epoch
+                || extent.getLastWindowRemoval() <= windowRemovalCount);
+  }
+
   private final class PendingBatch {
     private final OpenExtent target;
     private final SlotRange range;
