@@ -47,6 +47,34 @@ class BadShareCountTest {
     assertThat(load.cluster.metrics.getBadShareCount()).isPositive();
   }
 
+  /** Batches commit without the stalled node, and the next leader reads before it has listed it. */
+  @Test
+  void putsThatACrashOfAllProcessesInterruptedAreNotCounted() {
+    var recorder = new RequestRecorder();
+    var load = new LoadedCluster(1, 6, recorder::attachTo);
+    SimulatedCluster cluster = load.cluster;
+    cluster.storageNodes.getFirst().stallWrites(MILLISECONDS.toNanos(400));
+    load.runLoad(300);
+    cluster.listAllNodes().forEach(SimulatedNode::crash);
+    recorder.responseFilter =
+        (entry, response, callback) -> {
+          if (entry.node().id() == NODE_ID && response instanceof Response.Extents) {
+            cluster.events.schedule(MILLISECONDS.toNanos(500), () -> callback.accept(response));
+            return;
+          }
+          if (response instanceof Response.Shares reply) {
+            missingShareCount += Collections.frequency(reply.shares(), null);
+          }
+          callback.accept(response);
+        };
+
+    cluster.listAllNodes().forEach(SimulatedNode::start);
+    cluster.events.runFor(MILLISECONDS.toNanos(5000));
+
+    assertThat(missingShareCount).isPositive();
+    assertThat(cluster.metrics.getBadShareCount()).isZero();
+  }
+
   /** Makes one node answer as if each flush reached it 50 ms late. */
   private RequestRecorder.ResponseFilter delayFlushes(EventQueue events) {
     var delayedLabels = new HashSet<Label>();

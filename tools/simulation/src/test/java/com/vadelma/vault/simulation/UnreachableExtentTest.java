@@ -15,6 +15,8 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All replicas of some extents are down, while their provider has three other nodes. */
 class UnreachableExtentTest {
@@ -89,14 +91,17 @@ class UnreachableExtentTest {
     assertThat(load.takeAnswers()).noneMatch(Answer::isFailure);
   }
 
-  @Test
-  void sweepOverSilentReplicasDelaysNoLaterFetch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void silentReplicasDelayNoLaterFetch(boolean rotatesKey) {
     replicas.forEach(SimulatedStorageNode::start);
     cluster.events.runFor(SECONDS.toNanos(1));
     load.runLoad(2000);
     replicas.forEach(node -> node.getProcess().pause());
-    // The sweep then reads every page, so all the unreadable ones are quarantined within 5 s.
-    cluster.rotateKey();
+    if (rotatesKey) {
+      // The sweep then reads every page, so all the unreadable ones are quarantined within 5 s.
+      cluster.rotateKey();
+    }
     load.runLoad(5000);
     load.takeAnswers();
 

@@ -15,7 +15,6 @@ import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.ShardMetrics;
 import com.vadelma.vault.shard.api.ShardObserver;
 import com.vadelma.vault.simulation.VirtualShard;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -33,9 +32,9 @@ class QuarantineMessageTest {
   private final VirtualShard shard = new VirtualShard(1, new SplittableRandom(1));
   private long restartEndNanos;
   private boolean hasOldDisk;
+  private int respondingNodeCount = 1;
 
   @Test
-  @ExpectedFailure(issue = "W7", message = DESCRIPTION)
   void restartBesideAnOldDiskDoesNotAdviseARestore() {
     hasOldDisk = true;
     assertThat(captureLogOfRestart()).as(DESCRIPTION).doesNotContain(RESTORE_ADVICE);
@@ -44,6 +43,14 @@ class QuarantineMessageTest {
   @Test
   void restartBesideACurrentDiskDoesNotAdviseARestore() {
     assertThat(captureLogOfRestart()).as(DESCRIPTION).doesNotContain(RESTORE_ADVICE);
+  }
+
+  @Test
+  void sharesThatAllNodesLackAdviseARestore() {
+    hasOldDisk = true;
+    respondingNodeCount = 3;
+
+    assertThat(captureLogOfRestart()).contains(RESTORE_ADVICE);
   }
 
   private String captureLogOfRestart() {
@@ -104,7 +111,7 @@ class QuarantineMessageTest {
         || !(response instanceof Response.Shares reply)) {
       return response;
     }
-    if (nodeId != 1) {
+    if (nodeId > respondingNodeCount) {
       return new Response.Rejected(reply.state(), "starting");
     }
     return hasOldDisk

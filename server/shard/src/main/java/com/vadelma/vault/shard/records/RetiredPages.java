@@ -57,6 +57,10 @@ public final class RetiredPages implements PageReader.Listener {
   private final LongLinkedOpenHashSet rereadQueue = new LongLinkedOpenHashSet();
   private final LongLinkedOpenHashSet unansweredPages = new LongLinkedOpenHashSet();
   private final LongLinkedOpenHashSet quarantinedPages = new LongLinkedOpenHashSet();
+
+  /** The quarantined pages with a share that is missing or forged, and not merely unanswered. */
+  private final LongSet damagedPages = new LongOpenHashSet();
+
   private final LongSet rereadsInProgress = new LongOpenHashSet();
   private final LongSet sweepReadsInProgress = new LongOpenHashSet();
   private final Long2IntOpenHashMap unansweredReadCounts = new Long2IntOpenHashMap();
@@ -126,6 +130,7 @@ public final class RetiredPages implements PageReader.Listener {
       batch.add(slot);
     } else {
       unansweredReadCounts.remove(slot);
+      damagedPages.remove(slot);
       quarantinedPages.remove(slot);
       requestedTags.remove(slot);
       endRead(slot);
@@ -187,6 +192,7 @@ public final class RetiredPages implements PageReader.Listener {
     rereadQueue.remove(slot);
     Set<RecordTag> requested = Objects.requireNonNullElse(requestedTags.remove(slot), Set.of());
     if (quarantinedPages.remove(slot)) {
+      damagedPages.remove(slot);
       proposer.enqueueCommand(new Command.RetirePage(slot));
       // Each success starts another retry, so the quarantine drains at the speed of the link.
       queueQuarantinedPages(1);
@@ -212,10 +218,28 @@ public final class RetiredPages implements PageReader.Listener {
     if (damaged) {
       unansweredReadCounts.remove(slot);
       if (context.pages.isStoredPage(slot)) {
+        reportDamagedPage(slot);
         quarantinePage(slot);
       }
     } else if (!unansweredPages.contains(slot)) {
       countUnansweredRead(slot);
+    }
+  }
+
+  @Override
+  public void onPageUnreachable(long slot) {
+    if (context.pages.isStoredPage(slot)) {
+      quarantinePage(slot);
+    }
+  }
+
+  private void reportDamagedPage(long slot) {
+    if (damagedPages.add(slot) && Integer.bitCount(damagedPages.size()) == 1) {
+      LOG.error(
+          "Shard {}: {} pages have missing or forged shares and are quarantined."
+              + " Restore the provider's nodes or disks; see `vadelma status`.",
+          context.shard,
+          damagedPages.size());
     }
   }
 
@@ -231,12 +255,12 @@ public final class RetiredPages implements PageReader.Listener {
     if (!quarantinedPages.add(slot)) {
       return;
     }
-    if (Integer.bitCount(quarantinedPages.size()) == 1) {
-      LOG.error(
-          "Shard {}: {} pages are unreadable and quarantined. Restore the provider's nodes or"
-              + " disks; see `vadelma status`.",
+    int unansweredCount = quarantinedPages.size() - damagedPages.size();
+    if (!damagedPages.contains(slot) && Integer.bitCount(unansweredCount) == 1) {
+      LOG.warn(
+          "Shard {}: {} pages are quarantined until their nodes answer; see `vadelma status`.",
           context.shard,
-          quarantinedPages.size());
+          unansweredCount);
     }
     if (context.pages.hasLiveEntry(slot)) {
       proposer.enqueueCommand(

@@ -6,6 +6,7 @@ import com.vadelma.vault.verification.instrumentation.TruthEvent;
  * One request in a storage node's request log.
  *
  * @param node the index of the node among those of its provider
+ * @param peer the sender; empty if the log does not name it
  * @param operation the log's {@code op}
  * @param owner empty if the request had none
  * @param itemBytes the size of each item of a put
@@ -16,6 +17,7 @@ import com.vadelma.vault.verification.instrumentation.TruthEvent;
 record Batch(
     int node,
     long timeMicros,
+    String peer,
     String operation,
     String requestId,
     String owner,

@@ -168,6 +168,7 @@ record ProviderRequestLog(List<Batch> batches, IntSet itemSizes) {
           new Batch(
               node,
               first.timeUs,
+              first.peer.intern(),
               isFromStorageNode ? Batch.REPAIR : first.op.intern(),
               Objects.requireNonNullElse(first.requestId, ""),
               Objects.requireNonNullElse(first.owner, "").intern(),

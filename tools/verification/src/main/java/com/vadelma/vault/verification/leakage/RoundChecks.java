@@ -34,8 +34,14 @@ final class RoundChecks {
    * hadFaults} reads are not checked, and the replicas of a put may arrive any time apart.
    */
   static List<CheckResult> checkLogs(List<ProviderRequestLog> logs, boolean hadFaults) {
+    var documents = new DocumentPuts(logs);
     CheckResult writes =
-        checkLabels(WRITE_ONCE, logs, Batch::isPut, (_, puts) -> findPutViolation(puts, hadFaults));
+        checkLabels(
+            WRITE_ONCE,
+            logs,
+            Batch::isPut,
+            (_, puts) ->
+                documents.areCopiesOfOneDocument(puts) ? null : findPutViolation(puts, hadFaults));
     return hadFaults
         ? List.of(writes)
         : List.of(

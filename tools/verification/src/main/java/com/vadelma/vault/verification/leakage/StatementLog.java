@@ -124,6 +124,7 @@ final class StatementLog {
             new Batch(
                 0,
                 timeMicros,
+                "",
                 operation,
                 "",
                 owner,

@@ -149,6 +149,7 @@ final class VirtualRun implements Closeable {
             new Batch(
                 node.id(),
                 getTimeMicros(),
+                "",
                 operation,
                 "",
                 "",

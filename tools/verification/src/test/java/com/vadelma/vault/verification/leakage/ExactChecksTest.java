@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.common.ConfigException;
 import com.vadelma.vault.deployment.ClusterFile;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -92,7 +91,6 @@ class ExactChecksTest {
 
   /** Gateways that back up one version of a document at once put equal labels under its owner. */
   @Test
-  @ExpectedFailure(issue = "W7", message = RoundChecks.WRITE_ONCE)
   void passesADocumentCopyThatTwoGatewaysPut() throws IOException {
     String line =
         """
@@ -105,6 +103,13 @@ class ExactChecksTest {
 
     logs.getFirst().append(line.formatted(1));
     assertThat(findFailures(text -> text)).isEmpty();
+
+    assertThat(findFailures(text -> text.replace("\"peer\":\"g1\"", "\"peer\":\"g0\"")))
+        .as("failures if one gateway repeats its put")
+        .containsExactly(RoundChecks.WRITE_ONCE);
+    assertThat(findFailures(text -> text.replace("\"document\"", "\"owner0\"")))
+        .as("failures if the owner is a shard")
+        .containsExactly(RoundChecks.WRITE_ONCE);
   }
 
   @Test

@@ -159,6 +159,7 @@ final class SyntheticTrace {
           new Batch(
               0,
               timeMicros + 1,
+              "",
               request instanceof Request.Put ? "put" : "get",
               "",
               "",

@@ -99,9 +99,10 @@ final class ExtentPart {
 
   /** Returns whether {@link #needsRecopy} has what it needs to find a gap in any copy. */
   boolean isFullyListed() {
-    boolean isStriped = getLayout().isStriped();
-    return copies.stream()
-        .allMatch(
-            copy -> copy.listedContent != null && (!isStriped || copy.expectedDigest != null));
+    return copies.stream().allMatch(this::isListed);
+  }
+
+  boolean isListed(Copy copy) {
+    return copy.listedContent != null && (!getLayout().isStriped() || copy.expectedDigest != null);
   }
 }

@@ -209,13 +209,18 @@ public final class Inventory {
   /**
    * Returns whether the node should have had the {@code piece} of {@code extent}. A batch commits
    * once a quorum has it, and gets use another connection than puts, so a get can reach the last
-   * node before the put does.
+   * node before the put does. Only a listing shows which puts a node missed while it was down, or
+   * under an earlier leader.
    */
   public boolean isUnexpectedLoss(Extent extent, ShareRead.MissingPiece piece) {
     StorageNode node = piece.node();
+    ExtentPart part = index.findPart(extent.getNumber(), node.getProvider());
     Copy copy = findCopy(extent.getNumber(), node.getId());
-    return copy != null
-        && !copy.isIncomplete
+    return part != null
+        && copy != null
+        && node.isVerified()
+        && !part.needsRecopy(copy)
+        && (extent.getEpoch() == context.epoch || part.isListed(copy))
         && !piece
             .extentsBeingWritten()
             .contains(keys.computeExtentLabel(node.getProvider(), extent));

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ public final class PageReader {
    * default page size. Beyond this the oldest is dropped, and its retry asks all four providers.
    */
   private static final int MAX_FAILED_READS = 2048;
+
+  /** As long as the retries of a page take before it is quarantined. */
+  private static final long LASTING_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private static final byte[] NO_PLAINTEXT = {};
 
@@ -74,6 +78,9 @@ public final class PageReader {
      * @param damaged tells a missing or forged share from nodes that did not reply
      */
     void onPageFailed(long slot, boolean damaged);
+
+    /** Follows {@link #onPageFailed} if the share's nodes have been silent for several seconds. */
+    default void onPageUnreachable(long slot) {}
   }
 
   /** DEFERRED -> REQUESTED -> RECEIVED or FAILED, and FAILED -> REQUESTED on a retry. */
@@ -223,6 +230,23 @@ public final class PageReader {
         .sendRequests(hedgeDelays.get(provider), minHedgeNanos);
   }
 
+  /**
+   * Returns whether too many nodes of {@code layout} have long been silent. It waits after any
+   * node's return, since nodes return from an outage one by one.
+   */
+  private boolean isLastinglyUnreachable(Layout layout) {
+    long now = context.nanoTime();
+    return now - nodes.getLastNodeReturnNanos() > LASTING_SILENCE_NANOS
+        && nodes.getUnreachableProviders().isEmpty()
+        && nodes.findNodes(layout.nodeIds()).stream()
+                .filter(
+                    node ->
+                        node.isReachable()
+                            || now - node.getLastReplyNanos() <= LASTING_SILENCE_NANOS)
+                .count()
+            < nodes.getRedundancy(layout).width();
+  }
+
   private final class PageRead {
     private final long slot;
     private final Listener listener;
@@ -274,6 +298,9 @@ public final class PageReader {
             @Override
             public void onAnswer(byte @Nullable [] share, boolean damaged) {
               addShare(provider, share, damaged);
+              if (share == null && isLastinglyUnreachable(Layout.of(extent, provider))) {
+                listener.onPageUnreachable(slot);
+              }
             }
           };
       Layout layout = Layout.of(extent, provider);
