@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.module.ModuleDescriptor.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -20,6 +21,9 @@ public final class Release {
 
   /** The only release that neither records nor reports its version. */
   public static final String FIRST_VERSION = "0.1.0";
+
+  /** The releases that lack the formats and requests of 0.4.0. */
+  public static final Set<String> VERSIONS_BEFORE_0_4 = Set.of(FIRST_VERSION, "0.2.0", "0.3.0");
 
   public static final String FILE_NAME = "VERSION";
 

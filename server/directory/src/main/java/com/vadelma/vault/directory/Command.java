@@ -115,6 +115,9 @@ public sealed interface Command {
   record ImportResult(IdempotencyKey key, Result.Status status, long version)
       implements SplitCommand {}
 
+  /** Gives a child a record whose body its parent cannot read. Release 0.3.0 cannot decode it. */
+  record ImportPlaceholder(RecordTag tag, long version, int size) implements SplitCommand {}
+
   /** Deletes a record, if the precondition holds. */
   record Delete(RecordTag tag, Precondition precondition, @Nullable IdempotencyKey key)
       implements Command {}

@@ -287,6 +287,10 @@ public final class Directory {
     return switch (command) {
       case Command.AdvanceHandover(Handover handover, Handover.State state) ->
           Result.of(ownership.advanceHandover(handover, state));
+      case Command.ImportPlaceholder(RecordTag tag, long version, int size) -> {
+        records.putRecord(tag, RecordLocation.createPlaceholder(version, size));
+        yield Result.APPLIED;
+      }
       case Command.ActivateShard _ -> {
         ownership.activateShard();
         yield Result.APPLIED;

@@ -72,6 +72,7 @@ public final class LogEntryCodec {
   private static final byte ADVANCE_HANDOVER = 48;
   private static final byte ACTIVATE_SHARD = 49;
   private static final byte IMPORT_RESULT = 50;
+  private static final byte IMPORT_PLACEHOLDER = 51;
 
   private static final int HAS_IF_MATCH = 1;
   private static final int HAS_IF_NONE_MATCH = 2;
@@ -216,6 +217,11 @@ public final class LogEntryCodec {
         writeNumber(hashClass.modulus()).writeNumber(state.ordinal());
       }
       case Command.ActivateShard _ -> writeByte(ACTIVATE_SHARD);
+      case Command.ImportPlaceholder(RecordTag tag, long version, int size) ->
+          writeByte(IMPORT_PLACEHOLDER)
+              .writeTag(tag)
+              .writeDelta(oldVersions, version)
+              .writeNumber(size);
       case Command.ImportResult(IdempotencyKey key, Result.Status status, long version) -> {
         writeByte(IMPORT_RESULT).writeKey(key);
         writeNumber(status.ordinal()).writeDelta(oldVersions, version);
@@ -271,6 +277,8 @@ public final class LogEntryCodec {
               new Handover(readInt(), new HashClass(readInt(), readInt())),
               Handover.State.values()[readInt()]);
       case ACTIVATE_SHARD -> new Command.ActivateShard();
+      case IMPORT_PLACEHOLDER ->
+          new Command.ImportPlaceholder(readTag(), readDelta(oldVersions), readInt());
       case IMPORT_RESULT ->
           new Command.ImportResult(
               readKey(), Result.Status.values()[readInt()], readDelta(oldVersions));

@@ -57,6 +57,12 @@ public final class Ownership {
         .orElse(null);
   }
 
+  public List<Handover> listFinishedHandovers() {
+    return states.keySet().stream()
+        .filter(handover -> getState(handover) == Handover.State.FINISHED)
+        .toList();
+  }
+
   boolean isEmpty() {
     return !isActivated && states.isEmpty();
   }

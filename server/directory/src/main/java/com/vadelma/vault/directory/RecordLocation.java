@@ -14,6 +14,19 @@ public record RecordLocation(long version, int size, int overheadWords, long add
   /** The largest {@code overheadWords} that a row of {@link RecordTable} holds. */
   public static final int MAX_OVERHEAD_WORDS = 127;
 
+  /** No record has exactly one fragment. */
+  private static final long NO_PAGE_ADDRESS = -1;
+
+  /** Returns the location of a record that a split has handed over without its unreadable body. */
+  static RecordLocation createPlaceholder(long version, int size) {
+    return new RecordLocation(version, size, 0, NO_PAGE_ADDRESS);
+  }
+
+  /** Returns whether this shard has no entry of the record, whose pages its parent keeps. */
+  public boolean isPlaceholder() {
+    return address == NO_PAGE_ADDRESS;
+  }
+
   public static int countWords(int byteCount) {
     return Math.ceilDiv(byteCount, Integer.BYTES);
   }

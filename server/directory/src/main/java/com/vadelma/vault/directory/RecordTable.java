@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,14 @@ public final class RecordTable {
   public long findEntrySlot(RecordTag tag, long version, int fragmentIndex) {
     Row row = findEntryRow(tag, version, fragmentIndex);
     return row == null ? Slots.NONE : row.second();
+  }
+
+  /** Returns whether the record is a placeholder, or has an entry in a quarantined page. */
+  public boolean isUnreadable(RecordTag tag, RecordLocation location) {
+    return location.isPlaceholder()
+        || IntStream.range(0, location.getEntryCount())
+            .map(index -> location.isFragmented() ? index : RecordLocation.WHOLE_RECORD)
+            .anyMatch(index -> pages.isQuarantined(findEntrySlot(tag, location.version(), index)));
   }
 
   /** See {@link CompactTable#prefetchRow}. */
@@ -212,6 +221,10 @@ public final class RecordTable {
     }
     RecordLocation location = toLocation(row);
     addSpace(location, -1);
+    if (location.isPlaceholder()) {
+      // The fragments of this version are those of the store that replaces the placeholder.
+      return;
+    }
     if (location.isFragmented()) {
       removeFragments(tag, location.version(), location.getEntryCount());
     } else {

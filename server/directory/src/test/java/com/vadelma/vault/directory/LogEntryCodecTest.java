@@ -83,6 +83,10 @@ class LogEntryCodecTest {
                 new int[][] {replicas, {1}, {2, 3, 4}, replicas},
                 new ExtentFormat(2, random.nextInt(-1, 4), List.of(1, 4, 8, random.nextInt(1, 9)))),
             new Command.AddLogPads(slot),
+            new Command.ImportPlaceholder(
+                new RecordTag(random.nextLong(), random.nextInt()),
+                random.nextLong(),
+                random.nextInt(1 << 24)),
             new Command.AddCopyDigest(
                 random.nextInt(4),
                 new Command.AddBatch(slot, random.nextInt(1, 4097), new byte[16])),

@@ -186,7 +186,9 @@ final class DirectoryChecker {
     List<Long> slots = new ArrayList<>();
     for (RecordTag tag : storedTags) {
       RecordLocation location = directory.getRecords().findRecord(tag);
-      for (int index = 0; location != null && index < location.getEntryCount(); index++) {
+      for (int index = 0;
+          location != null && !location.isPlaceholder() && index < location.getEntryCount();
+          index++) {
         int fragmentIndex = location.isFragmented() ? index : RecordLocation.WHOLE_RECORD;
         slots.add(directory.getRecords().findEntrySlot(tag, location.version(), fragmentIndex));
       }

@@ -157,6 +157,8 @@ final class SimulatedGateway implements SimulatedNode {
     SplitRequest.Body body = SplitCodec.decodeRequest(request).body();
     if (body instanceof SplitRequest.PutRecord put) {
       cluster.logChecker.onWriteArrived(name, put.tag(), arrivalEventNumber);
+    } else if (body instanceof SplitRequest.FillPlaceholder fill) {
+      cluster.logChecker.onWriteArrived(name, fill.put().tag(), arrivalEventNumber);
     } else if (body instanceof SplitRequest.RemoveRecord remove) {
       cluster.logChecker.onWriteArrived(name, remove.tag(), arrivalEventNumber);
     }

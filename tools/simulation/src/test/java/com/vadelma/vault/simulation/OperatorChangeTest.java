@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.simulation.LoadedCluster.Answer;
+import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,21 @@ class OperatorChangeTest {
     assertOutage(shard);
     addedNodes.forEach(SimulatedStorageNode::start);
     shard.assertAllRecordsAreReadable();
+  }
+
+  /** Nodes of two operators do not copy from each other, so only the sweep can move an extent. */
+  @Test
+  @ExpectedFailure(issue = "A10", message = "extents on a draining node")
+  void drainFinishesDespiteQuarantinedPages() {
+    var shard = new RepairFixture(3, _ -> {});
+    shard.cluster.getProviderNodes(1).forEach(node -> node.setForgingShares(true));
+    addNodes(shard, 3);
+
+    shard.cluster.drainNodes(node -> node.id() <= 3);
+    shard.runForSeconds(30);
+
+    assertThat(shard.getStatus().quarantinedPages()).isPositive();
+    assertThat(shard.countExtentsOn(1)).as("extents on a draining node").isZero();
   }
 
   /** Fetches an absent record, which needs no share. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
@@ -15,7 +16,6 @@ import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
 import com.vadelma.vault.shard.api.Shard;
 import com.vadelma.vault.shard.api.ShardStatus;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -137,9 +137,7 @@ class SplitAvailabilityTest {
     splitOntoSharedDisks();
   }
 
-  /** An active shard may grow only by its share of the spare space, which a new one outgrows. */
   @Test
-  @ExpectedFailure(issue = "A7", message = "the child's refusal")
   void childAcceptsStoresOnDisksThatAreMoreThanHalfFull() {
     splitOntoSharedDisks();
 
@@ -175,7 +173,6 @@ class SplitAvailabilityTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "A10", message = "the split is finished")
   void splitFinishesDespiteQuarantinedPages() {
     var parent = new SimulatedCluster(1, _ -> createScenario(Scenario.Kind.PROVIDER_DATA_LOSS));
     var shards = new SplitCluster(parent, transport -> transport);
@@ -191,6 +188,54 @@ class SplitAvailabilityTest {
 
     assertThat(parent.getCommittedDirectory().getPages().getQuarantinedPageCount()).isPositive();
     assertThat(shards.isSplitFinished()).as("the split is finished").isTrue();
+  }
+
+  /** Shard 3 gets its records through shard 1, which has only placeholders when it splits. */
+  @Test
+  void unreadableRecordsReachTheChildrenOnceTheirPagesReturn() {
+    var root = new SimulatedCluster(1, _ -> createScenario(Scenario.Kind.SURVIVABLE_FAULTS));
+    var cluster = new SplitCluster(root, transport -> transport);
+    var recorder = new HistoryRecorder(1, root.events::getNowNanos);
+    var clients = new SimulatedClients(root, recorder, "r", cluster::listOwners);
+    assertThat(clients.storeAllRecords(TIMEOUT_NANOS)).isTrue();
+    root.getProviderNodes(0).forEach(node -> node.setForgingShares(true));
+    restartGateways(root);
+    cluster.startSplit();
+    assertThat(root.events.runUntil(TIMEOUT_NANOS, cluster::isSplitFinished)).isTrue();
+    SimulatedCluster grandchild = cluster.shards.get(3);
+    RecordTable records = grandchild.getCommittedDirectory().getRecords();
+    List<RecordTag> placeholders =
+        IntStream.range(0, RecordTable.PARTITION_COUNT)
+            .mapToObj(records::listTags)
+            .flatMap(List::stream)
+            .filter(tag -> records.findRecord(tag).isPlaceholder())
+            .toList();
+    assertThat(placeholders).isNotEmpty();
+    var outcome = new CompletableFuture<Outcome>();
+    grandchild
+        .drawLeader()
+        .submitOperation(
+            new Operation.Fetch(placeholders.getFirst(), Precondition.NONE, false),
+            outcome::complete);
+    assertThat(root.events.runUntil(TIMEOUT_NANOS, outcome::isDone)).isTrue();
+    assertThat(outcome.join()).isEqualTo(new Outcome.Refused(Outcome.RefusalCause.PAGE_UNREADABLE));
+
+    cluster.shards.forEach(SplitAvailabilityTest::restartGateways);
+    clients.startClients();
+    root.events.runFor(TimeUnit.SECONDS.toNanos(2));
+    root.getProviderNodes(0).forEach(node -> node.setForgingShares(false));
+    root.events.runFor(TimeUnit.SECONDS.toNanos(3));
+    clients.stopClients();
+    root.events.runFor(TimeUnit.SECONDS.toNanos(30));
+
+    assertThat(clients.fetchAllRecords(TIMEOUT_NANOS)).isTrue();
+    assertThat(HistoryChecker.findViolations(recorder.getHistory())).isEmpty();
+    cluster.checkRecordPlacement();
+  }
+
+  private static void restartGateways(SimulatedCluster shard) {
+    shard.gateways.forEach(SimulatedGateway::crash);
+    shard.gateways.forEach(SimulatedGateway::start);
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.vadelma.vault.gateway.membership;
 
 import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.common.Membership;
+import com.vadelma.vault.common.Release;
 import com.vadelma.vault.consensus.group.GroupSeeder;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.documents.ClusterDocuments;
@@ -22,6 +23,7 @@ import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.shard.api.SplitStatus;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -124,7 +126,12 @@ public final class ShardSplitter implements AutoCloseable {
     }
     checkMapIsComplete();
     ShardMap plan = planSplit(shardMap.get(), target.shardCount());
-    List<String> obstacles = new SpaceCheck(inspector.inspectCluster()).listSplitObstacles(plan);
+    ClusterReport report = inspector.inspectCluster();
+    var obstacles = new ArrayList<>(new SpaceCheck(report).listSplitObstacles(plan));
+    // An earlier release cannot apply a placeholder, and would drop the record behind it.
+    report.gateways().stream()
+        .filter(gateway -> Release.VERSIONS_BEFORE_0_4.contains(String.valueOf(gateway.version())))
+        .forEach(gateway -> obstacles.add("upgrade " + gateway.name() + " to release 0.4.0 first"));
     if (!obstacles.isEmpty()) {
       throw new ProblemException(
           Problem.CONFLICT, "The split is refused: " + String.join("; ", obstacles) + ".");

@@ -113,6 +113,8 @@ public final class FetchTable {
     if (cached != null) {
       context.addCount(Counter.CACHE_HITS, 1);
       pending.outcome = cached;
+    } else if (location.isPlaceholder()) {
+      tracker.abandonOperation(pending, RefusalCause.PAGE_UNREADABLE);
     } else {
       joinRead(pending, fetch.tag(), location);
     }

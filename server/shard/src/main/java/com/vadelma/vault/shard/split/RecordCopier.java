@@ -1,5 +1,6 @@
 package com.vadelma.vault.shard.split;
 
+import com.vadelma.vault.directory.Command;
 import com.vadelma.vault.directory.HashClass;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordLocation;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a child's records equal to the parent's in one hash class, during one session.
@@ -45,6 +47,9 @@ final class RecordCopier {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** After this time, a session sends placeholders for the records of quarantined pages. */
+  private static final long QUARANTINE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final LeaderContext context;
   private final RecordTable records;
   private final HandoverOperations operations;
@@ -58,6 +63,7 @@ final class RecordCopier {
   private long bytesInProgress;
   private int scanCopyCount;
   private boolean isListing;
+  private @Nullable Long firstUnreadableNanos;
 
   private static final class Copy {
     final RecordTag tag;
@@ -172,9 +178,29 @@ final class RecordCopier {
           switch (outcome) {
             case Outcome.Found found -> sendCopy(copy, new PutRecord(tag, found));
             case Outcome.NotFound _ -> sendCopy(copy, new RemoveRecord(tag));
+            case Outcome.Refused refused
+                when refused.cause() == Outcome.RefusalCause.PAGE_UNREADABLE ->
+                copyUnreadableRecord(copy);
             default -> retryCopy(copy);
           }
         });
+  }
+
+  private void copyUnreadableRecord(Copy copy) {
+    if (firstUnreadableNanos == null) {
+      firstUnreadableNanos = context.nanoTime();
+    }
+    RecordLocation location = records.findRecord(copy.tag);
+    if (location != null
+        && records.isUnreadable(copy.tag, location)
+        && context.nanoTime() - firstUnreadableNanos > QUARANTINE_TIMEOUT_NANOS) {
+      sendCopy(
+          copy,
+          new SplitRequest.PutPlaceholder(
+              new Command.ImportPlaceholder(copy.tag, location.version(), location.size())));
+    } else {
+      retryCopy(copy);
+    }
   }
 
   private void sendCopy(Copy copy, SplitRequest.Body body) {

@@ -73,6 +73,9 @@ final class RecordImporter {
               new SplitReply(Status.DONE, 0, 0, directory.getRecords().listVersions(slice)));
       case PutRecord(RecordTag tag, Outcome.Found record) -> writeRecord(tag, record, callback);
       case RemoveRecord(RecordTag tag) -> writeRecord(tag, null, callback);
+      case SplitRequest.PutPlaceholder(var command) -> writePlaceholder(command, callback);
+      case SplitRequest.ListPlaceholders _, SplitRequest.FillPlaceholder _ ->
+          callback.accept(SplitReply.of(Status.FAILED));
       case PutResults(var results) ->
           operations.commitCommands(results, () -> callback.accept(SplitReply.of(Status.DONE)));
       case Activate _ -> {
@@ -139,6 +142,19 @@ final class RecordImporter {
               tag, Precondition.NONE, null, record.id(), record.body(), record.mediaType());
       operations.importRecord(store, version, onOutcome);
     }
+  }
+
+  private void writePlaceholder(Command.ImportPlaceholder command, Consumer<SplitReply> callback) {
+    if (!tagsInProgress.add(command.tag())) {
+      callback.accept(SplitReply.of(Status.FAILED));
+      return;
+    }
+    operations.commitCommands(
+        hasVersion(command.tag(), command.version()) ? List.of() : List.of(command),
+        () -> {
+          tagsInProgress.remove(command.tag());
+          callback.accept(SplitReply.of(Status.DONE));
+        });
   }
 
   private boolean hasVersion(RecordTag tag, long version) {

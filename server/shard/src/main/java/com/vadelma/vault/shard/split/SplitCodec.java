@@ -9,8 +9,11 @@ import com.vadelma.vault.directory.TableSlice;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.split.SplitReply.Status;
 import com.vadelma.vault.shard.split.SplitRequest.Activate;
+import com.vadelma.vault.shard.split.SplitRequest.FillPlaceholder;
+import com.vadelma.vault.shard.split.SplitRequest.ListPlaceholders;
 import com.vadelma.vault.shard.split.SplitRequest.ListVersions;
 import com.vadelma.vault.shard.split.SplitRequest.OpenSession;
+import com.vadelma.vault.shard.split.SplitRequest.PutPlaceholder;
 import com.vadelma.vault.shard.split.SplitRequest.PutRecord;
 import com.vadelma.vault.shard.split.SplitRequest.PutResults;
 import com.vadelma.vault.shard.split.SplitRequest.RemoveRecord;
@@ -20,6 +23,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +47,9 @@ public final class SplitCodec {
   private static final byte REMOVE_RECORD = 4;
   private static final byte PUT_RESULTS = 5;
   private static final byte ACTIVATE = 6;
+  private static final byte PUT_PLACEHOLDER = 7;
+  private static final byte LIST_PLACEHOLDERS = 8;
+  private static final byte FILL_PLACEHOLDER = 9;
 
   private interface FieldWriter {
     void writeFields(DataOutputStream output) throws IOException;
@@ -132,11 +139,24 @@ public final class SplitCodec {
       }
       case PutRecord(RecordTag tag, Outcome.Found record) -> {
         output.writeByte(PUT_RECORD);
+        writeRecord(output, tag, record);
+      }
+      case FillPlaceholder(PutRecord put) -> {
+        output.writeByte(FILL_PLACEHOLDER);
+        writeRecord(output, put.tag(), put.record());
+      }
+      case PutPlaceholder(Command.ImportPlaceholder(RecordTag tag, long version, int size)) -> {
+        output.writeByte(PUT_PLACEHOLDER);
         writeTag(output, tag);
-        output.writeLong(record.version());
-        writeArray(output, record.id());
-        writeArray(output, record.body());
-        output.writeUTF(record.mediaType().getText());
+        output.writeLong(version);
+        output.writeInt(size);
+      }
+      case ListPlaceholders(List<RecordTag> tags) -> {
+        output.writeByte(LIST_PLACEHOLDERS);
+        output.writeInt(tags.size());
+        for (RecordTag tag : tags) {
+          writeTag(output, tag);
+        }
       }
       case RemoveRecord(RecordTag tag) -> {
         output.writeByte(REMOVE_RECORD);
@@ -156,14 +176,12 @@ public final class SplitCodec {
     return switch (type) {
       case OPEN_SESSION -> new OpenSession();
       case LIST_VERSIONS -> new ListVersions(new TableSlice(input.readInt(), input.readInt()));
-      case PUT_RECORD ->
-          new PutRecord(
-              readTag(input),
-              new Outcome.Found(
-                  input.readLong(),
-                  readArray(input),
-                  readArray(input),
-                  MediaType.fromText(input.readUTF())));
+      case PUT_RECORD -> readRecord(input);
+      case FILL_PLACEHOLDER -> new FillPlaceholder(readRecord(input));
+      case PUT_PLACEHOLDER ->
+          new PutPlaceholder(
+              new Command.ImportPlaceholder(readTag(input), input.readLong(), input.readInt()));
+      case LIST_PLACEHOLDERS -> new ListPlaceholders(readTags(input));
       case REMOVE_RECORD -> new RemoveRecord(readTag(input));
       case PUT_RESULTS ->
           new PutResults(
@@ -173,6 +191,33 @@ public final class SplitCodec {
       case ACTIVATE -> new Activate();
       default -> throw new IllegalArgumentException("split request type " + type + " is unknown");
     };
+  }
+
+  private static void writeRecord(DataOutputStream output, RecordTag tag, Outcome.Found record)
+      throws IOException {
+    writeTag(output, tag);
+    output.writeLong(record.version());
+    writeArray(output, record.id());
+    writeArray(output, record.body());
+    output.writeUTF(record.mediaType().getText());
+  }
+
+  private static PutRecord readRecord(DataInputStream input) throws IOException {
+    return new PutRecord(
+        readTag(input),
+        new Outcome.Found(
+            input.readLong(),
+            readArray(input),
+            readArray(input),
+            MediaType.fromText(input.readUTF())));
+  }
+
+  private static List<RecordTag> readTags(DataInputStream input) throws IOException {
+    var tags = new ArrayList<RecordTag>();
+    for (int count = input.readInt(); count > 0; count--) {
+      tags.add(readTag(input));
+    }
+    return tags;
   }
 
   private static Map<RecordTag, Long> readVersions(DataInputStream input) throws IOException {

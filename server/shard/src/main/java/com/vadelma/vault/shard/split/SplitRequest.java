@@ -29,6 +29,15 @@ public record SplitRequest(long session, long generation, Body body) {
   /** Deletes a record that the parent no longer has. */
   public record RemoveRecord(RecordTag tag) implements Body {}
 
+  /** Adds a record that the parent cannot read. The parent keeps its pages. */
+  public record PutPlaceholder(Command.ImportPlaceholder command) implements Body {}
+
+  /** Asks an active child which of {@code tags} are placeholders. It needs no session. */
+  public record ListPlaceholders(List<RecordTag> tags) implements Body {}
+
+  /** Gives an active child the body of a placeholder. It needs no session. */
+  public record FillPlaceholder(PutRecord put) implements Body {}
+
   /** Saves the results of idempotency keys. */
   public record PutResults(List<Command.ImportResult> results) implements Body {}
 

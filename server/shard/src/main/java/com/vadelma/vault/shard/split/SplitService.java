@@ -31,11 +31,15 @@ public final class SplitService {
   private final SplitEnvironment environment;
   private final HandoverOperations operations;
   private final RecordImporter importer;
+  private final PlaceholderService placeholders;
   private final Predicate<Operation> ownerTest = this::isOwner;
   private @Nullable Handover current;
   private @Nullable HandoverAttempt attempt;
   private @Nullable RecordDropper dropper;
   private boolean isCommitting;
+
+  /** Null until the first tick, when all earlier epochs' log entries are applied. */
+  private @Nullable RetainedRecords retainedRecords;
 
   public SplitService(
       LeaderContext context,
@@ -48,6 +52,7 @@ public final class SplitService {
     this.operations = operations;
     ownership = directory.getOwnership();
     importer = new RecordImporter(context, directory, environment, operations);
+    placeholders = new PlaceholderService(directory.getRecords(), operations);
   }
 
   /** Returns a replica's status. {@code leader} is null on a follower. */
@@ -88,7 +93,18 @@ public final class SplitService {
 
   /** Answers a request of this shard's parent. */
   public void handleRequest(SplitRequest request, Consumer<SplitReply> callback) {
-    importer.handleRequest(request, callback);
+    boolean isActive = environment.isActive(ownership);
+    switch (request.body()) {
+      case SplitRequest.ListPlaceholders(var tags) when isActive ->
+          placeholders.listPlaceholders(tags, callback);
+      // No write may be applied during the cutover of this shard's own handover.
+      case SplitRequest.FillPlaceholder(var put)
+          when isActive && (current == null || !current.hashClass().containsTag(put.tag())) ->
+          placeholders.fillPlaceholder(put.tag(), put.record(), callback);
+      case SplitRequest.ListPlaceholders _, SplitRequest.FillPlaceholder _ ->
+          callback.accept(SplitReply.of(SplitReply.Status.FAILED));
+      default -> importer.handleRequest(request, callback);
+    }
   }
 
   public void onCommandsApplied(List<Command> commands, List<Result> results) {
@@ -99,6 +115,11 @@ public final class SplitService {
 
   public void runTick() {
     context.setReceivingHandover(!environment.isActive(ownership));
+    if (retainedRecords == null) {
+      retainedRecords =
+          new RetainedRecords(context, ownership.listFinishedHandovers(), this::createDropper);
+    }
+    retainedRecords.runTick();
     if (current == null) {
       current = findNextHandover();
     }
@@ -110,6 +131,9 @@ public final class SplitService {
       case DROPPING -> dropRecords(current);
       case FINISHED -> {
         LOG.info("Shard {}: the handover to shard {} is finished.", context.shard, current.child());
+        if (dropper != null && dropper.hasRetainedRecord()) {
+          retainedRecords.addHandover(current);
+        }
         current = null;
         dropper = null;
       }
@@ -150,12 +174,17 @@ public final class SplitService {
       attempt = null;
       // A fetch from before the freeze would otherwise answer a dropped record as absent.
       operations.abandonOperations(handover.hashClass());
-      dropper = new RecordDropper(context.random, directory.getRecords(), operations, handover);
+      dropper = createDropper(handover);
     }
     dropper.runTick();
     if (dropper.isComplete()) {
       commitState(handover, Handover.State.FINISHED);
     }
+  }
+
+  private RecordDropper createDropper(Handover handover) {
+    return new RecordDropper(
+        context, directory.getRecords(), operations, handover, environment.transport());
   }
 
   private void commitState(Handover handover, Handover.State state) {

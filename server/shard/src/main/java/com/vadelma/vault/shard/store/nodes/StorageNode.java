@@ -13,13 +13,10 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader has observed of one storage node. {@link StorageNodes} keeps it up to date. */
 public final class StorageNode {
-  private static final Set<String> RELEASES_WITHOUT_COPY_DIGESTS =
-      Set.of(Release.FIRST_VERSION, "0.2.0", "0.3.0");
 
   StorageMember member;
 
@@ -160,7 +157,7 @@ public final class StorageNode {
 
   /** Returns whether the node's release can repair whole copies against their digests. */
   public boolean canCheckCopyDigests() {
-    return state == null || !RELEASES_WITHOUT_COPY_DIGESTS.contains(state.release());
+    return state == null || !Release.VERSIONS_BEFORE_0_4.contains(state.release());
   }
 
   public boolean isLowOnSpace() {
