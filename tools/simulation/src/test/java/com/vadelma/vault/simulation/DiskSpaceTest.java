@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.common.ShardSettings;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.provider.StorageSettings;
 import com.vadelma.vault.testing.ExpectedFailure;
@@ -88,41 +89,25 @@ class DiskSpaceTest {
     assertThat(smallNodes).noneMatch(SimulatedStorageNode::isLowOnSpace);
   }
 
-  /** The new nodes can hold the present shares, but the drain is slower than the stores. */
+  /** Other shards have yet to move 16 MiB to the new nodes. */
   @Test
   void storesLeaveTheSpaceOfAnAcceptedDrain() {
-    createCluster(64, 3);
-    cluster.transportDecorator =
-        transport ->
-            (node, request, timeoutNanos, callback) ->
-                transport.send(
-                    node,
-                    request instanceof Request.RepairStripes ? new Request.Probe() : request,
-                    timeoutNanos,
-                    callback);
-    cluster.startNodes();
-    for (int index = 0; index < 16; index++) {
-      cluster.events.runFor(MILLISECONDS.toNanos(100));
-      assertThat(
-              new SimulatedClients(cluster, recorder, "old" + index + "-")
-                  .storeAllRecords(TIMEOUT_NANOS))
-          .isTrue();
-    }
+    startCluster(64);
+    cluster.getProviderNodes(0).forEach(node -> addSharesOfOtherShards(node, 16));
     for (int index = 0; index < 3; index++) {
       cluster.addStorageNode(0);
       setCapacity(cluster.storageNodes.getLast(), CAPACITY_BYTES);
     }
     cluster.drainNodes(node -> node.id() <= 3);
-    long drainingBytes = cluster.storageNodes.getFirst().getShareBytes();
 
-    loadUntilRefused();
+    List<SimulatedClients> batches = loadUntilRefused();
 
-    assertThat(drainingBytes).isBetween(CAPACITY_BYTES / 4L, CAPACITY_BYTES * 2L / 3);
+    assertThat(batches).hasSizeGreaterThan(1);
     assertThat(
             cluster.storageNodes.getFirst().getShareBytes()
                 + cluster.storageNodes.getLast().getShareBytes())
-        .as("bytes of one copy after the drain")
-        .isLessThan(CAPACITY_BYTES * 3L / 4);
+        .as("bytes of one copy after the drain, which must leave the reserve")
+        .isBetween(16L << 20, CAPACITY_BYTES * 3L / 4);
   }
 
   @Test
@@ -211,6 +196,19 @@ class DiskSpaceTest {
     node.crash();
     node.setSettings(createSettings(capacityBytes / 64, capacityBytes));
     node.start();
+  }
+
+  static void addSharesOfOtherShards(SimulatedStorageNode node, int mebibytes) {
+    for (int index = 0; index < mebibytes * 16; index++) {
+      var put =
+          new Request.Put(
+              -1,
+              new Label(-1, -1),
+              List.of(new Label(-1, index)),
+              new byte[64 << 10],
+              Request.Put.Stream.DATA);
+      node.handleRequest(put, false, _ -> {});
+    }
   }
 
   private static StorageSettings createSettings(int segmentBytes, int capacityBytes) {

@@ -9,8 +9,6 @@ import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.history.HistoryChecker;
 import com.vadelma.vault.history.HistoryRecorder;
-import com.vadelma.vault.protocol.Label;
-import com.vadelma.vault.protocol.Request;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
@@ -26,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitAvailabilityTest {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -101,10 +101,11 @@ class SplitAvailabilityTest {
     return delay;
   }
 
-  /** Each copy of the record takes 1.5 s, and a client replaces it twice a second. */
-  @Test
-  void splitFinishesWhileAClientKeepsStoringALargeRecord() {
-    delayNanosPerByte = TimeUnit.MILLISECONDS.toNanos(1500) / LARGE_RECORD_BYTES;
+  /** Each copy of the record takes {@code copyMillis}, and a client replaces it twice a second. */
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 7000})
+  void splitFinishesWhileAClientKeepsStoringALargeRecord(int copyMillis) {
+    delayNanosPerByte = TimeUnit.MILLISECONDS.toNanos(copyMillis) / LARGE_RECORD_BYTES;
     root.events.runFor(TimeUnit.SECONDS.toNanos(1));
     cluster.startSplit();
     var locator = new RecordLocator(root.getKeyring());
@@ -155,16 +156,7 @@ class SplitAvailabilityTest {
     cluster.startSplit();
     for (SimulatedStorageNode node : cluster.shards.get(2).getProviderNodes(0)) {
       DiskSpaceTest.setCapacity(node, 32 << 20);
-      for (int index = 0; index < 18 * 16; index++) {
-        var put =
-            new Request.Put(
-                -1,
-                new Label(-1, -1),
-                List.of(new Label(-1, index)),
-                new byte[64 << 10],
-                Request.Put.Stream.DATA);
-        node.handleRequest(put, false, _ -> {});
-      }
+      DiskSpaceTest.addSharesOfOtherShards(node, 18);
     }
 
     assertThat(root.events.runUntil(TimeUnit.SECONDS.toNanos(60), cluster::isSplitFinished))

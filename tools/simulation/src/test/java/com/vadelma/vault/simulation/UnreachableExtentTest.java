@@ -114,6 +114,20 @@ class UnreachableExtentTest {
         .containsOnly(new Outcome.Refused(Outcome.RefusalCause.PAGE_UNREADABLE));
   }
 
+  /** No request has read the unreachable pages yet, so none is quarantined. */
+  @Test
+  void firstFetchesAfterALastingOutageAreRefusedPromptly() {
+    cluster.events.runFor(SECONDS.toNanos(6));
+
+    load.runLoad(500);
+
+    assertThat(load.takeAnswers())
+        .allMatch(answer -> answer.latencyNanos() < MILLISECONDS.toNanos(250))
+        .filteredOn(Answer::isFailure)
+        .extracting(Answer::outcome)
+        .containsOnly(new Outcome.Refused(Outcome.RefusalCause.PAGE_UNREADABLE));
+  }
+
   /** Like the erasure deadline, a key rotation makes every existing extent due. */
   @Test
   @ExpectedFailure(issue = "H11", message = "due extents that have a running replica")

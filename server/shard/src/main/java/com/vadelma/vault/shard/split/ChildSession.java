@@ -15,11 +15,17 @@ final class ChildSession {
   /** Adds a second to the timeout for each megabyte of a request. */
   private static final long TIMEOUT_NANOS_PER_BYTE = 1000;
 
+  /** A larger request may time out only because the child or the link is slow. */
+  private static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
+
+  private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
   private final LeaderContext context;
   private final SplitEnvironment.Transport transport;
   private final int child;
   private long session;
   private long generation;
+  private int timeoutDoublingCount;
   private boolean hasEnded;
   private boolean isChildActive;
 
@@ -62,10 +68,18 @@ final class ChildSession {
     byte[] request = SplitCodec.encodeRequest(new SplitRequest(session, generation, body));
     CompletableFuture<SplitReply> result =
         transport.sendRequest(child, request).thenApply(SplitCodec::decodeReply);
+    boolean isLarge = request.length > MAX_SMALL_REQUEST_BYTES;
+    int doublingCount = isLarge ? timeoutDoublingCount : 0;
     context.scheduleTimeout(
-        TIMEOUT_NANOS + TIMEOUT_NANOS_PER_BYTE * request.length,
+        (TIMEOUT_NANOS + TIMEOUT_NANOS_PER_BYTE * request.length) << doublingCount,
         () -> !result.isDone(),
-        () -> result.cancel(false));
+        () -> {
+          if (isLarge) {
+            timeoutDoublingCount =
+                Math.clamp(doublingCount + 1L, timeoutDoublingCount, MAX_TIMEOUT_DOUBLINGS);
+          }
+          result.cancel(false);
+        });
     var _ =
         result.whenComplete(
             (reply, _) -> context.executeInBatch(() -> handleReply(reply, onDone, onFailure)));

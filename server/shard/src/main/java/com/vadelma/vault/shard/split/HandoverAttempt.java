@@ -38,6 +38,9 @@ final class HandoverAttempt {
   private static final long MAX_BLOCKING_NANOS = TimeUnit.SECONDS.toNanos(32);
   private static final long CUTOVER_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A cutover may wait for a client's store, a copy in progress, and the copy of that store. */
+  private static final int COPIES_PER_CUTOVER = 3;
+
   private enum Phase {
     OPENING,
     COPYING,
@@ -61,7 +64,7 @@ final class HandoverAttempt {
   /** When the present cutover began, or while copying, when the next may begin. */
   private long cutoverNanos;
 
-  /** Doubles after each cutover that ran out of time although no copy failed. */
+  /** At least doubles after each cutover that ran out of time although no copy failed. */
   private long blockingTimeoutNanos = MIN_BLOCKING_NANOS;
 
   /**
@@ -196,7 +199,11 @@ final class HandoverAttempt {
       phase = Phase.COPYING;
       cutoverNanos = now + CUTOVER_RETRY_NANOS;
       if (isHealthy) {
-        blockingTimeoutNanos = Math.min(2 * blockingTimeoutNanos, MAX_BLOCKING_NANOS);
+        long copyNanos = records == null ? 0 : records.getMaxCopyNanos();
+        blockingTimeoutNanos =
+            Math.min(
+                Math.max(2 * blockingTimeoutNanos, COPIES_PER_CUTOVER * copyNanos),
+                MAX_BLOCKING_NANOS);
       }
     }
   }

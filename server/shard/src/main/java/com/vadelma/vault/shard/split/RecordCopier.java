@@ -61,17 +61,20 @@ final class RecordCopier {
   private final Map<RecordTag, Copy> copies = new HashMap<>();
   private final Set<RecordTag> failedTags = new HashSet<>();
   private long bytesInProgress;
+  private long maxCopyNanos;
   private int scanCopyCount;
   private boolean isListing;
   private @Nullable Long firstUnreadableNanos;
 
   private static final class Copy {
     final RecordTag tag;
+    final long startNanos;
     final int size;
     final Runnable onEnded;
     boolean mustRepeat;
 
-    Copy(RecordTag tag, int size, Runnable onEnded) {
+    Copy(RecordTag tag, int size, long startNanos, Runnable onEnded) {
+      this.startNanos = startNanos;
       this.onEnded = onEnded;
       this.tag = tag;
       this.size = size;
@@ -99,6 +102,11 @@ final class RecordCopier {
 
   int getFailedRecordCount() {
     return failedTags.size();
+  }
+
+  /** Returns the duration of the slowest copy that succeeded. */
+  long getMaxCopyNanos() {
+    return maxCopyNanos;
   }
 
   boolean isScanFinished() {
@@ -169,7 +177,7 @@ final class RecordCopier {
       return;
     }
     RecordLocation location = records.findRecord(tag);
-    var copy = new Copy(tag, location == null ? 0 : location.size(), onEnded);
+    var copy = new Copy(tag, location == null ? 0 : location.size(), context.nanoTime(), onEnded);
     copies.put(tag, copy);
     bytesInProgress += copy.size;
     operations.submitOperation(
@@ -207,6 +215,7 @@ final class RecordCopier {
     session.sendRequest(
         body,
         _ -> {
+          maxCopyNanos = Math.max(maxCopyNanos, context.nanoTime() - copy.startNanos);
           failedTags.remove(copy.tag);
           endCopy(copy);
         },
