@@ -271,8 +271,8 @@ A get is now not sent while too few of its replicas are reachable; it fails at o
 no capacity. In virtual time, with a key rotation to drive the sweep, during 5 s that began about 7 s into the fault, 14 successful fetches took 0.25 to 1.5 s and
 173 were refused as overloaded after 1.5 s or more. With the change every answer took under 0.25 s, and the only refusal was
 `page_unreadable`. That run did not tell whether any refused record was readable, so it does not prove the guess.
-Without the rotation, the first fetches of an unreadable page still wait for its quarantine or their timeout.
-The test in `UnreachableExtentTest` failed its 250 ms limit when the rotation was left out, and the rotation was put back.
+Without the rotation, the first fetches of an unreadable page waited for its quarantine or their timeout, and `UnreachableExtentTest`
+failed its 250 ms limit. Since 0.4.0, one read quarantines a page whose nodes have been silent for 4 s, and the test runs both ways.
 
 The first version of that change (351aaf0) passed the whole test suite and **failed** the second selection, seed 22: the quarantine
 did not end within 30 s, and 3,399 records were unreadable at a read-back. A share failed synchronously, in the middle of the loop over providers, so its

@@ -16,9 +16,10 @@
 2. `SpaceCheck` refuses a drain whose shares do not fit in the new layout. That covers the replacement of a provider.
 3. `OrphanCollector` deletes an orphan at a node that is low on space without a new batch, if the confirmed backup holds its release.
 
+4. Later stores could take the space of an accepted drain. `ProviderSpace` counts the bytes that a drain or a narrower layout will add as used.
+
 **Test.** `DiskSpaceTest`, `SpaceCheckTest` and `BackupTailReleaseTest`.
 
 **Cost.** A drain into too little space is refused even if the drained node is dead. Speed was not measured.
 
-**Attempts that failed.** None. Not tried: reserving the space of an accepted drain against later stores, a space check for PostgreSQL,
-and deletes on disks that another program has filled completely.
+**Attempts that failed.** None. Not tried: a space check for PostgreSQL.

@@ -16,5 +16,10 @@ A cutover that times out while the child answers and no copy fails gets twice th
 
 **Attempts that failed.** None.
 
-**Open.** On disks over about 60% full, an activated child can refuse stores that its parent accepted, like any freshly loaded shard.
-`childAcceptsStoresOnDisksThatAreMoreThanHalfFull` is an expected failure. A fix must divide the spare space among shards by their needs.
+**On a slow machine** the split still stalled, in a run where stores of 4 MiB took 5.5 s. A copy of that size had a fixed timeout of 6.2 s, and five
+doublings of the cutover's time took 56 s. The run left no trace, but the simulation stalls in that way. A large request's timeout now doubles up to three times,
+and the second cutover gets three times the slowest copy.
+
+**After the split.** On disks over about 60% full, an activated child refused stores that its parent had accepted: it is densely packed, so its
+proportional part of the spare space was too small for its growth. It now gets at least the part of an average shard
+(`childAcceptsStoresOnDisksThatAreMoreThanHalfFull`). The parts can then total more than the spare space, but each shrinks with it.

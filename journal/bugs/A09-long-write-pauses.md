@@ -15,3 +15,6 @@ a row and then one in 15 minutes. After a fault that neither signal shows, servi
 **Cost.** By calculation, a lying provider causes four useless retries an hour instead of one.
 
 **Attempts that failed.** None.
+
+**Open** (N-write-pause). `StorageNodesTest.writesResumeSoonAfterAFaultThatProbesDoNotShow` is an expected failure. Each retry leaves shares at three providers,
+which cannot be deleted while the backup fails. Retries at a fixed interval would therefore fill their disks, unless such shares were deleted without the backup.

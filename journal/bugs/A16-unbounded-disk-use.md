@@ -1,16 +1,18 @@
-# Disk use grows while a provider keeps lying (open)
+# Disk use grew while a provider kept lying, and over changes of leader
 
 **Found by** a reading of the journal.
 
-**Symptom.** The other providers' nodes keep growing while one reports false restarts and losses.
+**Symptom.** The other providers' nodes kept growing while one reported false restarts and losses. The write-ahead log grew during a refill,
+and without bound if leaders changed faster than they refilled.
 
-**Cause.** The write budgets limit the rate of replacement pads, but not their sum.
+**Cause.** Each failed flush left an extent without a committed slot. Extents were released only in write order, and the oldest could not be
+relocated without pads. No extent at all was released during a refill.
 
-**Fix.** None.
+**Fix.** Beyond eight, extents that never held a share of a page are released out of order (`Sweeper.releaseDroppedPads`). During a refill,
+the log extents without a page in the inherited window are released. The refill does not read them, so it skips nothing.
 
-**Test.** `RejectedWritesTest.diskUseStopsGrowingWhileAProviderKeepsReportingLosses`, an expected failure. Failed backups of earlier
-leaders, and the log during a refill, have none.
+**Test.** `RejectedWritesTest.diskUseStopsGrowingWhileAProviderKeepsReportingLosses` and `ColdRefillTest.windowStaysBoundedWhenNoLeaderFinishesItsRefill`.
 
-**Cost.** None.
+**Cost.** Providers learn that such an extent was never used.
 
-**Attempts that failed.** None was made.
+**Attempts that failed.** Releasing only extents of committed pads changed nothing, since no flush committed.

@@ -17,7 +17,9 @@ Providers delete whole extents, and the page's other three shares are needed if 
 None yet. `erased_before` stands still meanwhile, and past the deadline `status` warns and names the shard.
 
 Deleting single shares, or copying the needed ones, would show a provider which belong to live pages. Left to try: keep a quarantined page's
-readable shares, encrypted again, as ordinary entries of new pages, and release the extents that they came from.
+readable shares, encrypted again, as ordinary entries of new pages, and release the extents that they came from. That needs entries that belong to no record,
+and a page's state outside its extent. An exception would remain: the page's own deleted entries cannot be erased without destroying its live ones,
+and an unreachable node erases nothing.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# An edit of `machine` skips the space check (open)
+# An edit of `machine` skipped the space check
 
 ## Found by
 
@@ -6,23 +6,24 @@ A model that wrote none of the code, testing the fixes of storage.
 
 ## Symptom
 
-Going from six machines to three was accepted, and stores then got `disk_full`.
+Going from six machines to three was accepted, and stores then got `disk_full`. `membership apply` printed "Nothing is left to move" while extents awaited copying.
 
 ## Cause
 
-`MembershipChange` checks the space only for a step that starts a drain.
+`MembershipChange` checked the space only for a step that starts a drain. The command ignored the repair backlog.
 
 ## Fix
 
-None yet. The check should run for every step that changes a provider's layout.
+The check also runs for a step that changes a node's machine. The command waits for the repair backlog, in which all extents count
+until their leader has assessed the new machines. Added nodes are not checked, since they report no space before they are members.
 
 ## Test
 
-`SpaceCheckTest.changeOfMachinesThatDoesNotFitIsRefused`, which is expected to fail.
+`SpaceCheckTest.changeOfMachinesThatDoesNotFitIsRefused`, `MembershipMovesTest` and `MachineRedundancyTest.backlogShowsAChangeOfMachinesBeforeTheLeadersNextTick`.
 
 ## Cost
 
-None.
+`membership apply` also exits with 7 while extents lack a copy for another reason.
 
 ## Attempts that failed
 

@@ -1,29 +1,33 @@
-# W7 (open): four false alarms
+# W7: four false alarms
 
 ## Found by
 The fault suite and the runs on many machines.
 
 ## Symptom
-1. A `page_unreadable` that ends by itself logs advice to restore a provider's disks.
-2. `keys retire --wait` prints that a generation is needed after removing it.
-3. `verify leakage --cluster` reports a label written twice on a sound cluster.
+1. A `page_unreadable` that ended by itself logged advice to restore a provider's disks.
+2. `keys retire --wait` printed that a generation was needed after removing it.
+3. `verify leakage --cluster` reported a label written twice on a sound cluster.
 4. `vadelma_bad_shares_total` counted 37 after all processes were killed and restarted.
 
 ## Cause
-1. Eight unanswered reads quarantine a page and log the advice, even if the holders of its share are only restarting.
-2. The key status includes followers, which may be replaying old log entries. That this caused the one observed case is a guess.
-3. The check does not exempt the copies of a document, which two gateways may put at once.
-4. Not traced.
+1. Eight unanswered reads quarantined a page and logged the advice, even if the holders of its share were only restarting.
+2. The key status included followers, which may be replaying old log entries. That this caused the one observed case is a guess.
+3. The check did not exempt the copies of a document, which two gateways may put at once.
+4. A batch commits without its last node, and a kill then loses that node's put. The next leader counted such a piece if it read it before
+   it had checked the node's listing. The simulation reproduces that; the original run cannot be traced any more.
 
 ## Fix
-None yet. Raising the reported generation to the oldest in the keyring would hide a shard that really needs a lost key.
+1. Only missing or forged shares give the advice. Unanswered pages give a warning.
+2. A follower's need for a retired generation is ignored. A leader's still shows.
+3. `DocumentPuts` exempts equal puts from distinct gateways, unless their owner's puts show it to be a shard.
+4. A missing piece counts only if its node is verified, and its copy is this leader's or was listed as complete.
 
 ## Test
-`QuarantineMessageTest`, `RetiredKeyStatusTest` and `ExactChecksTest.passesADocumentCopyThatTwoGatewaysPut` have an expected failure each.
-The third uses a synthetic log. The fourth alarm has no test, since its trigger is unknown.
+`QuarantineMessageTest`, `RetiredKeyStatusTest`, `ExactChecksTest.passesADocumentCopyThatTwoGatewaysPut` and
+`BadShareCountTest.putsThatACrashOfAllProcessesInterruptedAreNotCounted`. Each class also shows that the true alarm remains.
 
 ## Cost
-None.
+Shares that a node lost while it was down are repaired without being counted.
 
 ## Attempts that failed
-No fix was attempted. A restart of 200 ms beside an old disk did not show the first alarm, so the test's takes 6 s.
+None.

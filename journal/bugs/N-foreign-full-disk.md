@@ -1,0 +1,13 @@
+# Deletes are refused on disks that another program has filled (open)
+
+**Found by** a reading of the code.
+
+**Symptom.** When most nodes of one provider have no free space at all, deletes get 503 `disk_full` until space is added.
+
+**Cause.** A delete is answered once the backup holds it, and a backup batch needs a put at every provider. Nodes do not preallocate their reserve.
+
+**Fix.** None. Nodes would have to allocate the reserve in advance, and keep it for the backup and for compaction.
+
+**Test.** `DiskSpaceTest.deletesContinueOnDisksThatAnotherProgramHasFilled`, an expected failure.
+
+**Attempts that failed.** None was made.
