@@ -2,7 +2,6 @@ package com.vadelma.vault.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +10,6 @@ class RetiredKeyStatusTest extends FakeClusterTestBase {
   private static final String DESCRIPTION = "oldest needed generation while followers lag";
 
   @Test
-  @ExpectedFailure(issue = "W7", message = DESCRIPTION)
   void retiredGenerationIsNotReportedAsNeeded() throws IOException {
     cluster.send(createPost(0, "keys/rotate", ""));
     assertThat(cluster.activateKeys(0, cluster.readKeyringFile(0)).statusCode()).isEqualTo(200);
@@ -23,6 +21,11 @@ class RetiredKeyStatusTest extends FakeClusterTestBase {
     cluster.store.followerKeyGenerationLag = 1;
 
     assertThat(fetchOldestNeededGeneration()).as(DESCRIPTION).isEqualTo(2);
+
+    cluster.store.oldestKeyGeneration = 1;
+    cluster.store.followerKeyGenerationLag = 0;
+
+    assertThat(fetchOldestNeededGeneration()).as("if a leader needs a retired key").isOne();
   }
 
   private int fetchOldestNeededGeneration() throws IOException {

@@ -159,8 +159,11 @@ public record KeyRoutes(ClusterDocuments documents, PeerCaller caller) {
         GatewayStatus status = caller.callGateway(member.name(), GatewayStatus.FETCH, true).get();
         shardCount = Math.max(shardCount, status.shardCount());
         for (ShardStatus shard : status.shards()) {
-          needs.addNeed(
-              shard.oldestKeyGeneration(), "shard " + shard.shard() + " has pages left to sweep");
+          // A follower may be replaying log entries from before the last retirement.
+          if (shard.leader() != null || shard.oldestKeyGeneration() >= generations.getFirst()) {
+            needs.addNeed(
+                shard.oldestKeyGeneration(), "shard " + shard.shard() + " has pages left to sweep");
+          }
           if (shard.leader() != null && shard.leader().servesFetches()) {
             ledShards.add(shard.shard());
           }
