@@ -35,6 +35,7 @@ final class DuplicateStandbyDetector {
       """;
 
   /** The connection of a WAL archiver or of a base backup has no replay_lsn. */
+  @SuppressWarnings("InlineFormatString")
   private static final String CREATE_MARKER_TABLES =
       """
       DO $$ DECLARE marker text; BEGIN
