@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries operations from one event loop to one shard thread, and their outcomes back. Confined to
@@ -83,7 +84,7 @@ final class LocalShardSink implements OperationSink {
 
   private final class Submission implements Runnable {
     /** Either the shard thread or {@link #abandonOperation} takes it, never both. */
-    private final AtomicReference<Operation> queuedOperation;
+    private final AtomicReference<@Nullable Operation> queuedOperation;
 
     private final Consumer<Outcome> callback;
     private final boolean isFetch;
