@@ -46,7 +46,7 @@ final class Http2HandlerBuilder
   protected Http2ConnectionHandler build(
       Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
     return new Http2ConnectionHandler(decoder, encoder, settings) {
-      /** Replaces Netty's 431, which has no body. Netty resets the stream afterwards. */
+      // Replaces Netty's 431, which has no body. Netty resets the stream afterwards.
       @Override
       protected void handleServerHeaderDecodeSizeError(
           ChannelHandlerContext context, Http2Stream stream) {
