@@ -14,12 +14,13 @@ A process counted as another cluster's if the parent of its working directory wa
 
 ## Fix
 
-It counts as another cluster's only if that parent holds another pid file of the node. A copy of a running cluster
-with linked logs is therefore not recognized as a copy.
+It counts as another cluster's only if that parent holds another pid file of the node. That missed a copy of a running cluster
+with linked logs, and `cluster stop` on it stopped the original. So a node's standard input is now an empty file beside its pid file, which gives the same evidence.
+The directories are compared, not the pid files, which a copy made with `cp -al` shares; a model that tested the operator's tools found that.
 
 ## Test
 
-`NodeProcessTest.processIsFoundIfItsLogDirectoryIsASymbolicLink`.
+`NodeProcessTest.processIsFoundIfItsLogDirectoryIsASymbolicLink` and `LocalClusterTest`.
 
 ## Cost
 

@@ -3,7 +3,6 @@ package com.vadelma.vault.deployment;
 import com.vadelma.vault.common.ConfigFiles;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.Release;
-import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,12 +22,14 @@ final class NodeProcess {
   private final Path pidFile;
   private final Path startTimeFile;
   private final Path releaseFile;
+  private final Path inputFile;
   private final Path logFile;
 
   NodeProcess(Path pidFile, Path logFile) {
     this.pidFile = pidFile;
     this.startTimeFile = pidFile.resolveSibling(pidFile.getFileName() + ".start");
     this.releaseFile = pidFile.resolveSibling(pidFile.getFileName() + ".release");
+    this.inputFile = pidFile.resolveSibling(pidFile.getFileName() + ".stdin");
     this.logFile = logFile;
   }
 
@@ -38,7 +39,7 @@ final class NodeProcess {
     var builder =
         new ProcessBuilder(command)
             .directory(logFile.resolveSibling("").toFile())
-            .redirectInput(new File("/dev/null"))
+            .redirectInput(Files.write(inputFile, new byte[0]).toFile())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().putAll(environment);
@@ -67,15 +68,29 @@ final class NodeProcess {
   }
 
   /**
-   * Returns whether the pid file was copied from another cluster directory. A node runs in its log
-   * directory, and the kernel follows a rename of that. The evidence is another pid file below that
-   * directory's parent, since the logs may have been deleted, moved or linked elsewhere.
+   * Returns whether the pid file was copied from another cluster directory. A node's standard input
+   * is an empty file beside its pid file, and it runs in its log directory, which is the only
+   * evidence if a release before 0.4.0 started it. The kernel follows a rename of either.
    */
   private boolean runsInAnotherDirectory(long pid) {
+    Path procDirectory = Path.of("/proc/" + pid);
     Path relativePidFile =
         logFile.toAbsolutePath().resolveSibling("").relativize(pidFile.toAbsolutePath());
+    return isAnotherPidFile(
+            () -> procDirectory.resolve("fd/0").toRealPath().resolveSibling(pidFile.getFileName()))
+        || isAnotherPidFile(() -> procDirectory.resolve("cwd").resolve(relativePidFile));
+  }
+
+  private interface PathSupplier {
+    Path getPath() throws IOException;
+  }
+
+  private boolean isAnotherPidFile(PathSupplier candidate) {
     try {
-      return !Files.isSameFile(Path.of("/proc/" + pid + "/cwd").resolve(relativePidFile), pidFile);
+      // Compares the directories, since a copy's pid file may be a hard link.
+      Path otherFile = candidate.getPath().toRealPath();
+      return !Files.isSameFile(
+          otherFile.resolveSibling(""), pidFile.toAbsolutePath().resolveSibling(""));
     } catch (IOException e) {
       // No other pid file exists, or the process is exiting and may still hold its files.
       return false;

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command acts on the cluster in its directory. The program sleep stands for the node g0. */
 class LocalClusterTest {
@@ -37,11 +39,14 @@ class LocalClusterTest {
     process.destroyForcibly().onExit().join();
   }
 
-  @Test
-  void copyHasNoneOfTheOriginalsProcessesOrFiles() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"-a", "-al"})
+  void copyHasNoneOfTheOriginalsProcessesOrFiles(String copyOption) throws Exception {
     Path copy = directory.resolve("copy");
     assertThat(
-            new ProcessBuilder("cp", "-a", original.toString(), copy.toString()).start().waitFor())
+            new ProcessBuilder("cp", copyOption, original.toString(), copy.toString())
+                .start()
+                .waitFor())
         .isZero();
 
     LocalCluster attached = LocalCluster.attach(copy, new LocalClusterOptions());

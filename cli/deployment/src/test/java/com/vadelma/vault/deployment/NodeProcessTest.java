@@ -38,6 +38,25 @@ class NodeProcessTest {
     Process process = node.startProcess(List.of("sleep", "600"), Map.of());
     try {
       assertThat(node.findPid()).hasValue(process.pid());
+
+      Path moved = Files.move(clusterDirectory, directory.resolve("moved"));
+      Path copy = directory.resolve("copy");
+      assertThat(
+              new ProcessBuilder("cp", "-a", moved.toString(), copy.toString())
+                  .start()
+                  .onExit()
+                  .join()
+                  .exitValue())
+          .isZero();
+      assertThat(
+              new NodeProcess(moved.resolve("run/node.pid"), moved.resolve("logs/node.log"))
+                  .findPid())
+          .hasValue(process.pid());
+      assertThat(
+              new NodeProcess(copy.resolve("run/node.pid"), copy.resolve("logs/node.log"))
+                  .findPid())
+          .as("the process of a copy")
+          .isEmpty();
     } finally {
       process.destroyForcibly().onExit().join();
     }
