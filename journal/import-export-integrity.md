@@ -20,7 +20,7 @@ Commons Compress replaces the JDK's reader, since it refuses whatever follows th
 padding, which `gzip -d` ignores, is refused too: a crash can leave zeros where a member was.
 
 The second pass could read other bytes than the first, if the file is overwritten. So the first keeps
-a CRC32C for each MiB, and the second checks it before inflating. A pipe is spooled compressed, in an
+a SHA-256 for each MiB, and the second checks it before inflating. A pipe is spooled compressed, in an
 unlinked file under AES-CTR with a key that is never stored.
 
 ## Exports

@@ -1,31 +1,32 @@
-# H12: an encrypted backup can be forged (open)
+# H12: an encrypted backup could be forged
 
 ## Found by
 
-The model that wrote the backups, which documented it. The test below reproduces it.
+The model that wrote the backups, which documented it. The test below reproduced it.
 
 ## Symptom
 
-Someone who can write to the backups' storage replaces an export, and `import --private-key` stores its records without a message.
+Someone who could write to the backups' storage replaced an export, and `import --private-key` stored its records without a message.
 
 ## Cause
 
-Encryption to a public key does not authenticate the writer, and the manifest with the digests lies beside the files. By reading, `import` also
-takes plain files despite `--private-key`, so the forger does not need the public key.
+Encryption to a public key does not authenticate the writer, and the manifest with the digests lay beside the files. `import` also
+took plain files despite `--private-key`.
 
 ## Fix
 
-None yet. The exporter holds no secret that the importer could check. A fix needs a signing key for `export`, a signature over the manifest,
-and an `import` and `restore` that refuse unsigned input unless told that it is from an earlier release.
+`export --sign-with` signs the manifest with Ed25519, and `--signed-by` admits only the files that a signed manifest lists. `--private-key` needs that option
+or `--accept-unsigned`. Every saved manifest is signed, and `--resume` checks it, so that it cannot sign a forger's digests. The second pass over a file
+compares SHA-256 instead of CRC32C, since a forger could change the file between the passes. The storage can still offer an older, authentic backup.
 
 ## Test
 
-`ForgedBackupTest`, an expected failure.
+`ForgedBackupTest`; `BulkCommandsTest` verifies the signature with `openssl`.
 
 ## Cost
 
-None.
+A second key pair. Reading an encrypted backup of 0.3.0 needs `--accept-unsigned`, since it cannot be told from a forgery. Two more SHA-256 passes over verified input; not measured.
 
 ## Attempts that failed
 
-None was made.
+A key of the cluster was ruled out on paper: a backup must outlive the cluster.

@@ -17,7 +17,7 @@ records.
 ## Fix
 
 The next line is sent after a refusal. Repeated names are refused, and skipped hidden files are named. The stream ends with a line
-that `import` reports. Still open: plain output that a full disk truncates exactly at a line end looks complete.
+that `import` reports. A truncation at a line end is [reported too](N-plain-export-truncation.md).
 
 ## Test
 

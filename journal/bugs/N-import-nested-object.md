@@ -14,17 +14,18 @@ Such an input was read as NDJSON, and every line that was an object was stored.
 
 ## Fix
 
-An input whose first value is valid and spans lines is a document. In NDJSON, an indented line after a line that ends with
-`[`, `,` or `:` is rejected. A nested object without indentation there cannot be told from a record after a truncated line.
+An input whose first value is valid and spans lines is a document. In NDJSON, a line after one that ends with
+`[`, `,` or `:` is rejected if it is indented, or if the next line does not start an object: a comma or bracket follows a nested value.
+Only an unindented resource that is itself truncated just after its nested object, with further records behind it, looks like a record after a truncated line.
 
 ## Test
 
-`ImportFormatsTest.indentedResourceBeforeASingleLineResourceIsStoredWhole` and `nestedObjectOfARejectedResourceIsNotStored`.
+`ImportFormatsTest.indentedResourceBeforeASingleLineResourceIsStoredWhole`, `nestedObjectOfARejectedResourceIsNotStored` and `unindentedNestedObjectIsNotStored`.
 
 ## Cost
 
-Not measured.
+A last record that follows such a truncated line is rejected too.
 
 ## Attempts that failed
 
-None.
+Rejecting every line after such a line failed `badFirstLinesDoNotChangeHowTheOthersAreRead`.

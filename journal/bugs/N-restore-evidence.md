@@ -14,17 +14,16 @@ An audit entry did not name the version that its write replaced.
 
 ## Fix
 
-The backup's version must be the one that the credential replaced. Still open: a log that is rolled back to a graceful stop shows
-no gap, so writes that are only there stay out of searches and plans. Entries of 0.3.0 name no replaced version, so they do not
-expose a foreign backup.
+The backup's version must be the one that the credential replaced. Entries of 0.3.0 name no replaced version, so for them the log must show
+a read of the backup's version, as the export's own event does. A [rolled-back log](N-audit-log-rollback.md) is a gap.
 
 ## Test
 
-`RecordHistoryTest`. Expected to fail: `AuditGapTest.rollbackToAGracefulStopIsReported`.
+`RecordHistoryTest`.
 
 ## Cost
 
-None beyond audit format 3.
+Audit format 3, and one more search for records whose writes name no replaced version.
 
 ## Attempts that failed
 

@@ -2,6 +2,7 @@ package com.vadelma.vault.cli;
 
 import com.vadelma.vault.cli.transfer.BackupEncryption;
 import com.vadelma.vault.cli.transfer.Exporter;
+import com.vadelma.vault.cli.transfer.ManifestSignature;
 import com.vadelma.vault.cli.transfer.StandardStreams;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
@@ -53,6 +54,12 @@ final class ExportCommand implements Callable<Integer> {
   private @Nullable Path publicKeyFile;
 
   @Option(
+      names = "--sign-with",
+      paramLabel = "FILE",
+      description = "Sign the manifest with this PEM Ed25519 private key.")
+  private @Nullable Path signingKeyFile;
+
+  @Option(
       names = "--concurrency",
       paramLabel = "N",
       description = "Partitions read at once (default: ${DEFAULT-VALUE}).")
@@ -66,12 +73,23 @@ final class ExportCommand implements Callable<Integer> {
       throw new ConfigException(
           (resume ? "--resume" : "--encrypt-to") + " needs --output-directory");
     }
+    if (signingKeyFile != null && outputDirectory == null) {
+      throw new ConfigException("--sign-with needs --output-directory");
+    }
+    if (publicKeyFile != null && signingKeyFile == null) {
+      System.err.println(
+          "warning: without --sign-with, this export cannot be told from a forged one, and 'import'"
+              + " and 'restore' need --accept-unsigned");
+    }
     ClientConfig config = cluster.readClientConfig();
     try (var client = new VaultClient(config)) {
       Exporter exporter = createExporter(client, concurrency, gzip);
       exporter.setEnvelopesOnly(envelopesOnly || publicKeyFile != null);
       if (publicKeyFile != null) {
         exporter.setPublicKey(BackupEncryption.readPublicKey(publicKeyFile));
+      }
+      if (signingKeyFile != null) {
+        exporter.setSigningKey(ManifestSignature.readSigningKey(signingKeyFile));
       }
       if (outputDirectory == null) {
         exporter.exportToStream(StandardStreams.openStandardOutput());

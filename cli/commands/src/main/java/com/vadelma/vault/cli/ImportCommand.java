@@ -78,7 +78,7 @@ final class ImportCommand implements Callable<Integer> {
       importer.setBundleMode(bundleMode);
       importer.setIdPrefix(idPrefix);
       importer.setMaxMessageCount(maxMessageCount);
-      importer.setPrivateKey(privateKey.readKey());
+      importer.setBackupKeys(privateKey.readKeys());
       return importer.importFiles(files, resumeFile) == 0 ? ExitCode.OK : ExitCode.FAILURE;
     }
   }

@@ -1,13 +1,14 @@
 package com.vadelma.vault.cli;
 
 import com.vadelma.vault.cli.transfer.BackupEncryption;
+import com.vadelma.vault.cli.transfer.BackupKeys;
+import com.vadelma.vault.cli.transfer.ManifestSignature;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.PrivateKey;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The option of the commands that read an encrypted export. */
+/** The options of the commands that read an encrypted or signed export. */
 final class PrivateKeyOption {
   @Option(
       names = "--private-key",
@@ -15,7 +16,24 @@ final class PrivateKeyOption {
       description = "The PEM private key that decrypts an export made with --encrypt-to.")
   private @Nullable Path keyFile;
 
-  @Nullable PrivateKey readKey() throws IOException {
-    return keyFile == null ? null : BackupEncryption.readPrivateKey(keyFile);
+  @Option(
+      names = "--signed-by",
+      paramLabel = "FILE",
+      description = "Read only an export whose --sign-with key has this PEM public key.")
+  private @Nullable Path verificationKeyFile;
+
+  @Option(
+      names = "--accept-unsigned",
+      description =
+          "Read an encrypted export without a signature, which anyone could have written.")
+  private boolean acceptsUnsigned;
+
+  BackupKeys readKeys() throws IOException {
+    return new BackupKeys(
+        keyFile == null ? null : BackupEncryption.readPrivateKey(keyFile),
+        verificationKeyFile == null
+            ? null
+            : ManifestSignature.readVerificationKey(verificationKeyFile),
+        acceptsUnsigned);
   }
 }

@@ -51,7 +51,7 @@ final class RestoreCommand implements Callable<Integer> {
           "the writes to undo are not selected; give --credential and --from");
     }
     try (var client = new BulkClient(cluster.readClientConfig())) {
-      var restorer = new Restorer(client, backup, privateKey.readKey());
+      var restorer = new Restorer(client, backup, privateKey.readKeys());
       List<RestoreStep> steps = restorer.planSteps(selection);
       var counts = new EnumMap<RestoreStep.Action, Integer>(RestoreStep.Action.class);
       for (RestoreStep step : steps) {

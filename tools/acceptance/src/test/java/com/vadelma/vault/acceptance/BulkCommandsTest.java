@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.vadelma.vault.cli.transfer.AuditSearch;
 import com.vadelma.vault.cli.transfer.BackupEncryption;
+import com.vadelma.vault.cli.transfer.BackupKeys;
 import com.vadelma.vault.cli.transfer.BulkClient;
 import com.vadelma.vault.cli.transfer.RestoreStep;
 import com.vadelma.vault.cli.transfer.Restorer;
@@ -131,6 +132,7 @@ class BulkCommandsTest {
                 "restore",
                 backup.toString(),
                 "--private-key=" + directory.resolve("key.pem"),
+                "--signed-by=" + directory.resolve("signer.pub"),
                 "--credential=stolen",
                 "--from=" + from));
 
@@ -169,6 +171,9 @@ class BulkCommandsTest {
             runOpenSsl("cms -decrypt -inform DER -inkey key.pem -in " + findLargestPart(backup))
                 .getText())
         .startsWith("{\"id\":\"undo/");
+    runOpenSsl(
+        "pkeyutl -verify -rawin -pubin -inkey signer.pub -in backup/vadelma-export.json -sigfile"
+            + " backup/vadelma-export.json.sig");
   }
 
   private void checkErasureAfterThePlanIsKept(Path backup, String token) throws IOException {
@@ -179,7 +184,10 @@ class BulkCommandsTest {
         new BulkClient(ClientConfig.readClusterFile(cluster.nodes.getClusterFile()))) {
       var restorer =
           new Restorer(
-              client, backup, BackupEncryption.readPrivateKey(directory.resolve("key.pem")));
+              client,
+              backup,
+              new BackupKeys(
+                  BackupEncryption.readPrivateKey(directory.resolve("key.pem")), null, true));
       eraseBetweenPlanAndApply(restorer, id, "stolen");
     }
     assertThat(cluster.client.get(id)).isEmpty();
@@ -188,12 +196,15 @@ class BulkCommandsTest {
   private Path createEncryptedBackup() throws IOException {
     runOpenSsl("genpkey -algorithm RSA -out key.pem");
     runOpenSsl("pkey -in key.pem -pubout -out public.pem");
+    runOpenSsl("genpkey -algorithm ed25519 -out signer.key");
+    runOpenSsl("pkey -in signer.key -pubout -out signer.pub");
     Path backup = directory.resolve("backup");
     cluster
         .runCli(
             "export",
             "--output-directory=" + backup,
             "--encrypt-to=" + directory.resolve("public.pem"),
+            "--sign-with=" + directory.resolve("signer.key"),
             "--token-file=" + issueCredential("undo-backup --rights=export --id-prefix=undo/"))
         .assertSuccess();
     return backup;
@@ -256,7 +267,7 @@ class BulkCommandsTest {
     var etags = new HashSet<String>();
     try (var client =
         new BulkClient(ClientConfig.readClusterFile(cluster.nodes.getClusterFile()))) {
-      eraseBetweenPlanAndApply(new Restorer(client, backup, null), id, "window");
+      eraseBetweenPlanAndApply(new Restorer(client, backup, BackupKeys.NONE), id, "window");
       AuditSearch.searchLogs(
           cluster.client,
           AuditQuery.ofWrites(Set.of(id), Instant.EPOCH),
@@ -273,7 +284,7 @@ class BulkCommandsTest {
     Path backup = exportAndDeleteRecord(id, "invalidated");
     try (var client =
         new BulkClient(ClientConfig.readClusterFile(cluster.nodes.getClusterFile()))) {
-      var restorer = new Restorer(client, backup, null);
+      var restorer = new Restorer(client, backup, BackupKeys.NONE);
       List<RestoreStep> steps = planRestoration(restorer, id, "invalidated");
       assertThatThrownBy(() -> cluster.client.delete(id, WriteOptions.ifMatch("*")))
           .isInstanceOf(PreconditionFailedException.class);

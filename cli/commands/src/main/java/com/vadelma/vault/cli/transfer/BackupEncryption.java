@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encrypts the files of an export to a public key, as CMS AuthEnvelopedData (RFC 5083) with
  * RSA-OAEP and AES-256-GCM, which {@code openssl cms -decrypt} also reads. It hides contents and
- * detects changes. It does not show who wrote a file: anyone with the public key can.
+ * detects changes. Anyone with the public key can write such a file; see {@link ManifestSignature}.
  */
 public final class BackupEncryption {
   static final String FILE_SUFFIX = ".cms";
@@ -64,8 +64,12 @@ public final class BackupEncryption {
   }
 
   public static PrivateKey readPrivateKey(Path file) throws IOException {
+    return new JcaPEMKeyConverter().setProvider(PROVIDER).getPrivateKey(readPrivateKeyInfo(file));
+  }
+
+  static PrivateKeyInfo readPrivateKeyInfo(Path file) throws IOException {
     if (readPem(file) instanceof PrivateKeyInfo info) {
-      return new JcaPEMKeyConverter().setProvider(PROVIDER).getPrivateKey(info);
+      return info;
     }
     throw new ConfigException(
         file
@@ -73,7 +77,7 @@ public final class BackupEncryption {
             + " KEY)");
   }
 
-  private static @Nullable Object readPem(Path file) throws IOException {
+  static @Nullable Object readPem(Path file) throws IOException {
     try (var parser = new PEMParser(new StringReader(ConfigFiles.readText(file)))) {
       return parser.readObject();
     }

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.PrivateKey;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,9 +28,15 @@ final class ExportDirectory implements Closeable {
   private final FileChannel lockChannel;
   private final ExportManifest manifest;
   private final Map<String, ExportManifest.Part> parts;
+  private final @Nullable PrivateKey signingKey;
   private long saveNanos = System.nanoTime();
 
-  private ExportDirectory(Path directory, FileChannel lockChannel, ExportManifest manifest) {
+  private ExportDirectory(
+      Path directory,
+      FileChannel lockChannel,
+      ExportManifest manifest,
+      @Nullable PrivateKey signingKey) {
+    this.signingKey = signingKey;
     this.directory = directory;
     this.lockChannel = lockChannel;
     this.manifest = manifest;
@@ -37,12 +44,13 @@ final class ExportDirectory implements Closeable {
   }
 
   /** Starts the {@code requested} export in an empty {@code directory}, or resumes it. */
-  static ExportDirectory open(Path directory, ExportManifest requested, boolean resume)
+  static ExportDirectory open(
+      Path directory, ExportManifest requested, boolean resume, @Nullable PrivateKey signingKey)
       throws IOException {
     DurableFiles.createDirectories(directory);
     Path manifestFile = directory.resolve(ExportManifest.FILE_NAME);
     if (PathUtils.isEmptyDirectory(directory)) {
-      Json.writeFileDurably(manifestFile, requested);
+      writeManifest(directory, requested, signingKey);
     } else if (!resume) {
       throw new ConfigException(directory + " is not empty; give a new directory, or add --resume");
     } else if (!Files.exists(manifestFile)) {
@@ -52,6 +60,7 @@ final class ExportDirectory implements Closeable {
     }
     ExportManifest manifest = ExportManifest.read(directory);
     manifest.checkResumable(directory, requested);
+    checkSignature(directory, manifest, signingKey);
     // A second export would replace this one's temporary files just before they are renamed.
     var lockChannel =
         FileChannel.open(
@@ -60,7 +69,34 @@ final class ExportDirectory implements Closeable {
       lockChannel.close();
       throw new ConfigException("another export writes to " + directory + "; wait until it ends");
     }
-    return new ExportDirectory(directory, lockChannel, manifest);
+    return new ExportDirectory(directory, lockChannel, manifest, signingKey);
+  }
+
+  /** A resumed export signs the digests of its earlier files, so they must be authentic. */
+  private static void checkSignature(
+      Path directory, ExportManifest manifest, @Nullable PrivateKey signingKey) throws IOException {
+    if (signingKey == null && Files.exists(directory.resolve(ManifestSignature.FILE_NAME))) {
+      throw new ConfigException(
+          directory
+              + " was exported with --sign-with; resume it the same way, or give a new directory");
+    }
+    if (signingKey != null && !ManifestSignature.isSignedWith(directory, manifest, signingKey)) {
+      throw new ConfigException(
+          "the manifest in %s is not signed with the key of --sign-with; give a new directory"
+              .formatted(directory));
+    }
+  }
+
+  private static void writeManifest(
+      Path directory, ExportManifest manifest, @Nullable PrivateKey signingKey) throws IOException {
+    if (signingKey == null) {
+      Json.writeFileDurably(directory.resolve(ExportManifest.FILE_NAME), manifest);
+    } else {
+      ManifestSignature.writeSignedManifest(
+          directory,
+          Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest),
+          signingKey);
+    }
   }
 
   Path getFile(int partition) {
@@ -92,8 +128,7 @@ final class ExportDirectory implements Closeable {
     for (int partition = 0; isFinished && partition < manifest.partitionCount(); partition++) {
       sizes.add(Files.size(getFile(partition)));
     }
-    Json.writeFileDurably(
-        directory.resolve(ExportManifest.FILE_NAME), manifest.withProgress(parts, sizes));
+    writeManifest(directory, manifest.withProgress(parts, sizes), signingKey);
     saveNanos = System.nanoTime();
   }
 

@@ -66,7 +66,7 @@ record ExportManifest(
     String cause = manifest.isFinished() ? null : "it has not finished";
     for (int partition = 0; cause == null && partition < manifest.partitionCount; partition++) {
       Path file = manifest.getFile(directory, partition);
-      if (!Files.exists(file) || Files.size(file) != manifest.fileBytes.get(partition)) {
+      if (!Files.isRegularFile(file) || Files.size(file) != manifest.fileBytes.get(partition)) {
         cause = file.getFileName() + " is missing or has another size";
       }
     }

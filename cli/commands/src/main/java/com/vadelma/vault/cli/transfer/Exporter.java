@@ -21,6 +21,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.time.Duration;
 import java.time.Instant;
@@ -61,6 +62,7 @@ public final class Exporter {
   private Instant startTime = Instant.now();
   private boolean envelopesOnly;
   private @Nullable PublicKey publicKey;
+  private @Nullable PrivateKey signingKey;
 
   /** Opens the body of {@code GET /v1/export/PARTITION}. */
   public interface Source {
@@ -100,6 +102,11 @@ public final class Exporter {
     publicKey = key;
   }
 
+  /** Signs the manifest of {@link #exportToDirectory} with the Ed25519 {@code key}. */
+  public void setSigningKey(PrivateKey key) {
+    signingKey = key;
+  }
+
   /** Returns the audit log's names of the records that the last export could not read. */
   public Set<String> getUnreadableIdHashes() {
     return Set.copyOf(unreadableIdHashes);
@@ -108,6 +115,9 @@ public final class Exporter {
   /** Writes all readable records to {@code target}, which stays open. */
   public void exportToStream(OutputStream target) throws IOException, InterruptedException {
     var output = new LineWriter(target, gzip);
+    if (!gzip) {
+      output.enableMarkers();
+    }
     runTasks(
         partition -> {
           List<String> unreadable = copyPartition(partition, output);
@@ -146,7 +156,7 @@ public final class Exporter {
             partitionCount,
             List.of(),
             Map.of());
-    try (var output = ExportDirectory.open(directory, requested, resume)) {
+    try (var output = ExportDirectory.open(directory, requested, resume, signingKey)) {
       boolean isFinished = false;
       try {
         runTasks(partition -> updatePartitionFile(output, partition));

@@ -31,13 +31,14 @@ final class ImportInput {
   private final InputFile file;
   private final @Nullable PrivateKey privateKey;
 
-  /** Throws ConfigException if {@code file} is encrypted and {@code privateKey} is null. */
-  ImportInput(InputFile file, @Nullable PrivateKey privateKey) {
-    if (file.isEncrypted() && privateKey == null) {
+  /** Throws ConfigException if {@code keys} cannot decrypt or authenticate {@code file}. */
+  ImportInput(InputFile file, BackupKeys keys) {
+    keys.checkFile(file);
+    if (file.isEncrypted() && keys.privateKey() == null) {
       throw new ConfigException(file + " is encrypted; add --private-key");
     }
     this.file = file;
-    this.privateKey = file.isEncrypted() ? privateKey : null;
+    this.privateKey = file.isEncrypted() ? keys.privateKey() : null;
   }
 
   /**

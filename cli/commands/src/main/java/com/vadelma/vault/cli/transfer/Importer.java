@@ -10,7 +10,6 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.PrivateKey;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +48,7 @@ public final class Importer {
   private long windowBytes;
   private List<InputFile> files = List.of();
   private String idPrefix = "";
-  private @Nullable PrivateKey privateKey;
+  private BackupKeys backupKeys = BackupKeys.NONE;
   private int maxMessageCount = DEFAULT_MAX_MESSAGE_COUNT;
   private ImportReport rejections;
   private long deletionCount;
@@ -104,9 +103,9 @@ public final class Importer {
     idPrefix = prefix;
   }
 
-  /** Sets the key that decrypts the files of an encrypted export. */
-  public void setPrivateKey(@Nullable PrivateKey key) {
-    privateKey = key;
+  /** Sets the keys that decrypt and authenticate the files of an export. */
+  public void setBackupKeys(BackupKeys keys) {
+    backupKeys = keys;
   }
 
   public void setBundleMode(BundleMode mode) {
@@ -148,9 +147,12 @@ public final class Importer {
     if (inputs.files.isEmpty()) {
       throw new ConfigException(ExportManifest.FILE_NAME + " holds no records; name its directory");
     }
+    for (var export : inputs.manifestsByDirectory.entrySet()) {
+      backupKeys.checkManifest(export.getKey(), export.getValue());
+    }
     files = inputs.files;
     List<ImportInput> sources =
-        files.stream().map(file -> new ImportInput(file, privateKey)).toList();
+        files.stream().map(file -> new ImportInput(file, backupKeys)).toList();
     if (resumeFile != null) {
       String options = idPrefix + (bundleMode == BundleMode.AUTO ? "" : " --bundles " + bundleMode);
       position = ResumePosition.load(resumeFile, files, tokenFingerprint, options);

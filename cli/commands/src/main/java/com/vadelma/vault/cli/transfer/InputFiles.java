@@ -114,7 +114,7 @@ final class InputFiles implements Closeable {
           }
         } else if (hasDataName) {
           addFile(file);
-        } else {
+        } else if (!file.endsWith(ManifestSignature.FILE_NAME)) {
           skippedFiles.add(new InputFile(file, false, null));
         }
       }
@@ -126,6 +126,9 @@ final class InputFiles implements Closeable {
   }
 
   private void addFile(Path file) throws IOException {
+    if (file.endsWith(ManifestSignature.FILE_NAME)) {
+      return;
+    }
     // A symbolic link may lead into an export's directory, or out of it.
     for (Path location :
         Files.isRegularFile(file)

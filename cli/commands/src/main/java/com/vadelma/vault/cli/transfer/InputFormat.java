@@ -19,6 +19,7 @@ final class InputFormat {
   private static final Pattern XML = Pattern.compile(LEADING_SPACE + "<");
   private static final Pattern JSON_START = Pattern.compile(LEADING_SPACE + "(?:[{\\[]|\\z)");
   private static final Pattern LATER_JSON_LINE = Pattern.compile("\\n[ \\t]*+\\{ *+\"");
+  private static final Pattern LATER_INDENTED_JSON = Pattern.compile("\\n[{\\[]\\r?\\n");
 
   private InputFormat() {}
 
@@ -43,6 +44,10 @@ final class InputFormat {
       throw new BadLineException("it is " + container.get() + "; unpack it and import the result");
     }
     if (!LATER_JSON_LINE.matcher(text).find()) {
+      if (LATER_INDENTED_JSON.matcher(text).find() && !text.startsWith("%PDF")) {
+        throw new BadLineException(
+            "it is not JSON from its first line on; remove the comments or other text around the JSON");
+      }
       throw createConversionAdvice(text.startsWith("%PDF") ? "a PDF document" : "not JSON");
     }
   }

@@ -59,7 +59,7 @@ enum InputLayout {
   /** Returns whether the first value in {@code head} is valid JSON and spans several lines. */
   private static boolean startsWithMultilineValue(byte[] head) throws IOException {
     try (JsonParser parser =
-        JsonSlice.FACTORY.createParser(BOMInputStream.builder().setByteArray(head).get())) {
+        JsonSlice.createFactory().createParser(BOMInputStream.builder().setByteArray(head).get())) {
       parser.nextToken();
       int firstLineNumber = parser.currentTokenLocation().getLineNr();
       return parser.skipChildren().currentTokenLocation().getLineNr() > firstLineNumber;
@@ -107,7 +107,7 @@ enum InputLayout {
     return line == null ? new byte[0] : line;
   }
 
-  private static boolean startsWith(byte[] line, int token) {
+  static boolean startsWith(byte[] line, int token) {
     for (byte value : line) {
       if (!Character.isWhitespace(value)) {
         return value == token;

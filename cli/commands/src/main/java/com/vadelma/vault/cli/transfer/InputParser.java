@@ -8,6 +8,7 @@ import java.io.SequenceInputStream;
 import java.util.List;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.TeeInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the records in one input, which is NDJSON or a JSON document. */
 final class InputParser {
@@ -29,6 +30,12 @@ final class InputParser {
   private final boolean expandsBundles;
   private final InputFile file;
 
+  /** Whether the last line of NDJSON ended where a nested value can follow. */
+  private boolean isInsideValue;
+
+  /** A line after such a line. Only the next one shows whether it is a nested value. */
+  private @Nullable JsonSlice heldLine;
+
   InputParser(InputFile file, BundleMode bundleMode, Listener listener) {
     expandsBundles = !file.isExportPart();
     this.file = file;
@@ -47,6 +54,7 @@ final class InputParser {
       var inspected = new ByteArrayOutputStream();
       boolean isDocument =
           expandsBundles
+              && !StreamMarkers.hasStartMarker(head)
               && InputLayout.detectLayout(file, new TeeInputStream(whole, inspected))
                   == InputLayout.DOCUMENT;
       input = prependBytes(inspected.toByteArray(), whole);
@@ -102,15 +110,18 @@ final class InputParser {
   }
 
   private void parseLines(LineReader reader) throws IOException {
-    boolean isInsideValue = false;
+    // The last line so far of a stream export whose end marker is still missing.
+    byte[] lastExportLine = null;
     for (long lineNumber = 1; ; lineNumber++) {
       byte[] line;
       try {
         line = reader.readLine();
       } catch (BadLineException e) {
+        finishHeldLine(null);
         listener.acceptRejection(lineNumber, true, e);
         continue;
       } catch (IOException e) {
+        finishHeldLine(null);
         listener.acceptRejection(
             lineNumber,
             true,
@@ -118,22 +129,64 @@ final class InputParser {
                 "the rest of the file is unreadable (" + e + "); replace it with an intact copy"));
         return;
       }
+      if (line != null && RecordLine.isBlank(line)) {
+        continue;
+      }
+      finishHeldLine(line);
+      boolean startsExport = line != null && StreamMarkers.hasStartMarker(line);
+      // A partial last line has been rejected already.
+      if ((line == null || startsExport)
+          && lastExportLine != null
+          && InputLayout.isObject(lastExportLine)) {
+        listener.acceptRejection(
+            lineNumber,
+            line == null,
+            new BadLineException(
+                "the export is truncated before this line, since its last line does not end with"
+                    + " CRLF; import a complete, unedited copy"));
+      }
       if (line == null) {
         return;
       }
-      if (RecordLine.isBlank(line)) {
-        continue;
+      if (startsExport) {
+        line = StreamMarkers.removeStartMarker(line);
+        isInsideValue = false;
       }
-      if (isInsideValue && Character.isWhitespace(line[0])) {
-        listener.acceptRejection(
-            lineNumber,
-            true,
-            new BadLineException(
-                "it continues the previous line's JSON value; put each resource on one line"));
+      if (startsExport || lastExportLine != null) {
+        lastExportLine = reader.endsWithCarriageReturn() ? null : line;
+      }
+      var slice = new JsonSlice(line, 0, line.length, lineNumber);
+      if (isInsideValue) {
+        heldLine = slice;
       } else {
-        parseLine(new JsonSlice(line, 0, line.length, lineNumber));
+        parseLine(slice);
       }
       isInsideValue = InputLayout.endsInsideValue(line);
+    }
+  }
+
+  /**
+   * Parses {@link #heldLine} as a record after a truncated line, unless it is indented or {@code
+   * nextLine} does not start another object. {@code nextLine} is null if it is absent or
+   * unreadable.
+   */
+  private void finishHeldLine(byte @Nullable [] nextLine) throws IOException {
+    JsonSlice line = heldLine;
+    heldLine = null;
+    if (line == null) {
+      return;
+    }
+    if (!Character.isWhitespace(line.bytes()[0])
+        && nextLine != null
+        && InputLayout.startsWith(nextLine, '{')) {
+      parseLine(line);
+    } else {
+      listener.acceptRejection(
+          line.lineNumber(),
+          true,
+          new BadLineException(
+              "it may continue the previous line's JSON value; correct that line, and put each"
+                  + " resource on one line"));
     }
   }
 

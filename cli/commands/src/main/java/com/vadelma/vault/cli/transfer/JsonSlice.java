@@ -26,12 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param lineNumber the line of the input on which the range starts
  */
 record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
-  static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(LineReader.MAX_LINE_BYTES).build())
-          .build();
+  private static final StreamReadConstraints CONSTRAINTS =
+      StreamReadConstraints.builder().maxStringLength(LineReader.MAX_LINE_BYTES).build();
 
   /** The value of an absent key. */
   static final JsonSlice ABSENT = new JsonSlice(new byte[0], 0, 0, 0);
@@ -47,6 +43,15 @@ record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
       return getValue(key)
           .parseWith(parser -> Objects.requireNonNullElse(parser.nextTextValue(), ""));
     }
+  }
+
+  /** Each parser needs its own, because a factory keeps and copies every key that it has parsed. */
+  static JsonFactory createFactory() {
+    return JsonFactory.builder()
+        .disable(JsonFactory.Feature.CHARSET_DETECTION)
+        .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+        .streamReadConstraints(CONSTRAINTS)
+        .build();
   }
 
   byte[] copyBytes() {
@@ -125,7 +130,7 @@ record JsonSlice(byte[] bytes, int start, int end, long lineNumber) {
   }
 
   private <T> T parseWith(IOFunction<JsonParser, T> reader) throws BadLineException {
-    try (JsonParser parser = FACTORY.createParser(bytes, start, end - start)) {
+    try (JsonParser parser = createFactory().createParser(bytes, start, end - start)) {
       return reader.apply(parser);
     } catch (JsonProcessingException e) {
       throw describeSyntaxError(e);

@@ -24,6 +24,7 @@ final class LineReader {
   private int position;
   private int limit;
   private long lineNumber;
+  private boolean endsWithCarriageReturn;
 
   /** The caller closes {@code input}. */
   LineReader(InputStream input) {
@@ -33,6 +34,11 @@ final class LineReader {
   /** Returns the number of the line that was read last, from 1. */
   long getLineNumber() {
     return lineNumber;
+  }
+
+  /** Returns whether a CR was removed from the end of the line that was returned last. */
+  boolean endsWithCarriageReturn() {
+    return endsWithCarriageReturn;
   }
 
   /**
@@ -70,7 +76,9 @@ final class LineReader {
       throw new BadLineException(
           "the line exceeds the record limit of 16 MiB; write one resource on each line");
     }
-    return stripLine(line.toByteArray());
+    byte[] bytes = line.toByteArray();
+    endsWithCarriageReturn = bytes.length > 0 && bytes[bytes.length - 1] == '\r';
+    return stripLine(bytes);
   }
 
   /**

@@ -35,6 +35,9 @@ final class RecordHistory {
   /** Whether the audit log shows {@link #backupEtag} before the selected time range. */
   boolean isBackupVersionEarlier;
 
+  /** Whether the audit log shows a read of {@link #backupEtag}, such as the export's. */
+  boolean isBackupVersionRead;
+
   /** Null if the record is absent. */
   volatile @Nullable String currentEtag;
 
@@ -71,6 +74,19 @@ final class RecordHistory {
 
   void clearOtherWrites() {
     otherWrites.clear();
+  }
+
+  /**
+   * Returns whether the backup has a version that, by the entries so far, may be another cluster's.
+   */
+  boolean lacksEvidenceOfBackupVersion() {
+    return backupEtag != null
+        && !isBackupVersionRead
+        && Stream.concat(selectedWrites.stream(), otherWrites.stream())
+            .noneMatch(
+                write ->
+                    Objects.equals(backupEtag, write.etag())
+                        || Objects.equals(backupEtag, write.previousEtag()));
   }
 
   RestoreStep planStep(Instant backupStart) {
@@ -136,6 +152,11 @@ final class RecordHistory {
   private RestoreStep planForEarlierVersion(String etag) {
     if (etag.equals(currentEtag)) {
       return createStep(Action.KEEP, "the credential only repeated an earlier store");
+    }
+    if (etag.equals(backupEtag) && lacksEvidenceOfBackupVersion()) {
+      return createStep(
+          Action.UNRESTORABLE,
+          "the audit log does not show the backup's version; use a backup of this cluster");
     }
     if (etag.equals(backupEtag)) {
       return createStep(Action.RESTORE, currentEtag == null ? "it was deleted" : "it was replaced");

@@ -174,7 +174,7 @@ public record RecordLine(
   private static Map<String, String> readValues(byte[] line, Set<String> keys)
       throws BadLineException {
     var values = new HashMap<String, String>();
-    try (JsonParser parser = JsonSlice.FACTORY.createParser(line)) {
+    try (JsonParser parser = JsonSlice.createFactory().createParser(line)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new BadLineException("the value is not a JSON object; give a FHIR resource");
       }

@@ -12,19 +12,20 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.zip.CRC32C;
 import javax.crypto.Cipher;
 import javax.crypto.KeyGenerator;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.IvParameterSpec;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Input that is read twice, with the same result. The second pass returns a chunk only if it has
- * the checksum that it had in the first, so a file that is overwritten meanwhile gives an error.
+ * the SHA-256 that it had in the first, so a file that is overwritten meanwhile gives an error.
  *
  * <p>A pipe is copied to a spool file, which has no name and is encrypted under a key that exists
  * only in this object. Not thread-safe.
@@ -36,7 +37,7 @@ final class ReplayableInput implements Closeable {
   private final InputStream stored;
   private final @Nullable FileChannel spool;
   private final @Nullable SecretKey spoolKey;
-  private final Queue<Integer> checksums = new ArrayDeque<>();
+  private final Queue<byte[]> checksums = new ArrayDeque<>();
 
   private ReplayableInput(
       InputStream source,
@@ -78,7 +79,7 @@ final class ReplayableInput implements Closeable {
     return new ChunkStream(
         () -> {
           byte[] chunk = source.readNBytes(CHUNK_BYTES);
-          checksums.add(computeChecksum(chunk));
+          checksums.add(DigestUtils.sha256(chunk));
           if (cipher != null && chunk.length > 0) {
             appendToSpool(ByteBuffer.wrap(cipher.update(chunk)));
           }
@@ -97,7 +98,7 @@ final class ReplayableInput implements Closeable {
         () -> {
           byte[] bytes = stored.readNBytes(CHUNK_BYTES);
           byte[] chunk = cipher == null || bytes.length == 0 ? bytes : cipher.update(bytes);
-          if (computeChecksum(chunk) != checksums.remove()) {
+          if (!Arrays.equals(DigestUtils.sha256(chunk), checksums.remove())) {
             throw new IOException("the input has changed since its checksums were verified");
           }
           return chunk;
@@ -140,12 +141,6 @@ final class ReplayableInput implements Closeable {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK lacks AES-CTR", e);
     }
-  }
-
-  private static int computeChecksum(byte[] chunk) {
-    var checksum = new CRC32C();
-    checksum.update(chunk);
-    return (int) checksum.getValue();
   }
 
   /** Concatenates chunks up to the first that is shorter than {@link #CHUNK_BYTES}. */

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,7 +29,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Undoes one credential's writes with the audit log and a backup. Confined to one thread. */
 public final class Restorer {
@@ -53,10 +51,10 @@ public final class Restorer {
   private final Set<String> auditGaps = new LinkedHashSet<>();
   private final Set<String> earlierAuditGaps = new LinkedHashSet<>();
 
-  public Restorer(BulkClient client, Path backup, @Nullable PrivateKey privateKey)
-      throws IOException {
+  public Restorer(BulkClient client, Path backup, BackupKeys keys) throws IOException {
     this.client = client;
     ExportManifest manifest = ExportManifest.readFinished(backup);
+    keys.checkManifest(backup, manifest);
     if (manifest.startTime() == null || !Boolean.TRUE.equals(manifest.envelopes())) {
       throw new ConfigException(
           backup
@@ -66,7 +64,7 @@ public final class Restorer {
     backupStart = Instant.parse(manifest.startTime());
     for (int partition = 0; partition < manifest.partitionCount(); partition++) {
       Path file = manifest.getFile(backup, partition);
-      parts.add(new ImportInput(new InputFile(file, true, manifest.findSha256(file)), privateKey));
+      parts.add(new ImportInput(new InputFile(file, true, manifest.findSha256(file)), keys));
     }
   }
 
@@ -104,6 +102,7 @@ public final class Restorer {
     // waits for the deletes in flight, and any later delete invalidates the record's ETag.
     readAllWrites(ids);
     readFirstRequests(ids);
+    findBackupReads(ids);
     return ids.stream().map(this::planRecord).toList();
   }
 
@@ -224,6 +223,24 @@ public final class Restorer {
           write -> {
             if (write.id() != null) {
               getHistory(write.id()).addEarlierWrite(write);
+            }
+          });
+    }
+  }
+
+  /** A write of release 0.3.0 names no replaced version, but the export's own events have it. */
+  private void findBackupReads(Set<String> allIds) throws IOException {
+    var unconfirmedIds = new HashSet<>(allIds);
+    unconfirmedIds.removeIf(id -> !getHistory(id).lacksEvidenceOfBackupVersion());
+    String start = backupStart.minus(CLOCK_TOLERANCE).toString();
+    for (Set<String> ids : partitionIds(unconfirmedIds)) {
+      searchAudit(
+          new AuditQuery(ids, null, null, null, null, start, null, false),
+          auditGaps,
+          entry -> {
+            RecordHistory history = entry.id() == null ? null : histories.get(entry.id());
+            if (history != null && Objects.equals(entry.etag(), history.backupEtag)) {
+              history.isBackupVersionRead = true;
             }
           });
     }

@@ -13,7 +13,7 @@ import java.util.List;
  * the file that the option {@code --checkpoint} names.
  *
  * @param inputs the token's fingerprint and the options, then each file's path, size and
- *     modification time
+ *     modification time, and a zip member's CRC-32, since reproducible archives have fixed times
  * @param lineNumber the last finished line of the file with {@code fileIndex}
  */
 record ResumePosition(
@@ -35,7 +35,8 @@ record ResumePosition(
               + " "
               + Files.size(file)
               + " "
-              + Files.getLastModifiedTime(file));
+              + Files.getLastModifiedTime(file)
+              + (input.isZipMember() ? " " + Files.getAttribute(file, "zip:crc") : ""));
     }
     if (!Files.exists(resumeFile)) {
       return new ResumePosition(FORMAT_VERSION, inputs, 0, 0, 0);

@@ -127,9 +127,12 @@ class ExportIntegrityTest {
     assertThat(Files.readString(part, ISO_8859_1)).doesNotContain("Basic");
     assertThatThrownBy(() -> importer.importFiles(directory)).hasMessageContaining("--private-key");
     importer.customizer =
-        created -> created.setPrivateKey(generator.generateKeyPair().getPrivate());
+        created ->
+            created.setBackupKeys(
+                new BackupKeys(generator.generateKeyPair().getPrivate(), null, true));
     assertThat(importer.importFiles(directory)).isEqualTo(PARTITION_COUNT);
-    importer.customizer = created -> created.setPrivateKey(keys.getPrivate());
+    importer.customizer =
+        created -> created.setBackupKeys(new BackupKeys(keys.getPrivate(), null, true));
     assertThat(importer.importFiles(directory)).isZero();
     assertThat(importer.records).hasSize(PARTITION_COUNT);
 

@@ -190,6 +190,51 @@ class ImportFormatsTest {
     assertThat(importer.records).containsOnlyKeys("Patient/2");
   }
 
+  @Test
+  void postToAnAbsoluteUrlIsStoredUnderItsUuid() throws IOException {
+    String entry =
+        "{'fullUrl':'urn:uuid:%s','resource':{'resourceType':'Basic'},"
+            + "'request':{'method':'POST','url':'https://ehr.example/FHIR/Basic'}}";
+    String bundle =
+        "{'resourceType':'Bundle','type':'transaction','entry':[%s,%s]}".formatted(entry.formatted("a"), entry.formatted("b"));
+
+    assertThat(importText("a.json", bundle.replace('\'', '"'))).isZero();
+
+    assertThat(importer.records).containsOnlyKeys("Basic/a", "Basic/b");
+  }
+
+  @Test
+  void unindentedNestedObjectIsNotStored() throws IOException {
+    String container = formatIndentedContainer().replace(" ", "");
+
+    assertThat(importText("a.ndjson", PATIENT.replace("1", "2") + "\n" + container)).isPositive();
+
+    assertThat(importer.records).containsOnlyKeys("Patient/2");
+  }
+
+  @Test
+  void checkpointIsRefusedIfAZipMemberChangesAndKeepsItsSizeAndTime() throws IOException {
+    Path archive = directory.resolve("archive.zip");
+    Path checkpoint = directory.resolve("checkpoint.json");
+    var failing =
+        new Importer(
+            _ -> CompletableFuture.failedFuture(new IOException("outage")),
+            "token",
+            1,
+            importer.messages);
+    for (String id : List.of("1", "2")) {
+      try (var output = new ZipOutputStream(Files.newOutputStream(archive))) {
+        var member = new ZipEntry("a.ndjson");
+        member.setTime(1_000_000_000_000L);
+        output.putNextEntry(member);
+        output.write(PATIENT.replace("1", id).getBytes(UTF_8));
+      }
+
+      assertThatThrownBy(() -> failing.importFiles(List.of(archive), checkpoint))
+          .hasMessageContaining(id.equals("1") ? "the import stopped" : "they have changed");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"deleted, DELETE, 0", "deleted, PUT, 1", "output, DELETE, 1"})
   void bundleLineWithAnIdIsAppliedOnlyAsABulkExportsDeletions(
@@ -337,7 +382,7 @@ class ImportFormatsTest {
             "<Patient>\n</Patient>".getBytes(UTF_8),
             "not JSON",
             "id,name\n1,Aino\n".getBytes(UTF_8),
-            "is not JSON",
+            "is not JSON from its first line on",
             ("// note\n" + lines.replace("{", "{\n")).getBytes(UTF_8),
             "of line 3",
             ("[\n" + PATIENT + ",\n{").getBytes(UTF_8),

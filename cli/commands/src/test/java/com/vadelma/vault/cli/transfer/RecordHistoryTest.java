@@ -59,6 +59,7 @@ class RecordHistoryTest {
       Collections.shuffle(writes, random);
       writes.forEach(history::addWrite);
       history.currentEtag = current;
+      history.isBackupVersionRead = true;
 
       RestoreStep step = history.planStep(Instant.EPOCH);
 
@@ -77,6 +78,19 @@ class RecordHistoryTest {
       }
     }
     assertThat(seenActions).containsOnly(RestoreStep.Action.values());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, RESTORE", "false, UNRESTORABLE"})
+  void writeOfRelease030IsUndoneOnlyWithAVersionThatThisClusterExported(
+      boolean isExportLogged, RestoreStep.Action expected) {
+    var history = new RecordHistory("id");
+    history.backupEtag = BACKUP_ETAG;
+    history.isBackupVersionRead = isExportLogged;
+    history.currentEtag = "v1";
+    history.addSelectedWrite(createWrite(1, "intruder", "v1", 200));
+
+    assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(expected);
   }
 
   @Test

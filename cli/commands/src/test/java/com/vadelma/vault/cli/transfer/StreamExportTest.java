@@ -3,20 +3,29 @@ package com.vadelma.vault.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.vadelma.vault.testing.ExpectedFailure;
+import com.sun.management.ThreadMXBean;
+import com.vadelma.vault.common.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamExportTest {
   private static final String ENVELOPE = "{\"id\":\"a\",\"body_base64\":\"AAAA\"}\n";
   private static final String END_LINE = "{\"end\":true,\"count\":%d}\n";
+  private static final Map<String, String> RESOURCES =
+      Map.of(
+          "A/1", "{\"resourceType\":\"A\",\"id\":\"1\"} \t",
+          "A/2", "{\"resourceType\":\"A\",\"id\":\"2\"} ");
 
   @TempDir Path directory;
   private final RecordingImporter importer = new RecordingImporter();
@@ -44,9 +53,6 @@ class StreamExportTest {
   }
 
   @Test
-  @ExpectedFailure(
-      issue = "N-plain-export-truncation",
-      message = "rejections of a truncated export")
   void importReportsPlainOutputThatIsTruncatedAtALineEnd() throws Exception {
     String output =
         exportPartition(ENVELOPE + ENVELOPE.replace("\"a\"", "\"b\"") + END_LINE.formatted(2));
@@ -55,6 +61,64 @@ class StreamExportTest {
             directory.resolve("backup"), output.substring(0, output.indexOf('\n') + 1));
 
     assertThat(importer.importFiles(truncated)).as("rejections of a truncated export").isOne();
+  }
+
+  private String exportResources() throws Exception {
+    var response = new StringBuilder();
+    RESOURCES.forEach(
+        (id, body) ->
+            response
+                .append(Json.toText(Map.of("id", id, "body_base64", body.getBytes(UTF_8))))
+                .append('\n'));
+    return exportPartition(response + END_LINE.formatted(RESOURCES.size()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup", "backup.json", "backup.ndjson"})
+  void everyTruncationWithinTheRecordsIsReported(String fileName) throws Exception {
+    String output = exportResources();
+    Path file = directory.resolve(fileName);
+
+    for (int length = output.indexOf('{') + 1; length < output.indexOf('\r'); length++) {
+      assertThat(importer.importFiles(Files.writeString(file, output.substring(0, length))))
+          .as("rejections of the first %d bytes", length)
+          .isOne();
+    }
+  }
+
+  @Test
+  void concatenatedExportsAreImportedExactlyAndCheckedSeparately() throws Exception {
+    String output = exportResources();
+    Path file = directory.resolve("backup");
+
+    assertThat(importer.importFiles(Files.writeString(file, output + output))).isZero();
+    assertThat(importer.records).isEqualTo(RESOURCES);
+    String firstLine = output.substring(0, output.indexOf('\n') + 1);
+    assertThat(importer.importFiles(Files.writeString(file, firstLine + output))).isOne();
+  }
+
+  @Test
+  void outputWithoutMarkersAsOfRelease030IsImportedExactly() throws Exception {
+    String output = String.join("\n", RESOURCES.values()) + "\n";
+
+    assertThat(importer.importFiles(Files.writeString(directory.resolve("backup"), output)))
+        .isZero();
+    assertThat(importer.records).isEqualTo(RESOURCES);
+  }
+
+  @Test
+  void keysOfEarlierRecordsAreNotCopiedForLaterOnes() throws Exception {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    String key = "k".repeat(40_000);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    for (int index = 0; index < 200; index++) {
+      RecordLine.parseLine(
+          ("{\"resourceType\":\"A\",\"id\":\"1\",\"" + index + key + "\":0}").getBytes(UTF_8));
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(200L * key.length() * 40);
   }
 
   @Test
