@@ -160,12 +160,15 @@ final class FrontEnd {
     var routes = new ArrayList<>(status.getRoutes());
     routes.add(metrics.getRoute());
     routes.add(
-        new AuditRoutes(
-                auditLog,
-                documents.getMembership(),
-                tls.getRevocations()::getList,
-                routerList.getFirst(),
-                callHandlers)
+        resources
+            .add(
+                new AuditRoutes(
+                    auditLog,
+                    config.dataDirectory(),
+                    documents.getMembership(),
+                    tls.getRevocations()::getList,
+                    routerList.getFirst(),
+                    callHandlers))
             .getRoute());
     routes.addAll(new ExportRoutes(shards, routerList, callHandlers, environment).getRoutes());
     routes.addAll(new CredentialRoutes(documents.getCredentials()).getRoutes());

@@ -4,10 +4,13 @@ import com.vadelma.vault.common.EventLoopScheduler;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.network.PeriodicTasks;
+import com.vadelma.vault.shard.api.RecordLocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +57,8 @@ public final class AuditLog implements AutoCloseable {
   private boolean failing;
   private volatile boolean available = true;
   private volatile AuditChain.Head head;
+  private final long startMillis = System.currentTimeMillis();
+  private volatile @Nullable AuditStart start;
 
   /** Opens the log in {@code directory} and starts a new file after {@code rotationBytes}. */
   public AuditLog(Path directory, Keyring keyring, String gatewayName, long rotationBytes)
@@ -76,6 +82,21 @@ public final class AuditLog implements AutoCloseable {
   /** Returns the number of blocks on disk and the last one's MAC, as {@code COUNT:HEX}. */
   public String describeHead() {
     return formatHead(head);
+  }
+
+  /** Returns this run's first block, or null until it is on disk. */
+  @Nullable AuditStart getStart() {
+    return start;
+  }
+
+  /** Describes the runs among {@code starts} that overlap {@code query} and are not in the log. */
+  List<String> describeMissingRuns(Collection<AuditStart> starts, AuditQuery query)
+      throws IOException {
+    return AuditStart.describeMissingRuns(
+        directory,
+        new AuditChain(keyring, gatewayName),
+        starts,
+        new AuditFilter(query, new RecordLocator(keyring)));
   }
 
   static String formatHead(AuditChain.Head head) {
@@ -139,6 +160,9 @@ public final class AuditLog implements AutoCloseable {
     try {
       writer.appendDurably(events);
       head = writer.getHead();
+      if (start == null) {
+        start = new AuditStart(gatewayName, head.nextNumber() - 1, describeHead(), startMillis);
+      }
       removeFromBacklog(length);
     } catch (IOException e) {
       recordFailure(e);

@@ -27,9 +27,11 @@ public final class AuditSearches {
   public record Page(List<AuditEntry> entries, AuditReader.@Nullable Report report) {}
 
   private final AuditLog log;
+  private final AuditStartExchange startExchange;
   private final Map<String, Search> searches = new ConcurrentHashMap<>();
 
-  public AuditSearches(AuditLog log) {
+  public AuditSearches(AuditLog log, AuditStartExchange startExchange) {
+    this.startExchange = startExchange;
     this.log = log;
   }
 
@@ -93,10 +95,23 @@ public final class AuditSearches {
       AuditReader.Report report;
       try {
         report = log.searchEntries(query, this::addEntry, this::checkNotCancelled);
+        reportMissingRuns(query, report);
       } catch (IOException | RuntimeException e) {
         report = new AuditReader.Report(0, "", List.of("the search failed: " + e), List.of());
       }
       publishPage(report);
+    }
+
+    private void reportMissingRuns(AuditQuery query, AuditReader.Report report) throws IOException {
+      AuditStartExchange.KnownStarts known = startExchange.collectStarts();
+      report.errors().addAll(log.describeMissingRuns(known.starts(), query));
+      if (!known.silentGateways().isEmpty()) {
+        report
+            .warnings()
+            .add(
+                "%s did not check this log for a rollback: unreachable, or older than release 0.4.0"
+                    .formatted(known.silentGateways()));
+      }
     }
 
     private void checkNotCancelled() {

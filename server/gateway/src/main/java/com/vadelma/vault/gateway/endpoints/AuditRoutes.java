@@ -9,6 +9,8 @@ import com.vadelma.vault.gateway.audit.AuditLog;
 import com.vadelma.vault.gateway.audit.AuditQuery;
 import com.vadelma.vault.gateway.audit.AuditReader;
 import com.vadelma.vault.gateway.audit.AuditSearches;
+import com.vadelma.vault.gateway.audit.AuditStart;
+import com.vadelma.vault.gateway.audit.AuditStartExchange;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
 import com.vadelma.vault.gateway.http.Reply;
@@ -18,6 +20,7 @@ import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.gateway.routing.PeerMethod;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +31,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Searches the audit logs of all gateways, and streams the matches as NDJSON. */
-public final class AuditRoutes {
+public final class AuditRoutes implements AutoCloseable {
+  private static final PeerMethod<AuditStart, AuditStartExchange.Response> RECORD_START =
+      new PeerMethod<>("audit.record-start", AuditStart.class, AuditStartExchange.Response.class);
   private static final PeerMethod<AuditQuery, String> START =
       new PeerMethod<>("audit.start", AuditQuery.class, String.class);
   private static final PeerMethod<String, AuditSearches.Page> TAKE_PAGE =
@@ -47,9 +52,11 @@ public final class AuditRoutes {
   private final Supplier<Membership> membership;
   private final Supplier<RevocationList> revocations;
   private final PeerCaller peers;
+  private final AuditStartExchange startExchange;
 
   public AuditRoutes(
       AuditLog log,
+      Path dataDirectory,
       Supplier<Membership> membership,
       Supplier<RevocationList> revocations,
       PeerCaller peers,
@@ -57,10 +64,23 @@ public final class AuditRoutes {
     this.membership = membership;
     this.revocations = revocations;
     this.peers = peers;
-    var searches = new AuditSearches(log);
+    startExchange =
+        new AuditStartExchange(
+            log,
+            dataDirectory,
+            () -> membership.get().listGatewayNames(),
+            (gateway, start) -> peers.callGateway(gateway, RECORD_START, start));
+    handlers.addHandler(RECORD_START, startExchange::recordStart);
+    startExchange.startAnnouncements();
+    var searches = new AuditSearches(log, startExchange);
     handlers.addHandler(START, searches::startSearch);
     handlers.addHandler(TAKE_PAGE, searches::takePage);
     handlers.addHandler(CANCEL, searches::cancelSearch);
+  }
+
+  @Override
+  public void close() {
+    startExchange.close();
   }
 
   public Route getRoute() {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
-import com.vadelma.vault.testing.ExpectedFailure;
+import com.vadelma.vault.shard.api.RecordLocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,16 +85,49 @@ class AuditGapTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "N-audit-log-rollback", message = "gaps of a rolled-back log")
   void rollbackToAGracefulStopIsReported() throws IOException {
-    writeFile(1, Action.START, Action.STOP);
-    Files.delete(writeFile(2, Action.START, Action.DELETE));
-    writeFile(3, Action.START);
+    AuditStart first = readStart(1, writeFile(1, Action.START, Action.STOP));
+    Path secondFile = writeFile(2, Action.START, Action.DELETE);
+    AuditStart second = readStart(2, secondFile);
+    assertThat(describeMissingRuns(List.of(first, second), "01:30", "02:30")).isEmpty();
 
-    AuditReader.Report report = searchSecondHour();
+    Files.delete(secondFile);
+    List<AuditStart> starts = List.of(first, second, readStart(3, writeFile(3, Action.START)));
 
-    assertThat(report.errors().size() + report.warnings().size())
+    assertThat(describeMissingRuns(starts, "01:30", "02:30"))
         .as("gaps of a rolled-back log")
-        .isPositive();
+        .hasSize(1);
+    assertThat(describeMissingRuns(starts, "02:30", "04:00")).hasSize(1);
+    assertThat(describeMissingRuns(starts, "00:00", "01:59")).isEmpty();
+    assertThat(describeMissingRuns(starts, "03:01", "04:00")).isEmpty();
+  }
+
+  private AuditStart readStart(int hour, Path file) throws IOException {
+    AuditChain.Block block =
+        Objects.requireNonNull(AuditFiles.readFirstBlock(file, new AuditChain(keyring, "g0")));
+    return new AuditStart(
+        "g0",
+        AuditFiles.getFirstBlockNumber(file),
+        AuditLog.formatHead(block.getHeadAfter()),
+        Duration.ofHours(hour).toMillis());
+  }
+
+  private List<String> describeMissingRuns(List<AuditStart> starts, String from, String to)
+      throws IOException {
+    var query =
+        new AuditQuery(
+            null,
+            null,
+            null,
+            null,
+            null,
+            "1970-01-01T" + from + "Z",
+            "1970-01-01T" + to + "Z",
+            false);
+    return AuditStart.describeMissingRuns(
+        directory,
+        new AuditChain(keyring, "g0"),
+        starts,
+        new AuditFilter(query, new RecordLocator(keyring)));
   }
 }
