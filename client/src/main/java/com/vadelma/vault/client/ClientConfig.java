@@ -2,6 +2,7 @@ package com.vadelma.vault.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.vadelma.vault.network.ApiHeaders;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.CharacterCodingException;
@@ -29,6 +30,7 @@ public final class ClientConfig {
   int routeCacheSize = 1 << 20;
   Duration attemptTimeout = Duration.ofSeconds(10);
   Duration retryTimeout = Duration.ofSeconds(15);
+  boolean expiresWritesEarly;
 
   /** {@code caFile} holds the PEM certificates that are trusted to sign the gateways' own. */
   public ClientConfig(List<URI> gatewayUrls, Path caFile, String token) {
@@ -137,6 +139,20 @@ public final class ClientConfig {
     }
     retryTimeout = timeout;
     return this;
+  }
+
+  /** Makes gateways refuse a keyed write after {@link #getWriteLifetime}, not after 4 minutes. */
+  public ClientConfig setExpiresWritesEarly(boolean isEnabled) {
+    expiresWritesEarly = isEnabled;
+    return this;
+  }
+
+  /** Returns for how long after its first unanswered attempt a keyed write can take effect. */
+  public Duration getWriteLifetime(int bodyBytes) {
+    Duration maximum = Duration.ofMillis(ApiHeaders.MAX_WRITE_AGE_MILLIS);
+    Duration callDuration =
+        retryTimeout.plus(attemptTimeout.multipliedBy(Exchange.computeTimeoutFactor(bodyBytes)));
+    return expiresWritesEarly && callDuration.compareTo(maximum) < 0 ? callDuration : maximum;
   }
 
   /** Makes each operation one attempt, without a generated idempotency key. */

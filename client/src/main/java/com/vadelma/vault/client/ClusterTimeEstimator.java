@@ -38,7 +38,7 @@ final class ClusterTimeEstimator {
     return latestSample != null;
   }
 
-  @Nullable String estimateTime() {
+  @Nullable String estimateTime(long offsetMillis) {
     Sample sample = latestSample;
     if (sample == null) {
       return null;
@@ -46,7 +46,7 @@ final class ClusterTimeEstimator {
     Matcher matcher = TIME_PATTERN.matcher(sample.time());
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sample.receivedNanos());
     return matcher.matches()
-        ? matcher.group(1) + (Long.parseLong(matcher.group(2)) + elapsedMillis)
+        ? matcher.group(1) + (Long.parseLong(matcher.group(2)) + elapsedMillis + offsetMillis)
         : null;
   }
 }

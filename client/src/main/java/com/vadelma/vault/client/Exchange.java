@@ -42,7 +42,11 @@ final class Exchange {
 
   Exchange(ApiRequest request, int expectedResponseBytes) {
     this.request = request.withNewRequestId();
-    timeoutFactor = 1 + (request.body().length + expectedResponseBytes) / BYTES_PER_TIMEOUT;
+    timeoutFactor = computeTimeoutFactor(request.body().length + expectedResponseBytes);
+  }
+
+  static int computeTimeoutFactor(int byteCount) {
+    return 1 + byteCount / BYTES_PER_TIMEOUT;
   }
 
   /** Throws IllegalStateException if the headers are those of another request's response. */

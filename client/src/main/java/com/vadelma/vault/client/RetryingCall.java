@@ -70,7 +70,7 @@ final class RetryingCall {
     this.router = router;
     this.budget = budget;
     this.attempts = attempts;
-    writeEncoder = new WriteEncoder(transport.clusterTime);
+    writeEncoder = new WriteEncoder(transport.clusterTime, transport.writeLifetime);
     request = attempts.createRequest();
     this.retryTimeoutNanos = retryTimeoutNanos;
     pendingPartCount = attempts.countPendingParts();

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -24,6 +26,7 @@ final class Transport implements AutoCloseable {
   final List<Gateway> gateways;
   final List<EventLoop> eventLoops = new ArrayList<>();
   final ClusterTimeEstimator clusterTime = new ClusterTimeEstimator();
+  final IntFunction<Duration> writeLifetime;
   private final EventLoopGroup group;
   private final ConnectionPool[][] pools;
 
@@ -40,6 +43,7 @@ final class Transport implements AutoCloseable {
             new GatewayTrustManager((X509ExtendedTrustManager) authorities.getTrustManagers()[0]),
             config.getCaFile());
     SslContext sslContext = createSslContext(trust, http2);
+    writeLifetime = config::getWriteLifetime;
     gateways = config.getGatewayUrls().stream().map(url -> new Gateway(url, config.token)).toList();
     group = EventLoops.createGroup("vault-client", config.threadCount);
     group.forEach(executor -> eventLoops.add((EventLoop) executor));

@@ -1,6 +1,8 @@
 package com.vadelma.vault.client;
 
 import com.vadelma.vault.network.ApiHeaders;
+import java.time.Duration;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteEncoder {
   private final ClusterTimeEstimator clusterTime;
+  private final IntFunction<Duration> lifetimeByBodyBytes;
   private @Nullable String startTime;
   private boolean isPostUnsupported;
 
-  WriteEncoder(ClusterTimeEstimator clusterTime) {
+  WriteEncoder(ClusterTimeEstimator clusterTime, IntFunction<Duration> lifetimeByBodyBytes) {
+    this.lifetimeByBodyBytes = lifetimeByBodyBytes;
     this.clusterTime = clusterTime;
   }
 
@@ -28,7 +32,9 @@ final class WriteEncoder {
     ApiRequest encoded = request;
     if (request.hasHeader("idempotency-key") && !request.hasHeader(ApiHeaders.START_TIME)) {
       if (startTime == null || !mayHaveTakenEffect) {
-        startTime = clusterTime.estimateTime();
+        // An earlier start time makes the write expire earlier.
+        long lifetimeMillis = lifetimeByBodyBytes.apply(request.body().length).toMillis();
+        startTime = clusterTime.estimateTime(lifetimeMillis - ApiHeaders.MAX_WRITE_AGE_MILLIS);
       }
       if (startTime != null) {
         encoded = request.withHeader(ApiHeaders.START_TIME, startTime);

@@ -11,6 +11,9 @@ public final class ApiHeaders {
   /** In a keyed write, the {@link #CLUSTER_TIME} of its first attempt. */
   public static final String START_TIME = "vadelma-start-time";
 
+  /** The time after its {@link #START_TIME} at which a write expires. */
+  public static final long MAX_WRITE_AGE_MILLIS = 240_000;
+
   /** Makes a POST, which proxies do not repeat, a PUT or a DELETE. */
   public static final String METHOD = "vadelma-method";
 

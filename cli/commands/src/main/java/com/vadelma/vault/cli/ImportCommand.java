@@ -75,6 +75,7 @@ final class ImportCommand implements Callable<Integer> {
               config.getToken(),
               concurrency,
               System.err);
+      importer.setResumeListener(client::awaitEarlierRun);
       importer.setBundleMode(bundleMode);
       importer.setIdPrefix(idPrefix);
       importer.setMaxMessageCount(maxMessageCount);

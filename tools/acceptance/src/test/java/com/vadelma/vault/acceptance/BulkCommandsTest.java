@@ -9,6 +9,8 @@ import com.vadelma.vault.cli.transfer.AuditSearch;
 import com.vadelma.vault.cli.transfer.BackupEncryption;
 import com.vadelma.vault.cli.transfer.BackupKeys;
 import com.vadelma.vault.cli.transfer.BulkClient;
+import com.vadelma.vault.cli.transfer.EntryCondition;
+import com.vadelma.vault.cli.transfer.RecordLine;
 import com.vadelma.vault.cli.transfer.RestoreStep;
 import com.vadelma.vault.cli.transfer.Restorer;
 import com.vadelma.vault.client.ApiRequest;
@@ -254,6 +256,16 @@ class BulkCommandsTest {
   }
 
   @Test
+  void upgradeCheckOfACurrentClusterHasNoNoteOnTheExportRight() throws IOException {
+    issueCredential("upgrade-reader --rights=read");
+
+    CommandResult result = cluster.runCliInDirectory("upgrade", "check");
+
+    assertThat(result.exitCode()).as(result.errorText()).isIn(0, 7);
+    assertThat(result.getText()).doesNotContain("cannot export");
+  }
+
+  @Test
   void idThatStartsLikeAHelpOptionIsAUsageError() throws IOException {
     cluster.runCli("delete", "-Vx3kdQ_9w").assertExitCode(2);
     cluster.runCli("get", "-hQ9zLm0aA").assertExitCode(2);
@@ -292,6 +304,52 @@ class BulkCommandsTest {
       assertThat(restorer.applySteps(steps)).isEmpty();
     }
     assertThat(cluster.client.get(id).orElseThrow().body()).isEqualTo(new byte[1]);
+  }
+
+  @Test
+  void delayedStoreHasNoEffectAfterItsClientIsClosed() throws IOException {
+    var record =
+        new RecordLine(
+            "overtaken",
+            new byte[10_000],
+            null,
+            null,
+            false,
+            new EntryCondition(WriteOptions.UNCONDITIONAL, false));
+    ClientConfig direct = ClientConfig.readClusterFile(cluster.nodes.getClusterFile());
+    try (var proxy = new BufferingProxy(direct.getGatewayUrls().getFirst())) {
+      var config = new ClientConfig(List.of(proxy.getUrl()), direct.getCaFile(), direct.getToken());
+      try (var client = new BulkClient(config.setThreadCount(1))) {
+        client.deleteRecord("overtaken-first", WriteOptions.UNCONDITIONAL).join();
+        proxy.startBuffering();
+        client.writeRecord(record, WriteOptions.UNCONDITIONAL);
+        assertThat(
+                Polling.waitUntil(
+                    Duration.ofMinutes(1), () -> proxy.countBufferedBytes() > record.body().length))
+            .isTrue();
+      }
+      cluster.client.delete(record.id());
+
+      proxy.flushBuffers();
+
+      var query = new AuditQuery(Set.of(record.id()), null, null, null, null, null, null, false);
+      var storeStatuses = new ArrayList<Integer>();
+      Polling.waitUntil(
+          Duration.ofMinutes(1),
+          () -> {
+            AuditSearch.searchLogs(
+                cluster.client,
+                query,
+                entry -> {
+                  if (entry.action().equals("store")) {
+                    storeStatuses.add(entry.status());
+                  }
+                });
+            return !storeStatuses.isEmpty();
+          });
+      assertThat(storeStatuses).containsOnly(408);
+    }
+    assertThat(cluster.client.get(record.id())).isEmpty();
   }
 
   /** Returns a backup with the record {@code id}, which {@code caller} has deleted since. */

@@ -8,9 +8,11 @@ import com.vadelma.vault.client.WriteOptions;
 import com.vadelma.vault.gateway.access.Caller;
 import io.github.bucket4j.Bucket;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.apache.commons.lang3.ThreadUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Sends many operations, and slows them down to the credential's rate limit. Thread-safe. */
@@ -18,11 +20,17 @@ public final class BulkClient implements AutoCloseable {
   /** Each one follows a whole retry timeout in which others used up the credential's rate. */
   private static final int MAX_RESUBMISSIONS = 20;
 
+  /** Covers the differences between the gateways' readings of their shared clock. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(2);
+
+  private final UnresolvedWrites unresolvedWrites = new UnresolvedWrites();
+  private final ClientConfig config;
   private final VaultClient client;
   private final @Nullable Bucket bucket;
 
   public BulkClient(ClientConfig config) throws IOException {
-    client = new VaultClient(config.setHttp2(true).setRouteCacheSize(0));
+    this.config = config.setHttp2(true).setRouteCacheSize(0).setExpiresWritesEarly(true);
+    client = new VaultClient(config);
     try {
       int rate =
           client
@@ -68,14 +76,34 @@ public final class BulkClient implements AutoCloseable {
   public CompletableFuture<?> writeRecord(RecordLine record, WriteOptions options) {
     return record.isDeletion()
         ? deleteRecord(record.id(), options)
-        : submitOperation(
+        : submitWrite(
+            record.body().length,
             vault ->
                 vault.putAsync(
                     record.id(), record.body(), options.withMediaType(record.mediaType())));
   }
 
   public CompletableFuture<?> deleteRecord(String id, WriteOptions options) {
-    return submitOperation(vault -> vault.deleteAsync(id, options).thenApply(_ -> true));
+    return submitWrite(0, vault -> vault.deleteAsync(id, options).thenApply(_ -> true));
+  }
+
+  private <T> CompletableFuture<T> submitWrite(
+      int bodyBytes, Function<VaultClient, CompletableFuture<T>> write) {
+    Duration lifetime = config.getWriteLifetime(bodyBytes);
+    return submitOperation(
+        vault -> unresolvedWrites.trackWrite(lifetime, () -> write.apply(vault)));
+  }
+
+  /** Waits until the writes of a killed run have expired, except those of 2 MiB or more. */
+  public void awaitEarlierRun() {
+    awaitExpiry(config.getWriteLifetime(0), "the previous run's unanswered writes");
+  }
+
+  private static void awaitExpiry(Duration lifetime, String description) {
+    Duration delay = lifetime.plus(CLOCK_TOLERANCE);
+    System.err.println(
+        "waiting " + delay.toSeconds() + " s until " + description + " can no longer take effect");
+    ThreadUtils.sleepQuietly(delay);
   }
 
   /**
@@ -101,8 +129,13 @@ public final class BulkClient implements AutoCloseable {
     return cause instanceof RefusedException refusal && refusal.getStatus() == status;
   }
 
+  /** Returns only when no write of this client can take effect any more. */
   @Override
   public void close() {
     client.close();
+    Duration lifetime = unresolvedWrites.getMaxLifetime();
+    if (lifetime.isPositive()) {
+      awaitExpiry(lifetime, "the unanswered writes");
+    }
   }
 }

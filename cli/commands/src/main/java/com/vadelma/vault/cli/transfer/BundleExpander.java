@@ -120,7 +120,8 @@ final class BundleExpander {
     }
     if (!List.of("", "POST", "PUT").contains(method) || entry.getValue("resource").isAbsent()) {
       throw new BadLineException(
-          "the Bundle entry is neither a whole resource with the method PUT or POST, nor DELETE Type/id; correct its 'request', or remove it");
+          "the Bundle entry is neither a whole resource with the method PUT or POST, nor DELETE"
+              + " Type/id; correct its 'request', or remove it");
     }
     String fullUrl = entry.readText("fullUrl");
     String uuid = fullUrl.startsWith(UUID_PREFIX) ? fullUrl.substring(UUID_PREFIX.length()) : "";
@@ -128,8 +129,12 @@ final class BundleExpander {
     // In a POST to BASE/Type, the last segment of BASE can look like a type.
     boolean hasIdInUrl =
         targetId != null
-            && (method.equals("PUT") || reference.group("type").equals(resource.readFields().readText(RecordLine.TYPE_KEY)));
-    RecordLine record = RecordLine.parseResource(resource.copyBytes(), hasIdInUrl ? reference.group("id") : uuid);
+            && (method.equals("PUT")
+                || reference
+                    .group("type")
+                    .equals(resource.readFields().readText(RecordLine.TYPE_KEY)));
+    RecordLine record =
+        RecordLine.parseResource(resource.copyBytes(), hasIdInUrl ? reference.group("id") : uuid);
     if (method.equals("PUT") && targetId != null && !targetId.equals(record.id())) {
       throw new BadLineException(
           "the Bundle entry's 'url' and its resource differ in type or id; correct one of them");

@@ -55,6 +55,7 @@ public final class Importer {
   private long bundleCount;
   private long existingCount;
   private BundleMode bundleMode = BundleMode.AUTO;
+  private Runnable resumeListener = () -> {};
   private @Nullable Path resumeFile;
   private ResumePosition position =
       new ResumePosition(ResumePosition.FORMAT_VERSION, List.of(), 0, 0, 0);
@@ -108,6 +109,11 @@ public final class Importer {
     backupKeys = keys;
   }
 
+  /** Sets what runs before the first write if a valid checkpoint exists. */
+  public void setResumeListener(Runnable listener) {
+    resumeListener = listener;
+  }
+
   public void setBundleMode(BundleMode mode) {
     bundleMode = mode;
   }
@@ -156,6 +162,9 @@ public final class Importer {
     if (resumeFile != null) {
       String options = idPrefix + (bundleMode == BundleMode.AUTO ? "" : " --bundles " + bundleMode);
       position = ResumePosition.load(resumeFile, files, tokenFingerprint, options);
+      if (Files.exists(resumeFile)) {
+        resumeListener.run();
+      }
       savePosition();
     }
     return sources;

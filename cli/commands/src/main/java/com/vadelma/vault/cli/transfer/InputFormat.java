@@ -46,7 +46,8 @@ final class InputFormat {
     if (!LATER_JSON_LINE.matcher(text).find()) {
       if (LATER_INDENTED_JSON.matcher(text).find() && !text.startsWith("%PDF")) {
         throw new BadLineException(
-            "it is not JSON from its first line on; remove the comments or other text around the JSON");
+            "it is not JSON from its first line on; remove the comments or other text around the"
+                + " JSON");
       }
       throw createConversionAdvice(text.startsWith("%PDF") ? "a PDF document" : "not JSON");
     }

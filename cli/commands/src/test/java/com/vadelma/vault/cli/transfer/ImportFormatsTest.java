@@ -196,7 +196,8 @@ class ImportFormatsTest {
         "{'fullUrl':'urn:uuid:%s','resource':{'resourceType':'Basic'},"
             + "'request':{'method':'POST','url':'https://ehr.example/FHIR/Basic'}}";
     String bundle =
-        "{'resourceType':'Bundle','type':'transaction','entry':[%s,%s]}".formatted(entry.formatted("a"), entry.formatted("b"));
+        "{'resourceType':'Bundle','type':'transaction','entry':[%s,%s]}"
+            .formatted(entry.formatted("a"), entry.formatted("b"));
 
     assertThat(importText("a.json", bundle.replace('\'', '"'))).isZero();
 

@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.routing;
 
+import com.vadelma.vault.network.ApiHeaders;
 import com.vadelma.vault.shard.api.WriteDeadline;
 
 /**
@@ -8,8 +9,6 @@ import com.vadelma.vault.shard.api.WriteDeadline;
  * directory keeps a key for that long beyond its promised 300 s.
  */
 public record ClusterDeadline(ClusterClock clock, ClusterTime startTime) implements WriteDeadline {
-  private static final long MAX_AGE_MILLIS = 240_000;
-
   /** How far a client's estimate of the time may be ahead of {@code clock}. */
   private static final long MAX_SKEW_MILLIS = 30_000;
 
@@ -18,7 +17,7 @@ public record ClusterDeadline(ClusterClock clock, ClusterTime startTime) impleme
     ClusterTime now = clock.getTime();
     long ageMillis = now.millis() - startTime.millis();
     return now.clockId() != startTime.clockId()
-        || ageMillis > MAX_AGE_MILLIS
+        || ageMillis > ApiHeaders.MAX_WRITE_AGE_MILLIS
         || ageMillis < -MAX_SKEW_MILLIS;
   }
 }

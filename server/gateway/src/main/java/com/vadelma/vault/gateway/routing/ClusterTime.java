@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A reading of a {@link ClusterClock}. Only readings with equal {@code clockId} are comparable. */
 public record ClusterTime(long clockId, long millis) {
-  private static final Pattern HEADER_PATTERN = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})");
+  private static final Pattern HEADER_PATTERN = Pattern.compile("([0-9a-f]{16})-(-?[0-9]{1,18})");
 
   /** Returns null unless {@code value} has the form of {@link #formatHeader}. */
   public static @Nullable ClusterTime parseHeader(String value) {
