@@ -251,7 +251,14 @@ final class UpgradeCheck {
     }
   }
 
+  /** Release 0.3.0 introduced the export right. */
   private void checkCredentials() {
+    if (report.gateways().stream()
+        .filter(GatewayReport::reachable)
+        .map(gateway -> Objects.requireNonNullElse(gateway.version(), Release.FIRST_VERSION))
+        .noneMatch(Set.of(Release.FIRST_VERSION, "0.2.0")::contains)) {
+      return;
+    }
     byte[] body = client.call(ApiRequest.of("GET", CredentialsCommand.PATH)).getBody();
     List<String> names =
         Json.fromBytes(body, Listing.class).credentials().stream()
