@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,15 +28,16 @@ import org.slf4j.LoggerFactory;
  * Checks, before a leader serves, that the backup ends with a log entry that the directory has
  * applied. An extent's name shows only where it starts.
  *
- * <p>Log entries are compared by epoch and sequence. Positions would not do: those of an old
- * directory overtake the backup's while its leaders wait or refuse.
+ * <p>An extent's last {@link BatchTrailer} is compared with the tail. Without a trailer, its last
+ * batches are read, and their log entries are compared by epoch and sequence.
  */
 public final class BackupEndChecker {
   private static final Logger LOG = LoggerFactory.getLogger(BackupEndChecker.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_RETRY_DELAY_FACTOR = 20;
+  private static final long WARNING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** The newest fallback batches are read, because the last few may have failed. */
+  /** The newest fallback batches and markers are checked, because the last few may have failed. */
   private static final int MAX_FALLBACK_BATCH_COUNT = 4;
 
   private final BackupContext backup;
@@ -45,6 +47,11 @@ public final class BackupEndChecker {
   private final Set<BackupName> checkedExtents = new HashSet<>();
   private boolean hasStarted;
   private boolean isBusy;
+  private boolean hasLoggedWait;
+  private long startNanos;
+
+  /** The tail when the check began. */
+  private List<byte[]> logEntries = List.of();
 
   /** The position before the tail's first log entry. */
   private long basePosition;
@@ -72,6 +79,13 @@ public final class BackupEndChecker {
     if (!hasStarted) {
       indexTail(startTerm);
     }
+    // A newer segment may be on nodes that hold no extent of the directory.
+    if (!isBusy
+        && !hasServingPredecessor
+        && mayHideExtent(listAwaitedProviders(this::isUnlisted))) {
+      logWait(this::isUnlisted);
+      return false;
+    }
     if (!isBusy) {
       Optional<BackupName> next =
           streamLastExtents().filter(name -> !checkedExtents.contains(name)).findFirst();
@@ -84,7 +98,8 @@ public final class BackupEndChecker {
   private void indexTail(long startTerm) {
     hasStarted = true;
     isBusy = true;
-    List<byte[]> logEntries = backup.tail().copyLogEntries();
+    startNanos = context.nanoTime();
+    logEntries = backup.tail().copyLogEntries();
     basePosition = backup.tail().getPosition() - logEntries.size();
     backup.runOnWorker(
         () -> {
@@ -102,22 +117,20 @@ public final class BackupEndChecker {
 
   /**
    * Returns the extents that may end after {@link #basePosition}. Of the segments that start at a
-   * confirmed position, only the last can have continued after the confirmation. If the tail begins
-   * later, as after a recovery, none of those belongs to it.
+   * confirmed position, only the last can have continued after the confirmation.
    */
   private Stream<BackupName> streamLastExtents() {
     long firstPosition =
         streamExtents(Kind.SEGMENT)
             .mapToLong(BackupName::position)
             .filter(position -> position <= basePosition)
-            .filter(_ -> basePosition <= backup.tail().getConfirmedPosition())
             .findFirst()
             .orElse(basePosition + 1);
     return Stream.concat(
         streamExtents(Kind.SEGMENT).filter(name -> name.position() >= firstPosition),
         streamExtents(Kind.FALLBACK_BATCH)
-            .filter(name -> name.position() > basePosition && listProviders(name).size() == 1)
-            .limit(hasServingPredecessor ? 0 : MAX_FALLBACK_BATCH_COUNT));
+            .filter(name -> name.position() > basePosition || isSkippedByRecovery(name.position()))
+            .limit(MAX_FALLBACK_BATCH_COUNT));
   }
 
   /** Returns the listed extents of {@code kind}, last position first. */
@@ -132,43 +145,81 @@ public final class BackupEndChecker {
     return coverage.getBackupHolders().getOrDefault(name.toItemId(), Set.of());
   }
 
-  private List<Integer> listProviders(BackupName name) {
-    return getHolders(name).stream().map(StorageNode::getProvider).distinct().toList();
+  /** Returns whether {@code node} is unchecked, unless it is drained and so takes no backup. */
+  private boolean isUnlisted(StorageNode node) {
+    return !coverage.isChecked(node)
+        && (!node.getMember().draining() || inventory.countExtentsOn(node) > 0);
+  }
+
+  /** Returns the providers at which the awaited nodes can be a write quorum. */
+  private List<Integer> listAwaitedProviders(Predicate<StorageNode> isAwaited) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .filter(provider -> coverage.canFormQuorum(provider, isAwaited))
+        .boxed()
+        .toList();
+  }
+
+  private static boolean mayHideExtent(List<Integer> awaitedProviders) {
+    return Membership.PROVIDER_COUNT - awaitedProviders.size()
+        < ListingCoverage.MIN_COVERED_PROVIDER_COUNT;
   }
 
   private void readExtent(BackupName name, int attemptIndex) {
-    List<LastBatchReader> readers =
-        Stream.concat(
-                Stream.of(name),
-                streamExtents(Kind.FALLBACK_PADS).filter(_ -> name.kind() == Kind.FALLBACK_BATCH))
-            .map(extent -> new LastBatchReader(backup, extent, getHolders(extent), attemptIndex))
-            .toList();
+    var reader = new LastBatchReader(backup, name, getHolders(name), attemptIndex);
     // After an ordinary change of leader, Raft shows that the directory is current, so silent nodes
     // are awaited only by the first leader after a start.
     List<StorageNode> unlistedNodes =
         backup.nodes().getNodes().stream()
-            .filter(
-                node ->
-                    hasServingPredecessor ? coverage.isPending(node) : !coverage.isChecked(node))
+            .filter(hasServingPredecessor ? coverage::isPending : this::isUnlisted)
             .toList();
-    LastBatchReader reader = readers.getFirst();
-    var pendingReaders = new HashSet<>(readers);
-    for (LastBatchReader pending : readers) {
-      pending.fetchShares(
-          () -> {
-            pendingReaders.remove(pending);
-            if (pendingReaders.isEmpty()) {
-              reader.openBatches(
-                  readers.subList(1, readers.size()),
-                  () -> evaluateBatches(name, reader, unlistedNodes, attemptIndex));
-            }
-          });
-    }
+    Runnable evaluation = () -> evaluateExtent(name, reader, unlistedNodes, attemptIndex);
+    reader.listSlots(
+        () -> {
+          if (needsBatches(name, reader)) {
+            readBatches(name, reader, attemptIndex, evaluation);
+          } else {
+            evaluation.run();
+          }
+        });
   }
 
-  private void evaluateBatches(
+  /**
+   * Returns whether only its batches can show that {@code name} ends after the tail. If the tail
+   * begins after the confirmed position, as after a recovery, no earlier segment belongs to it.
+   */
+  private boolean needsBatches(BackupName name, LastBatchReader reader) {
+    return reader.getLastTrailers().isEmpty()
+        && (name.position() > basePosition
+            || (name.kind() == Kind.SEGMENT
+                && basePosition <= backup.tail().getConfirmedPosition()));
+  }
+
+  private void readBatches(
+      BackupName name, LastBatchReader reader, int attemptIndex, Runnable onComplete) {
+    List<LastBatchReader> padReaders =
+        streamExtents(Kind.FALLBACK_PADS)
+            .filter(_ -> name.kind() == Kind.FALLBACK_BATCH)
+            .map(pads -> new LastBatchReader(backup, pads, getHolders(pads), attemptIndex))
+            .toList();
+    var pendingReaders = new HashSet<>(padReaders);
+    pendingReaders.add(reader);
+    Consumer<LastBatchReader> fetchShares =
+        pending ->
+            pending.fetchShares(
+                () -> {
+                  pendingReaders.remove(pending);
+                  if (pendingReaders.isEmpty()) {
+                    reader.openBatches(padReaders, onComplete);
+                  }
+                });
+    fetchShares.accept(reader);
+    padReaders.forEach(padReader -> padReader.listSlots(() -> fetchShares.accept(padReader)));
+  }
+
+  private void evaluateExtent(
       BackupName name, LastBatchReader reader, List<StorageNode> unlistedNodes, int attemptIndex) {
-    if (reader.getBatches().stream().anyMatch(batch -> endsWithUnknownLogEntry(name, batch))) {
+    if (showsUnknownLogEntry(reader.getLastTrailers())
+        || reader.getBatches().stream().anyMatch(batch -> endsWithUnknownLogEntry(name, batch))) {
       inventory.onNewerBackupFound(getHolders(name).iterator().next());
       return;
     }
@@ -177,21 +228,27 @@ public final class BackupEndChecker {
             unlistedNodes.contains(node)
                 || (!hasServingPredecessor && reader.hasMissedRequest(node));
     List<Integer> awaitedProviders =
-        IntStream.range(0, Membership.PROVIDER_COUNT)
+        listAwaitedProviders(isAwaited).stream()
             .filter(provider -> !reader.hasQuorumAt(provider))
-            .filter(provider -> coverage.canFormQuorum(provider, isAwaited))
-            .boxed()
             .toList();
-    boolean mayBecomeReadable = awaitedProviders.stream().anyMatch(reader::lacksShareAt);
-    // A durable batch is listed unless a quorum of its holders is awaited at every provider.
-    boolean mayHaveUnlistedBatch = awaitedProviders.size() == Membership.PROVIDER_COUNT;
-    if (!mayHaveUnlistedBatch
-        && (reader.hasLastBatch() || !(mayBecomeReadable || attemptIndex == 0))) {
+    boolean mayBecomeReadable =
+        needsBatches(name, reader)
+            && !reader.hasLastBatch()
+            && (attemptIndex == 0 || awaitedProviders.stream().anyMatch(reader::lacksShareAt));
+    if (!mayHideExtent(awaitedProviders) && !mayBecomeReadable) {
       checkedExtents.add(name);
       isBusy = false;
       return;
     }
-    if (attemptIndex == MAX_RETRY_DELAY_FACTOR / 2) {
+    logWait(isAwaited);
+    context.schedule(
+        RETRY_DELAY_NANOS * Math.min(attemptIndex, MAX_RETRY_DELAY_FACTOR),
+        () -> readExtent(name, attemptIndex + 1));
+  }
+
+  private void logWait(Predicate<StorageNode> isAwaited) {
+    if (!hasLoggedWait && context.nanoTime() - startNanos > WARNING_DELAY_NANOS) {
+      hasLoggedWait = true;
       LOG.warn(
           "Shard {}: waiting for the nodes {}, which may hold a backup that is newer than the"
               + " directory.",
@@ -201,17 +258,39 @@ public final class BackupEndChecker {
               .map(node -> node.getMember().name())
               .toList());
     }
-    context.schedule(
-        RETRY_DELAY_NANOS * Math.min(attemptIndex, MAX_RETRY_DELAY_FACTOR),
-        () -> readExtent(name, attemptIndex + 1));
+  }
+
+  /**
+   * Returns whether the {@code lastTrailers} of the providers name a log entry that the tail lacks.
+   * One that a recovery skipped needs two providers, because the recovery may have missed a torn
+   * batch on a silent node.
+   */
+  private boolean showsUnknownLogEntry(List<BatchTrailer> lastTrailers) {
+    return lastTrailers.stream().anyMatch(this::differsFromTail)
+        || lastTrailers.stream()
+            .skip(1)
+            .anyMatch(trailer -> isSkippedByRecovery(trailer.position()));
+  }
+
+  private boolean isSkippedByRecovery(long position) {
+    var fullBackup = new BackupName(context.shard, 0, position, Kind.FULL_BACKUP);
+    return position <= basePosition && backup.tail().isBeyondPosition(fullBackup.toItemId());
+  }
+
+  private boolean differsFromTail(BatchTrailer trailer) {
+    long index = trailer.position() - basePosition - 1;
+    return index >= logEntries.size()
+        || (index >= 0
+            && !trailer.equals(
+                BatchTrailer.forLogEntry(trailer.position(), logEntries.get((int) index))));
   }
 
   private boolean endsWithUnknownLogEntry(BackupName name, byte[] batch) {
-    List<byte[]> logEntries = BackupFormat.decodeLogBatch(batch);
-    if (logEntries.isEmpty()) {
+    List<byte[]> batchEntries = BackupFormat.decodeLogBatch(batch);
+    if (batchEntries.isEmpty()) {
       return false;
     }
-    LogEntry last = LogEntryCodec.decodeLogEntry(logEntries.getLast());
+    LogEntry last = LogEntryCodec.decodeLogEntry(batchEntries.getLast());
     Long lastSequence = lastSequencesByEpoch.get(last.epoch());
     // An epoch that the tail lacks has ended before it, unless the extent starts within the tail.
     return lastSequence == null ? name.position() > basePosition : last.sequence() > lastSequence;

@@ -11,7 +11,8 @@ import java.util.Arrays;
  * <p>A last batch that one provider has lost looks like a crash during its write. So a batch is
  * <em>proven</em> only once two providers hold something that was sent after it became durable: the
  * next batch of a log segment, two fallback batches, or a marker. A marker is named like a fallback
- * batch that starts after the proven position, and has one random share at each provider.
+ * batch that starts after the proven position, and has a random share and a trailer at each
+ * provider.
  */
 final class BackupEvidence {
   private static final int MIN_PROVIDER_COUNT = 2;

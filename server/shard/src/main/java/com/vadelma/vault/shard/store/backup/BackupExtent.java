@@ -40,6 +40,7 @@ final class BackupExtent {
   private final LeaderContext context;
   private final StorageNodes nodes;
   private final ShardKeys keys;
+  private final BackupTail tail;
   private final Executor worker;
   private final BackupSplitter splitter;
 
@@ -74,6 +75,7 @@ final class BackupExtent {
     context = backup.leader();
     nodes = backup.nodes();
     keys = backup.keys();
+    tail = backup.tail();
     creationNanos = context.nanoTime();
     Keyring keyring = keys.getKeyring();
     keyGeneration = keyring.getCurrentGeneration();
@@ -170,15 +172,24 @@ final class BackupExtent {
     writeShares(() -> splitter.splitBatch(batchIndex, batch), _ -> onComplete.accept(!hasFailed));
   }
 
+  /** Like {@link #writeBatch}, for the log entries that end at {@code position}. */
+  void writeLogBatch(byte[] batch, long position, BooleanConsumer onComplete) {
+    long batchIndex = nextBatchIndex;
+    writeWithTrailer(position, () -> splitter.splitBatch(batchIndex, batch), onComplete);
+  }
+
   /**
-   * Writes the closing shares of a fallback batch to {@code provider}. Each page takes its pads
-   * from one of {@code padSlots}.
+   * Writes the closing shares of a fallback batch to {@code provider}. It ends at {@code position},
+   * and each page takes its pads from one of {@code padSlots}.
    */
   void writeFallbackBatch(
-      byte[] batch, int provider, List<List<Share>> padSlots, BooleanConsumer onComplete) {
-    writeShares(
-        () -> splitter.splitFallbackBatch(batch, provider, padSlots),
-        _ -> onComplete.accept(!hasFailed));
+      byte[] batch,
+      long position,
+      int provider,
+      List<List<Share>> padSlots,
+      BooleanConsumer onComplete) {
+    writeWithTrailer(
+        position, () -> splitter.splitFallbackBatch(batch, provider, padSlots), onComplete);
   }
 
   /** Writes only pads, and gives {@code onComplete} their slots, or none if the write failed. */
@@ -188,12 +199,24 @@ final class BackupExtent {
   }
 
   /**
-   * Writes one random share to each provider. After each provider's result, {@code onProgress}
-   * receives the number of providers that have made it durable.
+   * Writes a random share and a trailer to each provider. After each provider's result, {@code
+   * onProgress} receives the number of providers that have made it durable.
    */
   void writeMarker(IntConsumer onProgress, Runnable onComplete) {
     progressListener = onProgress;
-    writeShares(splitter::createMarker, _ -> onComplete.run());
+    writeWithTrailer(name.position() - 1, splitter::createMarker, _ -> onComplete.run());
+  }
+
+  private void writeWithTrailer(
+      long position, Supplier<SplitBatch> splitting, BooleanConsumer onComplete) {
+    // Only a marker's log entry can have left the tail. No later leader compares that trailer.
+    byte[] logEntry =
+        tail.getLogEntries(position - 1, position, 1).stream().findFirst().orElse(new byte[0]);
+    writeShares(
+        () ->
+            splitter.addTrailer(
+                BatchTrailer.forLogEntry(position, logEntry).toSlotId(name), splitting.get()),
+        _ -> onComplete.accept(!hasFailed));
   }
 
   /** Runs {@code splitting} on the worker thread. All providers lack the batch meanwhile. */

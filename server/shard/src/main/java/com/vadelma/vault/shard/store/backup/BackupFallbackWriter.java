@@ -164,6 +164,7 @@ final class BackupFallbackWriter {
     new BackupExtent(backup, afterPosition + 1, Kind.FALLBACK_BATCH)
         .writeFallbackBatch(
             batch,
+            lastPosition,
             provider,
             takePads(pageCount, lastPosition),
             isDurable -> {

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * versions.
  *
  * <p>Each page adds one slot, named by the page id, with one share at each provider. The first
- * batch also has the slots that fill the {@link BackupPadPool}.
+ * batch also has the slots that fill the {@link BackupPadPool}. Each batch with log entries, and
+ * each marker, also has the slot of its {@link BatchTrailer}.
  *
  * <p>An extent of fallback pads has only those slots. A fallback batch has only batch 0, at one
  * provider, and each of its pages takes its other three shares from any one slot of fallback pads.
@@ -106,8 +107,12 @@ final class BackupFormat {
     return Label.fromBytes(labelCiphers.get(provider).computeLabel(id));
   }
 
-  ItemId decodeLabel(int provider, Label label) {
-    return labelCiphers.get(provider).decodeLabel(label.toBytes());
+  /** Returns the slot ids of those {@code labels} that a gateway computed for this extent. */
+  LongStream decodeSlotIds(int provider, List<Label> labels) {
+    return labels.stream()
+        .map(label -> labelCiphers.get(provider).decodeLabel(label.toBytes()))
+        .filter(id -> id.kind() == ItemId.KIND_BACKUP && id.epoch() == name.epoch())
+        .mapToLong(ItemId::sequence);
   }
 
   /** Returns the secret pseudorandom value that chooses a page's closing provider and pads. */

@@ -363,6 +363,7 @@ public final class BackupRestorer {
 
   /** Makes the directory safe against whatever the old cluster did after its last backup. */
   private RestoredShard prepareShard() throws IOException {
+    var tail = new BackupTail(findLastListedPosition() + POSITION_MARGIN);
     // Drops all unused pads: one may have joined a page since the backup, and must not join
     // another.
     var commands = new ArrayList<Command>();
@@ -373,10 +374,6 @@ public final class BackupRestorer {
     // Uses a negative epoch, which differs from that of every leader.
     applyLogEntry(new LogEntry(0, -1 - position, 0, 0, commands));
     directory.getPages().skipExtentNumbersBelow(lastDataExtent + ExtentProofs.EXTENT_NUMBER_MARGIN);
-    var tail =
-        new BackupTail(
-            Math.max(position, extents.isEmpty() ? 0 : extents.getLast().position())
-                + POSITION_MARGIN);
     return new RestoredShard(
         tail.createCheckpoint(directory),
         directory.getRecordCount(),
@@ -384,6 +381,32 @@ public final class BackupRestorer {
         keyGeneration,
         List.copyOf(damage),
         directory.getOwnership().listChildren());
+  }
+
+  /**
+   * Returns the last position that was restored, or that a name or a segment's trailer shows. A
+   * later one tells the restored directory that the old group has served since.
+   */
+  private long findLastListedPosition() throws IOException {
+    long lastPosition = Math.max(position, extents.isEmpty() ? 0 : extents.getLast().position());
+    for (BackupName name : extents) {
+      if (name.kind() != Kind.SEGMENT) {
+        continue;
+      }
+      for (var listing : source.listLabels(name.toItemId()).entrySet()) {
+        lastPosition =
+            keyring.getGenerations().stream()
+                .map(generation -> new BackupFormat(keyring, name, generation, pageBytes))
+                .flatMapToLong(
+                    format ->
+                        format.decodeSlotIds(
+                            listing.getKey().provider(), listing.getValue().labels()))
+                .filter(slotId -> slotId >= BatchTrailer.MIN_SLOT_ID)
+                .map(slotId -> BatchTrailer.fromSlotId(name, slotId).position())
+                .reduce(lastPosition, Math::max);
+      }
+    }
+    return lastPosition;
   }
 
   /**

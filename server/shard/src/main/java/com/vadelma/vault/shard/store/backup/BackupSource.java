@@ -144,12 +144,7 @@ final class BackupSource {
     ItemId extent = name.toItemId();
     var firstPage =
         new ItemId(ItemId.KIND_BACKUP, shard, name.epoch(), BackupFormat.toPageId(0, 0));
-    Map<StorageMember, Response.Labels> listings =
-        collectReplies(
-            getHolders(extent),
-            node -> new Request.ListLabels(keys.computeExtentLabel(node.provider(), extent)),
-            Response.Labels.class);
-    for (var listing : listings.entrySet()) {
+    for (var listing : listLabels(extent).entrySet()) {
       int provider = listing.getKey().provider();
       if (ExtentProofs.listsShareOf(extent, provider, listing.getValue(), keyring)
           && !containsShare(listing.getValue(), provider, firstPage)) {
@@ -157,6 +152,13 @@ final class BackupSource {
       }
     }
     return false;
+  }
+
+  Map<StorageMember, Response.Labels> listLabels(ItemId extent) throws IOException {
+    return collectReplies(
+        getHolders(extent),
+        node -> new Request.ListLabels(keys.computeExtentLabel(node.provider(), extent)),
+        Response.Labels.class);
   }
 
   private boolean containsShare(Response.Labels listing, int provider, ItemId share) {

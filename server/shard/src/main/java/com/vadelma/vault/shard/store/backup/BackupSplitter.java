@@ -91,6 +91,20 @@ final class BackupSplitter {
     return output;
   }
 
+  /**
+   * Adds a random share with {@code slotId} for each provider that {@code output} has shares for.
+   */
+  SplitBatch addTrailer(long slotId, SplitBatch output) {
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      if (!output.shares.get(provider).isEmpty()) {
+        var bytes = new byte[pageBytes];
+        random.nextBytes(bytes);
+        output.shares.get(provider).put(format.computeLabel(provider, slotId), bytes);
+      }
+    }
+    return output;
+  }
+
   private List<byte[]> sealBatch(long batchIndex, byte[] batch) {
     // Stamps the batch with the wall clock, which only appears in the report of a recovery.
     return format.sealBatch(batchIndex, batch, System.currentTimeMillis(), random);

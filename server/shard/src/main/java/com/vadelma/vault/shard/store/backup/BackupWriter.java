@@ -18,6 +18,7 @@ import com.vadelma.vault.shard.store.extents.Inventory;
 import com.vadelma.vault.shard.store.extents.ShardKeys;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
 import com.vadelma.vault.shard.store.nodes.StorageNodes;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -359,8 +360,7 @@ public final class BackupWriter implements DirectoryBackup {
     LongConsumer onDurable = createBatchCallback();
     batchNanos = context.nanoTime();
     isWritingBatch = true;
-    extent.writeBatch(
-        batch,
+    BooleanConsumer onComplete =
         isDurable -> {
           if (!extent.equals(segment)) {
             return;
@@ -377,13 +377,19 @@ public final class BackupWriter implements DirectoryBackup {
               writeLogBatch();
             }
           }
-        });
+        };
+    if (logEntries.isEmpty()) {
+      extent.writeBatch(batch, onComplete);
+    } else {
+      extent.writeLogBatch(batch, batchPosition, onComplete);
+    }
   }
 
   private BackupExtent findOrOpenSegment() {
     BackupExtent current = segment;
     if (current != null
         && !current.hasFailed()
+        && durablePosition - current.name.position() < BatchTrailer.MAX_SEGMENT_LENGTH
         && (current.name.position() > boundaryPosition || durablePosition < boundaryPosition)) {
       return current;
     }

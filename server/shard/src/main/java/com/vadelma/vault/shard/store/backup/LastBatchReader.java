@@ -2,7 +2,6 @@ package com.vadelma.vault.shard.store.backup;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Redundancy;
-import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Request;
@@ -34,9 +33,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the last batches of a log segment, or a fallback batch, once and without blocking. The
- * extent's labels give its page ids, and those give the pads of the last pages, so the rest of the
- * extent is not read. The steps run in sequence, on the shard thread and the worker.
+ * Finds the end of a log segment or a fallback batch, once and without blocking. The extent's
+ * labels give its trailers. If it has none, as in release 0.3.0, its last batches are read: the
+ * page ids give the pads of the last pages, so the rest of the extent is not read. The steps run in
+ * sequence, on the shard thread and the worker.
  */
 final class LastBatchReader {
   /** The last batch may be torn, and the one before it empty. */
@@ -65,6 +65,7 @@ final class LastBatchReader {
   private final List<Long> coverSlotIds = new ArrayList<>();
   private final Map<ShareId, List<byte[]>> shares = new HashMap<>();
   private final List<byte[]> batches = new ArrayList<>();
+  private final List<BatchTrailer> lastTrailers = new ArrayList<>();
   private BackupFormat format;
   private boolean hasLastBatch;
 
@@ -83,6 +84,11 @@ final class LastBatchReader {
     keyring = backup.keys().getKeyring();
     answeringNodes = new HashSet<>(holders);
     format = createFormat(keyring.getCurrentGeneration());
+  }
+
+  /** Returns the last trailer of each provider that lists one, last position first. */
+  List<BatchTrailer> getLastTrailers() {
+    return lastTrailers;
   }
 
   /** Returns the batches that {@link #openBatches} could open. */
@@ -112,16 +118,14 @@ final class LastBatchReader {
             .anyMatch(slotIds -> getShares(provider, slotIds.get(provider)).isEmpty());
   }
 
-  /** Fetches the shares of the last batches, or all those of an extent of fallback pads. */
-  void fetchShares(Runnable onComplete) {
+  /** Lists the extent's labels. Call it first. */
+  void listSlots(Runnable onComplete) {
     collectReplies(
         node ->
             new Request.ListLabels(
                 backup.keys().computeExtentLabel(node.getProvider(), name.toItemId())),
         Response.Labels.class,
-        listings ->
-            backup.runOnWorker(
-                () -> locatePages(decodeSlotIds(listings)), () -> fetchSlots(onComplete)));
+        listings -> backup.runOnWorker(() -> decodeListings(listings), onComplete));
   }
 
   /** Opens the fetched batches. A fallback batch takes its pads from {@code padReaders}. */
@@ -138,22 +142,32 @@ final class LastBatchReader {
         onComplete);
   }
 
-  private NavigableSet<Long> decodeSlotIds(Map<StorageNode, Response.Labels> listings) {
+  private void decodeListings(Map<StorageNode, Response.Labels> listings) {
     var slotIds = new TreeSet<Long>();
+    var lastSlotIds = new long[Membership.PROVIDER_COUNT];
     for (int generation :
         keyring.getGenerations().stream().sorted(Comparator.reverseOrder()).toList()) {
       format = createFormat(generation);
       listings.forEach(
-          (node, listing) ->
-              listing.labels().stream()
-                  .map(label -> format.decodeLabel(node.getProvider(), label))
-                  .filter(id -> id.kind() == ItemId.KIND_BACKUP && id.epoch() == name.epoch())
-                  .forEach(id -> slotIds.add(id.sequence())));
+          (node, listing) -> {
+            int provider = node.getProvider();
+            for (long slotId : format.decodeSlotIds(provider, listing.labels()).toArray()) {
+              slotIds.add(slotId);
+              lastSlotIds[provider] = Math.max(lastSlotIds[provider], slotId);
+            }
+          });
       if (!slotIds.isEmpty()) {
         break;
       }
     }
-    return slotIds;
+    Arrays.stream(lastSlotIds)
+        .filter(slotId -> slotId >= BatchTrailer.MIN_SLOT_ID)
+        .mapToObj(slotId -> BatchTrailer.fromSlotId(name, slotId))
+        .sorted(Comparator.comparingLong(BatchTrailer::position).reversed())
+        .forEach(lastTrailers::add);
+    if (lastTrailers.isEmpty()) {
+      locatePages(slotIds);
+    }
   }
 
   /** Repeats the writer's exchanges of pads, with slot ids in place of shares. */
@@ -191,7 +205,8 @@ final class LastBatchReader {
     return Collections.nCopies(Membership.PROVIDER_COUNT, slotId);
   }
 
-  private void fetchSlots(Runnable onComplete) {
+  /** Fetches the shares of the last batches, or all those of an extent of fallback pads. */
+  void fetchShares(Runnable onComplete) {
     var slotIds = new TreeSet<Long>();
     slotIdsByPage.values().forEach(slotIds::addAll);
     if (slotIds.isEmpty()) {

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /** Decides whether the nodes that a new leader has listed would show an empty or old directory. */
 public final class ListingCoverage {
   /** Every extent is stored at all providers, and one provider may hide its own. */
-  private static final int MIN_COVERED_PROVIDER_COUNT = 2;
+  public static final int MIN_COVERED_PROVIDER_COUNT = 2;
 
   private final StorageNodes nodes;
   private final CopyIndex index;

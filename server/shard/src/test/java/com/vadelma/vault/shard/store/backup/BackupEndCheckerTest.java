@@ -10,12 +10,14 @@ import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.ShardFixture;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
-import com.vadelma.vault.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway starts while provider 0 lacks the last batches of the backup. */
 class BackupEndCheckerTest {
@@ -36,9 +38,6 @@ class BackupEndCheckerTest {
   }
 
   @Test
-  @ExpectedFailure(
-      issue = "N-old-directory-provider-rollback",
-      message = "outcome on the old directory")
   void oldDirectoryIsRefusedAfterOneProviderRollsBack() throws Exception {
     Checkpoint oldDirectory = shard.replica.captureCheckpoint();
     for (int id = 0; id < 60; id++) {
@@ -60,7 +59,6 @@ class BackupEndCheckerTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "N-restart-two-nodes-down", message = "PROVIDER_UNAVAILABLE")
   void currentDirectoryServesAfterATornBatchWhileTwoNodesAreDown() throws Exception {
     restartAfterTornBatch(2);
 
@@ -75,7 +73,70 @@ class BackupEndCheckerTest {
     assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
   }
 
+  @Test
+  void oldDirectoryIsRefusedAfterATornBatchWhileTwoNodesAreDown() throws Exception {
+    Checkpoint oldDirectory = shard.replica.captureCheckpoint();
+    writeTornBatch();
+    replaceNodesWithSpares(2);
+    restartWithProviderSnapshot(oldDirectory);
+
+    assertThat(shard.deleteRecord(0))
+        .isEqualTo(new Outcome.Refused(Outcome.RefusalCause.RECOVERY_REQUIRED));
+  }
+
+  @Test
+  void currentDirectoryServesWhileDrainedNodesOfAllProvidersAreDown() throws Exception {
+    for (int id = 13; id <= 20; id++) {
+      int provider = id % 4;
+      var node =
+          new StorageMember(
+              id, "n" + id, provider, "o" + provider, StorageKind.NATIVE, "m" + id, "", 0, true);
+      shard.members.add(node);
+      shard.stoppedNodes.add(node);
+    }
+    restartWithProviderSnapshot(shard.replica.captureCheckpoint());
+
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchesWithoutTrailersAreRead(boolean isOld) throws Exception {
+    Checkpoint oldDirectory = shard.replica.captureCheckpoint();
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+    shard.members.forEach(this::removeTrailers);
+
+    shard.startReplica(isOld ? oldDirectory : shard.replica.captureCheckpoint());
+    shard.runFor(Duration.ofSeconds(1));
+
+    assertThat(shard.deleteRecord(0))
+        .isInstanceOf(isOld ? Outcome.Refused.class : Outcome.Deleted.class);
+  }
+
+  /** Leaves the backup as release 0.3.0 wrote it. */
+  private void removeTrailers(StorageMember node) {
+    shard
+        .listBackups(node)
+        .forEach(
+            (name, shares) -> {
+              var format =
+                  new BackupFormat(shard.keyring, name, 1, ShardFixture.SETTINGS.pageBytes());
+              shares
+                  .keySet()
+                  .removeIf(
+                      label ->
+                          format.decodeSlotIds(node.provider(), List.of(label)).max().orElseThrow()
+                              >= BatchTrailer.MIN_SLOT_ID);
+            });
+  }
+
   private void restartAfterTornBatch(int stoppedNodeCount) throws Exception {
+    writeTornBatch();
+    replaceNodesWithSpares(stoppedNodeCount);
+    restartWithProviderSnapshot(shard.replica.captureCheckpoint());
+  }
+
+  private void writeTornBatch() {
     shard.logWriteNanos.clear();
     // The batch has many pages, so that at least one needs a new share of provider 0.
     for (int id = 1; id < 400; id++) {
@@ -86,8 +147,6 @@ class BackupEndCheckerTest {
     }
     shard.runFor(Duration.ofMillis(2));
     assertThat(shard.logWriteNanos).isNotEmpty();
-    replaceNodesWithSpares(stoppedNodeCount);
-    restartWithProviderSnapshot(shard.replica.captureCheckpoint());
   }
 
   private void replaceNodesWithSpares(int nodeCount) {

@@ -31,7 +31,6 @@ class UndetectedRollbackTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "L12", message = "fetch of the deleted record")
   void oldDirectoryWaitsWhileAllHoldersOfANewerSegmentAreDown() throws Exception {
     List<StorageMember> oldQuorums =
         shard.members.stream().filter(node -> node.id() % 3 != 0).toList();

@@ -6,11 +6,16 @@ import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
 import com.vadelma.vault.crypto.Keyring;
 import com.vadelma.vault.directory.Precondition;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.shard.ShardFixture;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import com.vadelma.vault.shard.store.backup.BackupName;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +125,42 @@ class RollbackDetectorTest {
     shard.runFor(Duration.ofSeconds(10));
     shard.startReplica(shard.restoreShard().checkpoint());
     assertThat(shard.fetchRecord(0)).isEqualTo("new");
+  }
+
+  @Test
+  void restoredDirectoryIsRefusedIfTheOldLeaderContinuedItsSegment() throws Exception {
+    shard.runFor(Duration.ofSeconds(10));
+    oldDirectory = shard.restoreShard().checkpoint();
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+
+    assertOldDirectoryIsRefused();
+
+    shard.startReplica(shard.restoreShard().checkpoint());
+    assertThat(shard.fetchRecord(0)).isNull();
+  }
+
+  @Test
+  void fallbackBatchProvesTheRollbackToALaterLeader() throws Exception {
+    shard.runFor(Duration.ofSeconds(10));
+    var oldLabels = new HashSet<Label>();
+    forEachSegment(shares -> oldLabels.addAll(shares.keySet()));
+    shard.hangingProvider = 0;
+    oldDirectory = shard.replica.captureCheckpoint();
+    assertThat(shard.deleteRecord(0)).isInstanceOf(Outcome.Deleted.class);
+    shard.hangingProvider = -1;
+    forEachSegment(shares -> shares.keySet().retainAll(oldLabels));
+    shard.stoppedNodes.addAll(shard.members);
+    shard.startReplica(oldDirectory);
+    shard.runFor(Duration.ofSeconds(100));
+
+    assertRefusalOnceAllNodesRun();
+  }
+
+  private void forEachSegment(Consumer<Map<Label, byte[]>> action) {
+    shard.members.stream()
+        .flatMap(node -> shard.listBackups(node).entrySet().stream())
+        .filter(extent -> extent.getKey().kind() == BackupName.Kind.SEGMENT)
+        .forEach(extent -> action.accept(extent.getValue()));
   }
 
   private void deleteAfterCapture() {
