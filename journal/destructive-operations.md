@@ -24,8 +24,8 @@ Models compiled these tables by reading the code while they fixed those bugs.
 | Place | Proof |
 | --- | --- |
 | OrphanCollector.deleteConfirmedReleases | barrier passed; extent absent from the directory and below the next number; the tail is complete after the confirmed backup position and has no AdvanceExtent of it |
-| OrphanCollector.deleteSlice | barrier and awaitBackup; released, or moved with all copies listed and no repair running |
-| ExtentDeleter | release applied (fenced, unreferenced) and backed up |
+| OrphanCollector.deleteSlice | barrier and awaitProvenBackup; released, or moved with all copies listed and no repair running |
+| ExtentDeleter | release applied (fenced, unreferenced), backed up and proven |
 | BatchProbe, WriteMonitor | only the node's write-probe extent, which holds random bytes |
 | SegmentPool, Cleaner | reuse, zero or unlink only segments and ranges without live chunks |
 
@@ -51,6 +51,9 @@ Models compiled these tables by reading the code while they fixed those bugs.
 | ThresholdReviewer | Lowers the vote threshold | Two rounds of reports from all gateways |
 | GroupSeeder | Renames Raft state, erases it after half the deadline | `--replace-state`, and every backup was read |
 | BackupWriter.onNodeListed | Older backup extents | Own complete full backup and segment, the barrier, ListingCoverage and BackupEndChecker |
+| BackupWriter.onNodeListed | Own failed full backups, and segments without a durable batch | No write was acknowledged on them; the barrier |
+| BackupWriter.isLeftOver | Fallback pads that the leader does not hold | The log is durable past every fallback batch that used them; the barrier |
+| AbortedBackupFinder | Earlier leaders' full backups | Write quorums of three providers answer, and no node lists the last batch; the barrier |
 
 ## Removed replicas
 

@@ -19,7 +19,7 @@ The alternatives below were reasoned through, not built.
 | How is damage told from the end? | Batches are sequential, and a segment opens only after all earlier positions are durable. So anything later proves a gap. | Pipelined batches, after which any of the last few may be missing legitimately. |
 | Nonces | Each extent has a random epoch and so its own key. A failed batch ends the extent. | Retrying a batch under the same labels: fresh pads would mix with the shares of the first attempt. |
 
-Hedged batches were added later; see [unknown-outcomes.md](unknown-outcomes.md).
+Hedged batches were added later; see [unknown-outcomes.md](unknown-outcomes.md). So were [trailers](bugs/L12-old-directory-served.md) and the [limit on the log](bugs/N-backup-growth.md).
 
 ## Hazards found while designing
 

@@ -18,15 +18,19 @@ A leader served once one node of each provider had listed nothing unknown and th
 expected count as missing. That also covers the twins: quick empty listings that beat the long ones, and drained nodes without extents.
 
 For backups that the bug has damaged, `recover` notices the second history, replays from each full backup, and restores the result with the most records. It reports that as damage, since
-writes of the other history are lost. The other history's data extents do not stop the recovered shard. A second history that has overtaken the first in both positions and extent numbers is not noticed.
+writes of the other history are lost. The other history's data extents do not stop the recovered shard.
+
+If the second history has overtaken the first in positions and extent numbers, the first looks like garbage. So `recover` also replays each older full backup that write quorums of all providers hold.
+It reports damage if that directory has another extent under one of the newest's numbers, or shares no extent with it while all its own are still listed. `--accept-damage` then restores the newest history.
 
 ## Test
 
-`RollbackDetectorTest.emptyDirectoryWaitsForNodesThatMayHoldTheShard` and `BackupTest.secondHistoryOfAnEmptyDirectoryIsReportedAndSkipped`.
+`RollbackDetectorTest.emptyDirectoryWaitsForNodesThatMayHoldTheShard` and `BackupTest.secondHistoryOfAnEmptyDirectoryIsReportedAndSkipped`; `UndetectedRollbackTest`, with a control for true garbage.
 
 ## Cost
 
-A new cluster or child shard does not start while three providers each have two machines down.
+A new cluster or child shard does not start while three providers each have two machines down. `recover` reports a false second history if two nodes of every provider
+return with a whole old state just before it runs.
 
 ## Attempts that failed
 

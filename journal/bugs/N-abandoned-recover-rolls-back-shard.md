@@ -15,12 +15,13 @@ The seed's term and index come from the clock, so it beat every Raft log. The po
 ## Fix
 
 - The seed stays in `raft/shard-N/seed`, hidden from the peers, until `SeedReviewer` sees a seeded majority, or no Raft log at any gateway. Otherwise the member discards it.
-- A majority may have been seeded later than the seed was read. So a restored directory refuses with `recovery_required` if a full backup starts in the positions that it skipped.
+- A majority may have been seeded later than the seed was read. So a restored directory refuses with `recovery_required` if a full backup starts in the positions that it skipped, or two providers list a [trailer](L12-old-directory-served.md) there.
+  The trailer covers an old leader that only continued its segment.
 - Twin: `--replace-state` reads the backup of every shard whose state it renames, also on a gateway that does not lead it.
 
 ## Test
 
-`GroupSeederTest`, `RollbackDetectorTest.restoredDirectoryIsRefusedIfTheShardServedAfterItWasRead` and `RecoveryTest.oneShardOfFiveReplicasIsRestoredDespiteAcceptedDamage`.
+`GroupSeederTest`, `RollbackDetectorTest.restoredDirectoryIsRefusedIfTheShardServedAfterItWasRead`, `restoredDirectoryIsRefusedIfTheOldLeaderContinuedItsSegment` and `RecoveryTest.oneShardOfFiveReplicasIsRestoredDespiteAcceptedDamage`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# An old directory serves if one provider has rolled back too (open)
+# An old directory served if one provider had rolled back too
 
 ## Found by
 
@@ -10,20 +10,21 @@ One gateway had an old disk, two had empty ones, and one provider returned to a 
 
 ## Cause
 
-The last batches of the backup lack one provider's shares. `BackupEndChecker.evaluateBatches` passes an extent whose last batches do not open, unless a silent node may hold the shares.
+The last batches of the backup lacked one provider's shares, and `BackupEndChecker` passed an extent whose last batches did not open.
 
 ## Fix
 
-None yet. Three providers list authentic labels of the later batches, but the directory has nothing to compare them with. `ConfirmBackup` could record the segment's batch index, which changes the Raft log's format.
+The [trailers](L12-old-directory-served.md) show the end of the backup in any one node's listing. A backup that 0.3.0 wrote has none, so the gap remains until the first leader of 0.4.0 has served.
 
 ## Test
 
-`BackupEndCheckerTest.oldDirectoryIsRefusedAfterOneProviderRollsBack`, an expected failure.
+`BackupEndCheckerTest.oldDirectoryIsRefusedAfterOneProviderRollsBack`.
 
 ## Cost
 
-None; the product is unchanged.
+That of the trailers.
 
 ## Attempts that failed
 
-None was implemented. Refusing whenever the last batches are unreadable was rejected by reasoning: one provider could then force the recovery of a current directory from a damaged backup.
+Both were rejected by reasoning. If unreadable last batches caused a refusal, one provider could force the recovery of a current directory.
+A batch index in `ConfirmBackup` says nothing about the batches since the confirmation, and replicas of 0.3.0 could not decode it.

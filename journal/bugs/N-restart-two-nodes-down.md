@@ -1,4 +1,4 @@
-# A restarted shard waits for two nodes of one provider despite spares (open)
+# A restarted shard waited for two nodes of one provider despite spares
 
 ## Found by
 
@@ -10,23 +10,22 @@ A provider of six nodes crashed under load, and the gateways 0.1 s later. All re
 
 ## Cause
 
-The crash tore the last batch of the backup at that provider. The two silent nodes are a write quorum, so `BackupEndChecker` cannot tell that batch from a durable one that is newer than the directory.
+The crash tore the last batch of the backup at that provider. The two silent nodes are a write quorum, so `BackupEndChecker` could not tell that batch from a durable one that is newer than the directory.
 
 ## Fix
 
-None yet. [The manual](../../docs/recovery.md#empty-and-old-directories) gives the way forward.
+The other providers list the batch's [trailer](L12-old-directory-served.md), which shows whether the directory has applied it. The wait remains only for a torn batch that 0.3.0 wrote.
 
-The checker could skip an unreadable last batch if the directory has applied the one before it and no marker follows, because such a batch holds no acknowledged delete.
-It may hold acknowledged stores, though, and deletes if 0.3.0 wrote it. An old directory that lacks only those would then serve.
+Twin: drained nodes that are down no longer count as a quorum.
 
 ## Test
 
-`BackupEndCheckerTest.currentDirectoryServesAfterATornBatchWhileTwoNodesAreDown`, an expected failure. Its controls have one stopped node, or no torn batch.
+`BackupEndCheckerTest.currentDirectoryServesAfterATornBatchWhileTwoNodesAreDown`, and `oldDirectoryIsRefusedAfterATornBatchWhileTwoNodesAreDown` for the opposite case.
 
 ## Cost
 
-None; the product is unchanged.
+That of the trailers.
 
 ## Attempts that failed
 
-None was implemented.
+Trusting a majority of gateways that kept their state was rejected by reasoning: gateways that were restored from snapshots give the same evidence.

@@ -64,4 +64,24 @@ class ResultHandoverTest {
 
     assertThat(childKeys).isNotEmpty().allMatch(parent.replica.getDirectory()::hasResultFor);
   }
+
+  @Test
+  void childIsActivatedOnlyAfterTheFreezeIsProven() throws Exception {
+    var handover = new Handover(1, new HashClass(0, 1));
+    var bodies = new ArrayList<SplitRequest.Body>();
+    parent.splitEnvironment =
+        new SplitEnvironment(
+            () -> true,
+            () -> List.of(handover),
+            (child, request) -> {
+              bodies.add(SplitCodec.decodeRequest(request).body());
+              return handleChildRequest(child, request);
+            });
+    parent.startReplica(null);
+    parent.runUntil(() -> bodies.stream().anyMatch(SplitRequest.Activate.class::isInstance));
+
+    parent.removeLastBackupBatch();
+
+    assertThat(parent.restoreShard().children()).isEqualTo(List.of(1));
+  }
 }

@@ -105,6 +105,7 @@ public final class ShardFixture implements Scheduler {
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
   private final Map<StorageMember, Set<Label>> writtenLabels = new HashMap<>();
+  private final Map<StorageMember, Map<BackupName, Request.Put>> lastBackupPuts = new HashMap<>();
   private final ShardKeys keys;
   private long nowNanos;
   private long nextSequence;
@@ -226,6 +227,19 @@ public final class ShardFixture implements Scheduler {
     return backups;
   }
 
+  /** Removes the last batch of the last log segment, whose loss a recovery takes for a crash. */
+  public void removeLastBackupBatch() {
+    BackupName segment =
+        listBackups(members.getFirst()).keySet().stream()
+            .filter(name -> name.kind() == BackupName.Kind.SEGMENT)
+            .max(Comparator.comparingLong(BackupName::position))
+            .orElseThrow();
+    for (StorageMember node : members) {
+      Request.Put put = lastBackupPuts.get(node).get(segment);
+      put.labels().forEach(disks.get(node).get(put.extent())::remove);
+    }
+  }
+
   public void runFor(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     runUntil(() -> nowNanos >= endNanos);
@@ -262,7 +276,7 @@ public final class ShardFixture implements Scheduler {
     return outcome.get();
   }
 
-  private void runUntil(BooleanSupplier condition) {
+  public void runUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       Event event = events.remove();
       nowNanos = Math.max(nowNanos, event.timeNanos());
@@ -325,6 +339,9 @@ public final class ShardFixture implements Scheduler {
       } else if (node.id() == 1 && !BackupName.fromItemId(id).isFullBackup()) {
         logWriteNanos.add(nowNanos);
       }
+      lastBackupPuts
+          .computeIfAbsent(node, _ -> new HashMap<>())
+          .put(BackupName.fromItemId(id), put);
     }
     int size = SETTINGS.pageBytes();
     assertThat(put.shares().length).isEqualTo(put.labels().size() * size);

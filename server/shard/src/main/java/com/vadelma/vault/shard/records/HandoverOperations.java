@@ -94,8 +94,11 @@ public final class HandoverOperations {
         new Command.AbortStore(Precondition.ABSENT), _ -> context.execute(action));
   }
 
-  /** Runs {@code action} once everything applied so far would survive a recovery. */
+  /**
+   * Runs {@code action} once everything applied so far would survive a recovery, or its loss by one
+   * provider would be reported.
+   */
   public void awaitBackup(Runnable action) {
-    backup.awaitBackup(() -> context.execute(action));
+    backup.awaitProvenBackup(() -> context.execute(action));
   }
 }

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * provider.
  */
 final class BackupEvidence {
-  private static final int MIN_PROVIDER_COUNT = 2;
+  static final int MIN_PROVIDER_COUNT = 2;
 
   private record Waiter(long position, Runnable action) {}
 

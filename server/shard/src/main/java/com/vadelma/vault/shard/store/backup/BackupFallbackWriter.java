@@ -215,7 +215,8 @@ final class BackupFallbackWriter {
         (long) (RESERVED_BATCH_COUNT * batchPageCount.getMean()), MIN_PAD_COUNT, MAX_PAD_COUNT);
   }
 
+  /** Counts the trailer as a page, so that the pads limit all shares of the fallback batches. */
   private int countPages(int batchBytes) {
-    return BackupFormat.countPages(batchBytes, context.settings.pageBytes());
+    return BackupFormat.countPages(batchBytes, context.settings.pageBytes()) + 1;
   }
 }

@@ -152,15 +152,13 @@ public final class BackupRestorer {
     boolean hasSecondHistory = hasConflict();
     long nextExtentNumber = directory.getPages().getNextExtentNumber();
     if (!hasSecondHistory && lastDataExtent < nextExtentNumber) {
+      reportOvertakenHistory(factory, membership);
       return this;
     }
     BackupRestorer selected = this;
     for (BackupName name : extents) {
       if (name.isFullBackup() && (hasSecondHistory || name.position() < fullBackupPosition)) {
-        BackupRestorer candidate = factory.get();
-        candidate.listExtents(membership);
-        candidate.loadFullBackup(Set.of(name));
-        candidate.replayLog();
+        BackupRestorer candidate = replayHistory(factory, membership, name);
         // Extent numbers only rise within one history.
         hasSecondHistory |= candidate.directory.getPages().getNextExtentNumber() > nextExtentNumber;
         if (candidate.directory.getRecordCount() > selected.directory.getRecordCount()) {
@@ -169,12 +167,65 @@ public final class BackupRestorer {
       }
     }
     if (!hasSecondHistory) {
+      reportOvertakenHistory(factory, membership);
       return this;
     }
     selected.damage.add(
         "gateways with an empty or old directory have written a second history, and only the"
             + " history with the most records can be restored");
     return selected;
+  }
+
+  /**
+   * Reports an older history that this one has overtaken in positions and extent numbers. Garbage
+   * of this history is not reported, unless write quorums of all providers missed its deletion.
+   */
+  private void reportOvertakenHistory(Supplier<BackupRestorer> factory, Membership membership)
+      throws IOException {
+    for (BackupName name : extents) {
+      if (!name.isFullBackup()
+          || name.position() >= fullBackupPosition
+          || name.position() < fullBackupPosition - POSITION_MARGIN / 2
+          || !IntStream.range(0, Membership.PROVIDER_COUNT)
+              .allMatch(provider -> source.hasAnsweringQuorum(name, provider))) {
+        continue;
+      }
+      if (isSeparateHistory(replayHistory(factory, membership, name).directory)) {
+        damage.add(
+            "the providers also hold an older directory with all its extents, so gateways with an"
+                + " empty or old directory have written a second history, and only that one can be"
+                + " restored");
+        return;
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code older} has another extent under a number of the directory, or has only
+   * extents that the directory lacks and the providers still list.
+   */
+  private boolean isSeparateHistory(Directory older) {
+    Set<ItemId> listedExtents = Set.copyOf(source.getListedExtents(ItemId.KIND_DATA));
+    boolean isDisjoint = older.getRecordCount() > 0;
+    for (Extent extent : older.getPages().getExtents()) {
+      Extent current = directory.getPages().findExtent(extent.getNumber());
+      if (current != null && current.getEpoch() != extent.getEpoch()) {
+        return true;
+      }
+      var id = new ItemId(ItemId.KIND_DATA, shard, extent.getEpoch(), extent.getNumber());
+      isDisjoint &= current == null && (extent.getPageCount() == 0 || listedExtents.contains(id));
+    }
+    return isDisjoint;
+  }
+
+  private static BackupRestorer replayHistory(
+      Supplier<BackupRestorer> factory, Membership membership, BackupName fullBackup)
+      throws IOException {
+    BackupRestorer restorer = factory.get();
+    restorer.listExtents(membership);
+    restorer.loadFullBackup(Set.of(fullBackup));
+    restorer.replayLog();
+    return restorer;
   }
 
   private boolean hasConflict() {

@@ -74,6 +74,8 @@ public final class BackupWriter implements DirectoryBackup {
   private final BackupEvidence evidence;
   private final FullBackupPacer pacer;
   private final InheritedBackup inheritedBackup;
+  private final AbortedBackupFinder abortedBackups;
+  private final BackupLogLimit logLimit;
   private final LatencyThreshold lateThreshold = new LatencyThreshold();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deleteProposals = new ArrayDeque<>();
@@ -81,8 +83,16 @@ public final class BackupWriter implements DirectoryBackup {
   /** This leader's last complete full backup, and its log segments that are not garbage. */
   private final List<BackupExtent> liveExtents = new ArrayList<>();
 
-  /** This leader's full backups that failed since its last complete one. Nothing relies on them. */
-  private final Set<ItemId> failedFullBackups = new HashSet<>();
+  /**
+   * This leader's full backups that failed since its last complete one, and its log segments
+   * without a durable batch. Nothing relies on them.
+   */
+  private final Set<ItemId> failedExtents = new HashSet<>();
+
+  private boolean hasFullBackupFailed;
+
+  /** The tail's position at the start. No earlier leader's fallback batch ends after it. */
+  private long startPosition = Long.MAX_VALUE;
 
   private @Nullable BackupExtent segment;
   private @Nullable BackupExtent fullBackup;
@@ -129,6 +139,8 @@ public final class BackupWriter implements DirectoryBackup {
     fallbackWriter = new BackupFallbackWriter(backup, evidence);
     pacer = new FullBackupPacer(context.nanoTime(), () -> countBacklog() > 0);
     inheritedBackup = new InheritedBackup(tail.getConfirmedPosition());
+    abortedBackups = new AbortedBackupFinder(backup);
+    logLimit = new BackupLogLimit(context);
     inventory.addListener(this::onNodeListed);
   }
 
@@ -138,6 +150,7 @@ public final class BackupWriter implements DirectoryBackup {
     recoverablePosition = durablePosition;
     evidence.recordProof(durablePosition);
     requiredPosition = tail.getPosition();
+    startPosition = requiredPosition;
     completeNanos = context.nanoTime() - MAX_LAG_NANOS;
     confirmationNanos = context.nanoTime() - CONFIRMATION_PERIOD_NANOS;
     context.runPeriodically(PERIOD_NANOS, this::runTick);
@@ -198,9 +211,17 @@ public final class BackupWriter implements DirectoryBackup {
   private void admitWaitingDeletes() {
     while (!deleteProposals.isEmpty()
         && !isInterrupted()
-        && (!isSegmentLate() || fallbackWriter.hasEnoughPads())) {
+        && !logLimit.isNear()
+        && (!isSegmentLate() || canProveFallbackBatch())) {
       deleteProposals.remove().run();
     }
+  }
+
+  private boolean canProveFallbackBatch() {
+    long lateCount =
+        IntStream.range(0, Membership.PROVIDER_COUNT).filter(this::isProviderLate).count();
+    return fallbackWriter.hasEnoughPads()
+        && Membership.PROVIDER_COUNT - lateCount >= BackupEvidence.MIN_PROVIDER_COUNT;
   }
 
   @Override
@@ -210,7 +231,12 @@ public final class BackupWriter implements DirectoryBackup {
 
   /** Returns whether the backup can continue only with a full backup, as after a recovery. */
   public boolean isInterrupted() {
-    return !tail.hasLogEntriesAfter(durablePosition);
+    return logLimit.isReached() || !tail.hasLogEntriesAfter(durablePosition);
+  }
+
+  /** Returns the position of the last applied log entry. */
+  public long getPosition() {
+    return tail.getPosition();
   }
 
   /** Returns how many backup extents need {@code node}; those of earlier leaders count as one. */
@@ -393,7 +419,8 @@ public final class BackupWriter implements DirectoryBackup {
         && (current.name.position() > boundaryPosition || durablePosition < boundaryPosition)) {
       return current;
     }
-    liveExtents.removeIf(extent -> extent.getDurablePageCount() == 0);
+    liveExtents.removeIf(
+        extent -> extent.getDurablePageCount() == 0 && failedExtents.add(extent.name.toItemId()));
     current = new BackupExtent(backup, durablePosition + 1, Kind.SEGMENT);
     segment = current;
     liveExtents.add(current);
@@ -430,34 +457,45 @@ public final class BackupWriter implements DirectoryBackup {
     if (fullBackup == null || isInterrupted()) {
       return true;
     }
-    long pageCount = liveExtents.stream().mapToLong(BackupExtent::getDurablePageCount).sum();
-    long logPageCount = pageCount - fullBackup.getDurablePageCount();
     return tail.getPosition() > boundaryPosition
-        && (logPageCount > Math.max(MIN_LOG_PAGE_COUNT, 2L * fullBackup.getDurablePageCount())
+        && (countLogPages() > Math.max(MIN_LOG_PAGE_COUNT, 2L * fullBackup.getDurablePageCount())
             || fullBackup.isExpired()
             || fullBackup.hasOldKey()
             || liveExtents.stream().anyMatch(BackupExtent::needsRewrite));
+  }
+
+  /** Returns the pages of the log segments that a recovery needs. */
+  private long countLogPages() {
+    long pageCount = liveExtents.stream().mapToLong(BackupExtent::getDurablePageCount).sum();
+    return fullBackup == null
+        ? pageCount + inheritedBackup.countLogPages()
+        : pageCount - fullBackup.getDurablePageCount();
   }
 
   private void writeFullBackup() {
     context.addCount(ShardMetrics.Counter.FULL_BACKUPS, 1);
     boundaryPosition = tail.getPosition();
     var extent = new BackupExtent(backup, boundaryPosition, Kind.FULL_BACKUP);
+    abortedBackups.ignoreExtent(extent.name);
     pacer.onFullBackupStarted(extent.name, context.nanoTime());
     FullBackupWriter.writeSnapshot(
         backup,
         extent,
         pacer,
+        () -> logLimit.isReached() || !tail.hasLogEntriesAfter(tail.getConfirmedPosition()),
         isDurable -> {
           long now = context.nanoTime();
           if (!isDurable) {
             pacer.onFullBackupFailed(now);
-            failedFullBackups.add(extent.name.toItemId());
+            failedExtents.add(extent.name.toItemId());
+            hasFullBackupFailed = true;
+            logLimit.onFullBackupFailed(countLogPages());
             return;
           }
           pacer.onFullBackupCompleted(extent.name, now);
           fullBackup = extent;
-          failedFullBackups.clear();
+          failedExtents.clear();
+          logLimit.onFullBackupCompleted();
 
           liveExtents.removeIf(live -> live.name.position() <= extent.name.position());
           liveExtents.add(extent);
@@ -470,11 +508,22 @@ public final class BackupWriter implements DirectoryBackup {
         });
   }
 
+  /** Returns whether {@code name} can be deleted although this leader has no full backup. */
+  private boolean isLeftOver(BackupName name) {
+    return abortedBackups.isAborted(name)
+        || (name.kind() == Kind.FALLBACK_PADS
+            && hasFullBackupFailed
+            && durablePosition >= startPosition);
+  }
+
   private void onNodeListed(StorageNode node, Inventory.Listing listing) {
     pacer.onNodeListed(listing);
     inheritedBackup.onNodeListed(node, listing);
     streamNeededExtents().forEach(extent -> extent.checkListing(node, listing));
     BackupExtent current = fullBackup;
+    if (current == null) {
+      abortedBackups.onNodeListed(node, listing);
+    }
     boolean hasSegment =
         liveExtents.stream()
             .anyMatch(live -> !live.name.isFullBackup() && live.getDurablePageCount() > 0);
@@ -485,7 +534,8 @@ public final class BackupWriter implements DirectoryBackup {
             .filter(
                 id ->
                     BackupName.fromItemId(id).position() <= garbagePosition
-                        || failedFullBackups.contains(id))
+                        || failedExtents.contains(id)
+                        || isLeftOver(BackupName.fromItemId(id)))
             .filter(id -> streamNeededExtents().noneMatch(live -> live.name.toItemId().equals(id)))
             .sorted(Comparator.comparingLong(ItemId::sequence))
             .map(id -> keys.computeExtentLabel(node.getProvider(), id))

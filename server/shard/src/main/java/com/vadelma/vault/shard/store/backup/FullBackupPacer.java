@@ -31,7 +31,7 @@ final class FullBackupPacer {
 
   private static final long MAX_REPAIR_DELAY_NANOS = SECONDS.toNanos(2 * REPAIR_SECONDS);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
-  private static final int MAX_DOUBLING_COUNT = 3;
+  static final int MAX_DOUBLING_COUNT = 3;
 
   /** The last complete full backup and all that were started since. */
   private final Set<BackupName> fullBackups = new HashSet<>();

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Copies one snapshot of the directory to the providers, at the rate of {@link FullBackupPacer}, or
@@ -24,7 +25,7 @@ final class FullBackupWriter {
   private static final int MAX_MERGED_PAGE_COUNT = 64;
 
   private final LeaderContext context;
-  private final BackupTail tail;
+  private final BooleanSupplier isUrgent;
   private final BackupExtent extent;
   private final FullBackupPacer pacer;
   private final BooleanConsumer onComplete;
@@ -35,9 +36,10 @@ final class FullBackupWriter {
       BackupContext backup,
       BackupExtent extent,
       FullBackupPacer pacer,
+      BooleanSupplier isUrgent,
       BooleanConsumer onComplete) {
     context = backup.leader();
-    tail = backup.tail();
+    this.isUrgent = isUrgent;
     this.extent = extent;
     this.pacer = pacer;
     pageCapacity = BackupFormat.getPageCapacity(context.settings.pageBytes());
@@ -49,9 +51,10 @@ final class FullBackupWriter {
       BackupContext backup,
       BackupExtent extent,
       FullBackupPacer pacer,
+      BooleanSupplier isUrgent,
       BooleanConsumer onComplete) {
     LeaderContext context = backup.leader();
-    var writer = new FullBackupWriter(backup, extent, pacer, onComplete);
+    var writer = new FullBackupWriter(backup, extent, pacer, isUrgent, onComplete);
     Snapshot snapshot = backup.snapshots().get();
     int batchBytes = Math.ceilDiv(TARGET_BATCH_BYTES, writer.pageCapacity) * writer.pageCapacity;
     backup
@@ -81,7 +84,7 @@ final class FullBackupWriter {
         isDurable -> {
           if (!isDurable || batches.isEmpty()) {
             onComplete.accept(isDurable);
-          } else if (!tail.hasLogEntriesAfter(tail.getConfirmedPosition())) {
+          } else if (isUrgent.getAsBoolean()) {
             context.execute(() -> writeNextBatch(batches, Long.MAX_VALUE));
           } else {
             double bytesPerNano =

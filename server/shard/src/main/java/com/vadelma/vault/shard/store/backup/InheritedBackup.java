@@ -6,6 +6,7 @@ import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.shard.store.backup.BackupName.Kind;
 import com.vadelma.vault.shard.store.extents.Inventory;
 import com.vadelma.vault.shard.store.nodes.StorageNode;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,24 @@ final class InheritedBackup {
                 IntStream.range(0, Membership.PROVIDER_COUNT)
                     .anyMatch(provider -> lacksCopy(shareCounts, provider)))
         .count();
+  }
+
+  /** Returns the pages of the log segments that at least two providers list. */
+  long countLogPages() {
+    long pageCount = 0;
+    for (var extent : shareCountsByExtent.entrySet()) {
+      if (BackupName.fromItemId(extent.getKey()).kind() == Kind.SEGMENT) {
+        var counts = new int[Membership.PROVIDER_COUNT];
+        extent
+            .getValue()
+            .forEach(
+                (node, count) ->
+                    counts[node.getProvider()] = Math.max(counts[node.getProvider()], count));
+        Arrays.sort(counts);
+        pageCount += counts[counts.length - 2];
+      }
+    }
+    return pageCount;
   }
 
   private boolean lacksCopy(Map<StorageNode, Integer> shareCounts, int provider) {

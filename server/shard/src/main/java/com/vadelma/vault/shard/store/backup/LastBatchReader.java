@@ -101,6 +101,13 @@ final class LastBatchReader {
     return hasLastBatch;
   }
 
+  /** Returns whether the last listed batch has several slots, which an empty batch never has. */
+  boolean endsWithLongBatch() {
+    return !slotIdsByPage.isEmpty()
+        && slotIdsByPage.lastKey()
+            > BackupFormat.toPageId(BackupFormat.toBatchIndex(slotIdsByPage.lastKey()), 0);
+  }
+
   /** Returns whether {@code node} holds the extent and left a request unanswered. */
   boolean hasMissedRequest(StorageNode node) {
     return holders.contains(node) && !answeringNodes.contains(node);

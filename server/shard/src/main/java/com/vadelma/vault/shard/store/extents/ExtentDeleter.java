@@ -41,7 +41,7 @@ public final class ExtentDeleter {
     if (pendingCount++ == 0) {
       progressNanos = context.nanoTime();
     }
-    backup.awaitBackup(
+    backup.awaitProvenBackup(
         () -> {
           if (dueExtents.isEmpty()) {
             context.execute(this::deleteDueExtents);

@@ -104,7 +104,7 @@ public final class OrphanCollector {
     // Waits for the barrier, so that a deposed leader does not act on outdated replica sets.
     context.barrier.addWaiter(
         () ->
-            backup.awaitBackup(
+            backup.awaitProvenBackup(
                 () -> {
                   deleteRemainingOrphans(node, orphans);
                   startNextSlice.run();

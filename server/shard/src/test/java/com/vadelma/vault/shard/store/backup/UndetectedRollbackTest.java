@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.consensus.LogStateMachine.Checkpoint;
+import com.vadelma.vault.crypto.ItemId;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.shard.ShardFixture;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
-import com.vadelma.vault.testing.ExpectedFailure;
+import com.vadelma.vault.shard.store.extents.ShardKeys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Old directories and second histories that the checks miss. */
+/** Old directories and second histories that the names of extents do not show. */
 class UndetectedRollbackTest {
   private ShardFixture shard;
   private Checkpoint checkpoint;
@@ -60,7 +63,6 @@ class UndetectedRollbackTest {
   }
 
   @Test
-  @ExpectedFailure(issue = "L11", message = "damage of a backup with two histories")
   void secondHistoryThatOvertookTheFirstIsReported() throws Exception {
     var firstDisks = Map.copyOf(shard.disks);
     shard.disks.replaceAll((_, _) -> new HashMap<>());
@@ -77,6 +79,34 @@ class UndetectedRollbackTest {
     assertThat(shard.restoreShard().damage())
         .as("damage of a backup with two histories")
         .isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void garbageOfTheSameHistoryIsNoDamage(int nodesPerProvider) throws Exception {
+    var oldDisks = new HashMap<>(shard.disks);
+    oldDisks.replaceAll((_, extents) -> new HashMap<>(extents));
+    if (nodesPerProvider == 3) {
+      // Every node has missed only the deletion of the backup.
+      var keys = new ShardKeys(0, () -> shard.keyring);
+      oldDisks.forEach(
+          (node, extents) ->
+              extents
+                  .keySet()
+                  .removeIf(
+                      label ->
+                          keys.decodeExtentLabel(node.provider(), label).kind()
+                              != ItemId.KIND_BACKUP));
+    }
+    for (int rotation = 0; rotation < 2; rotation++) {
+      shard.keyring = shard.keyring.addGeneration(shard.random);
+      shard.runFor(Duration.ofSeconds(60));
+    }
+    shard.members.stream()
+        .filter(node -> node.id() % 3 < nodesPerProvider)
+        .forEach(node -> shard.disks.get(node).putAll(oldDisks.get(node)));
+
+    assertThat(shard.restoreShard().damage()).isEmpty();
   }
 
   private void assertFetchIsRefused(List<StorageMember> stoppedNodes) throws Exception {
