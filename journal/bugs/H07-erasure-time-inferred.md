@@ -23,7 +23,7 @@ warns of an erasure that is unconfirmed past the deadline, with its cause. `Clea
 Twins: a lost or delayed `Delete`, a partition that shares without counts pin, `VACUUM FULL`, and a drained node that is down.
 A time that release 0.3.0 saved is discarded.
 
-The time covers data and log extents at current members. It does not wait for the directory's backups or for removed members.
+The time covers data and log extents at current members. It also [waits for the directory's backups](N-erasure-time-ignores-backups.md), but not for removed members.
 
 ## Test
 
@@ -34,7 +34,6 @@ The time covers data and log extents at current members. It does not wait for th
 
 Speed not measured. Each gateway sends each member one more request per inspection, and lists each shard at each node about 64 times per
 deadline, or at every inspection while a deletion is outstanding. The time stands still while a node of an earlier release is a member.
-`erasure.json` has format 2.
 
 ## Attempts that failed
 

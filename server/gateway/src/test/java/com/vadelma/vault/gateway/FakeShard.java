@@ -143,6 +143,7 @@ final class FakeShard implements Shard {
             0,
             List.of(),
             ShardStatus.WriteFaults.NONE,
+            null,
             null);
     return CompletableFuture.completedFuture(
         new ShardStatus(

@@ -15,6 +15,7 @@ import com.vadelma.vault.gateway.membership.ClusterReport.ShardReport;
 import com.vadelma.vault.protocol.Response.NodeState;
 import com.vadelma.vault.shard.api.Outcome.RefusalCause;
 import com.vadelma.vault.shard.api.ShardStatus;
+import com.vadelma.vault.shard.api.ShardStatus.ExtentRange;
 import com.vadelma.vault.shard.api.ShardStatus.LeaderStatus;
 import com.vadelma.vault.shard.api.ShardStatus.NodeStatus;
 import java.time.Instant;
@@ -98,17 +99,23 @@ final class ClusterSnapshot {
     addedWarnings.add(warning);
   }
 
-  /** Returns empty unless every shard serves. */
+  /** Returns empty unless every shard serves, with a leader of release 0.4.0 or later. */
   Optional<ErasureTracker.Observation> createObservation(Instant start) {
-    var ranges =
-        streamLeaders()
-            .filter(leader -> leader.status().servesFetches())
-            .flatMap(leader -> Stream.ofNullable(leader.shard().extentRange()))
-            .toList();
+    var ranges = new ArrayList<ExtentRange>();
+    var backupPositions = new ArrayList<Long>();
+    for (Leader leader : streamLeaders().toList()) {
+      ExtentRange range = leader.shard().extentRange();
+      Long backupPosition = leader.status().backupPosition();
+      if (leader.status().servesFetches() && range != null && backupPosition != null) {
+        ranges.add(range);
+        backupPositions.add(backupPosition);
+      }
+    }
     return ranges.size() < leadersByShard.size()
         ? Optional.empty()
         : Optional.of(
-            new ErasureTracker.Observation(start.toEpochMilli(), ranges, membership.nodes()));
+            new ErasureTracker.Observation(
+                start.toEpochMilli(), ranges, backupPositions, membership.nodes()));
   }
 
   private Optional<Leader> findLeader(int shard) {

@@ -32,20 +32,21 @@ import org.slf4j.LoggerFactory;
  * adds observations, and any thread may read the results.
  *
  * <p>Data that is dead at some time lies only in extents that exist at that time. So the tracker
- * samples each shard's next extent number. A sample's time is confirmed once:
+ * samples each shard's next extent number, and the position of its backup, which has records' tags.
+ * A sample's time is confirmed once:
  *
  * <ol>
  *   <li>every shard has released all extents with lower numbers;
  *   <li>every PostgreSQL server has truncated the partitions that had rows at the sample;
- *   <li>every node lists none of those extents, and then, without a restart, has overwritten all
- *       dead bytes that it had after that listing.
+ *   <li>every node lists none of those extents and no backup up to that position, and then, without
+ *       a restart, has overwritten all dead bytes that it had after that listing.
  * </ol>
  */
 final class ErasureTracker {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureTracker.class);
 
-  /** No member confirmed the time in a file of format 1, so such a file is ignored. */
-  private static final int FORMAT_VERSION = 2;
+  /** The time in a file of an earlier format lacks confirmations, so such a file is ignored. */
+  private static final int FORMAT_VERSION = 3;
 
   private static final int SAMPLES_PER_DEADLINE = 64;
   private static final int MAX_SAMPLE_COUNT = 2 * SAMPLES_PER_DEADLINE;
@@ -55,11 +56,17 @@ final class ErasureTracker {
 
   /** One inspection at which every shard served. */
   record Observation(
-      long startMillis, List<ExtentRange> rangesByShard, List<StorageMember> nodes) {}
+      long startMillis,
+      List<ExtentRange> rangesByShard,
+      List<Long> backupPositions,
+      List<StorageMember> nodes) {}
 
   /** {@code partitionTokens} holds the erasure tokens of each PostgreSQL member, by name. */
   private record Sample(
-      long timeMillis, List<Long> nextExtentNumbers, Map<String, List<Label>> partitionTokens) {
+      long timeMillis,
+      List<Long> nextExtentNumbers,
+      List<Long> backupPositions,
+      Map<String, List<Label>> partitionTokens) {
     /** A shard that was created after the sample holds nothing that was dead at its time. */
     List<Integer> listUnreleasedShards(List<ExtentRange> ranges) {
       return IntStream.range(0, nextExtentNumbers.size())
@@ -127,7 +134,7 @@ final class ErasureTracker {
 
   /** Records that an inspection gave no {@link Observation}. */
   void onOutage() {
-    obstacle = "a shard is out of service or being split";
+    obstacle = "a shard is out of service, being split or not upgraded";
   }
 
   /** Blocks while it queries the storage members. */
@@ -178,6 +185,7 @@ final class ErasureTracker {
           new Sample(
               timeMillis,
               observation.rangesByShard().stream().map(ExtentRange::nextNumber).toList(),
+              observation.backupPositions(),
               partitionTokens));
     }
   }
@@ -225,7 +233,7 @@ final class ErasureTracker {
       candidate = null;
     } else {
       obstacle =
-          "nodes %s still hold deleted shares; check their logs and erasure_timeout_seconds"
+          "nodes %s still hold deleted shares or old backups; check their logs and erasure_timeout_seconds"
               .formatted(pendingNames);
     }
   }
@@ -236,7 +244,11 @@ final class ErasureTracker {
     if (baseline != null && baseline.state().incarnation() == incarnation) {
       return !containsAnyToken(tokens, baseline.labels());
     }
-    if (probe.hasDeletedExtents(node, incarnation, pending.sample().nextExtentNumbers())) {
+    if (probe.hasDeletedExtents(
+        node,
+        incarnation,
+        pending.sample().nextExtentNumbers(),
+        pending.sample().backupPositions())) {
       // Fetches again, because a deletion may have arrived between the two requests.
       probe
           .fetchTokens(node)

@@ -42,6 +42,7 @@ class ErasureTrackerTest {
   private long nextNumber = 100;
   private long secondOldestNumber;
   private long listedNumber = 100;
+  private long listedBackupPosition = 101;
   private long incarnation;
   private boolean rejectsRequests;
   private List<Label> nodeTokens = List.of();
@@ -81,6 +82,14 @@ class ErasureTrackerTest {
     nodeTokens = OLD_TOKENS;
     assertErasureIsLate("nodes [node]");
     nodeTokens = NEW_TOKENS;
+    assertTimeAdvances();
+  }
+
+  @Test
+  void timeWaitsForTheDeletionOfOlderBackups() {
+    listedBackupPosition = 100;
+    assertErasureIsLate("nodes [node]");
+    listedBackupPosition = 101;
     assertTimeAdvances();
   }
 
@@ -147,10 +156,16 @@ class ErasureTrackerTest {
     if (request instanceof Request.ListExtents list) {
       Label extent =
           secondShardKeys.computeExtentLabel(0, new ItemId(ItemId.KIND_DATA, 1, 0, listedNumber));
+      // The sequence of a log segment's name is twice its position.
+      Label segment =
+          secondShardKeys.computeExtentLabel(
+              0, new ItemId(ItemId.KIND_BACKUP, 1, 0, 2 * listedBackupPosition));
       return new Response.Extents(
           state,
           list.owner() == secondShardKeys.getOwner(0)
-              ? List.of(new Response.ExtentSummary(extent, 1, 0))
+              ? List.of(
+                  new Response.ExtentSummary(extent, 1, 0),
+                  new Response.ExtentSummary(segment, 1, 0))
               : List.of());
     }
     return new Response.Labels(
@@ -163,7 +178,9 @@ class ErasureTrackerTest {
       var ranges =
           List.of(
               new ExtentRange(100, nextNumber), new ExtentRange(secondOldestNumber, nextNumber));
-      tracker.addObservation(new ErasureTracker.Observation(now.toEpochMilli(), ranges, MEMBERS));
+      tracker.addObservation(
+          new ErasureTracker.Observation(
+              now.toEpochMilli(), ranges, List.of(nextNumber, nextNumber), MEMBERS));
       now = now.plus(Duration.ofHours(1));
       nextNumber++;
     }

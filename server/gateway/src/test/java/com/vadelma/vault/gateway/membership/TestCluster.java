@@ -141,7 +141,8 @@ final class TestCluster {
             backupBacklogExtents,
             views,
             writeFaults,
-            minSpareRatio);
+            minSpareRatio,
+            null);
     long index = isLeader ? 10_000 : followerCommitIndex;
     Role role = isLeader ? Role.LEADER : Role.FOLLOWER;
     return new GatewayStatus(

@@ -61,6 +61,7 @@ public record ShardStatus(
    * @param backupBacklogExtents the extents of the directory backup that lack a copy
    * @param minSpareRatio the spare bytes per used byte that each provider needs for stores to be
    *     admitted; null from release 0.3.0
+   * @param backupPosition that of the last applied log entry; null from release 0.3.0
    */
   public record LeaderStatus(
       Outcome.@Nullable RefusalCause refusalCause,
@@ -72,7 +73,8 @@ public record ShardStatus(
       int backupBacklogExtents,
       List<NodeStatus> nodes,
       WriteFaults writeFaults,
-      @Nullable Double minSpareRatio) {
+      @Nullable Double minSpareRatio,
+      @Nullable Long backupPosition) {
     /** A gateway of release 0.2.0 reports no {@code writeFaults}. */
     public LeaderStatus {
       writeFaults = Objects.requireNonNullElse(writeFaults, WriteFaults.NONE);

@@ -326,6 +326,7 @@ public final class PageStore {
         backup.countBacklog(),
         nodeStatuses,
         nodes.findWriteFaults(),
-        sweeper.getMinSpareRatio());
+        sweeper.getMinSpareRatio(),
+        backup.getPosition());
   }
 }
