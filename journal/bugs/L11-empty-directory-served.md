@@ -21,7 +21,7 @@ For backups that the bug has damaged, `recover` notices the second history, repl
 writes of the other history are lost. The other history's data extents do not stop the recovered shard.
 
 If the second history has overtaken the first in positions and extent numbers, the first looks like garbage. So `recover` also replays each older full backup that write quorums of all providers hold.
-It reports damage if that directory has another extent under one of the newest's numbers, or shares no extent with it while all its own are still listed. `--accept-damage` then restores the newest history.
+It reports damage if that directory has another extent under one of the newest's numbers, or shares no extent and no record version with it while all providers still list its own. `--accept-damage` then restores the newest history.
 
 ## Test
 
@@ -34,4 +34,4 @@ return with a whole old state just before it runs.
 
 ## Attempts that failed
 
-None.
+A rule that compared only extents, and accepted any one holder, reported a second history in the stored data of 0.3.0.

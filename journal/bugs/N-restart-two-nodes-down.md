@@ -16,11 +16,13 @@ The crash tore the last batch of the backup at that provider. The two silent nod
 
 The other providers list the batch's [trailer](L12-old-directory-served.md), which shows whether the directory has applied it. The wait remains only for a torn batch that 0.3.0 wrote.
 
-Twin: drained nodes that are down no longer count as a quorum.
+Twins: drained nodes that are down no longer count as a quorum. A follower that restarted under a running leader no longer counts as the first leader after a start;
+a model that tested faults had found the same outage after a planned handover.
 
 ## Test
 
-`BackupEndCheckerTest.currentDirectoryServesAfterATornBatchWhileTwoNodesAreDown`, and `oldDirectoryIsRefusedAfterATornBatchWhileTwoNodesAreDown` for the opposite case.
+`BackupEndCheckerTest.currentDirectoryServesAfterATornBatchWhileTwoNodesAreDown`, and `oldDirectoryIsRefusedAfterATornBatchWhileTwoNodesAreDown` for the opposite case;
+`VoteThresholdTest.startTermExcludesTheTermOfALeaderThatKeptRunning`.
 
 ## Cost
 

@@ -15,8 +15,9 @@ public interface ReplicatedLog {
   void propose(long term, byte[] entry, Runnable onFailure);
 
   /**
-   * Returns the term in which this member opened its log. Entries up to that term may come from
-   * restored disks. A log that has no disks returns -1.
+   * Returns the term in which this member opened its log, or the one before if it has since heard
+   * from the leader of that term. Entries up to that term may come from restored disks. A log that
+   * has no disks returns -1.
    */
   default long getStartTerm() {
     return -1;

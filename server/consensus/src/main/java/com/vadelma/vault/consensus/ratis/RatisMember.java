@@ -81,6 +81,7 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
           Thread.ofPlatform().daemon().name("raft-propose").factory());
 
   private volatile long startTerm = Long.MAX_VALUE;
+  private volatile boolean hasHeardStartLeader;
   private volatile boolean isStarted;
   private volatile boolean isClosed;
 
@@ -148,7 +149,7 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
 
   @Override
   public long getStartTerm() {
-    return startTerm;
+    return hasHeardStartLeader ? startTerm - 1 : startTerm;
   }
 
   public List<FollowerAppender> getAppenders() {
@@ -202,6 +203,9 @@ public final class RatisMember implements ReplicatedLog, AutoCloseable {
 
   public void recordTick() {
     silenceDetector.recordTick(division.getInfo().isLeader());
+    // A leader loses its term when it restarts, so this term's entries are not from a restored
+    // disk.
+    hasHeardStartLeader |= getLeader() != null && division.getInfo().getCurrentTerm() == startTerm;
   }
 
   private @Nullable String getLeader() {

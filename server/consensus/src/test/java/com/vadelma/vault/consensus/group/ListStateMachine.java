@@ -87,6 +87,11 @@ final class ListStateMachine implements LogStateMachine, WarmState {
     }
   }
 
+  /** Returns {@link ReplicatedLog#getStartTerm} of the log with which this replica last led. */
+  long getStartTerm() {
+    return leadership.log().getStartTerm();
+  }
+
   @Override
   public void startLeading(ReplicatedLog log, long term) {
     leadershipCount.incrementAndGet();

@@ -50,6 +50,26 @@ class VoteThresholdTest {
   }
 
   @Test
+  void startTermExcludesTheTermOfALeaderThatKeptRunning() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 3, 1)) {
+      cluster.startAll();
+      Node leader = cluster.nodes.getFirst();
+      TestCluster.waitUntil("g0 leads", () -> leader.isLeading(0));
+      for (Node follower : cluster.nodes.subList(1, 3)) {
+        follower.stop();
+        follower.start();
+        assertThat(cluster.findLostValues()).isEmpty();
+      }
+      long term = leader.getStatus().term();
+
+      leader.stop();
+      cluster.appendValues(1);
+
+      assertThat(cluster.findLeader(0).replicas.get(0).getStartTerm()).isLessThan(term);
+    }
+  }
+
+  @Test
   void secondRestartOfThreeWaitsForTheOverride() throws Exception {
     try (var cluster = new TestCluster(root, 3, 3, 1)) {
       cluster.startAll();

@@ -129,7 +129,10 @@ public final class BackupEndChecker {
     return Stream.concat(
         streamExtents(Kind.SEGMENT).filter(name -> name.position() >= firstPosition),
         streamExtents(Kind.FALLBACK_BATCH)
-            .filter(name -> name.position() > basePosition || isSkippedByRecovery(name.position()))
+            .filter(
+                name ->
+                    name.position() > basePosition
+                        || backup.tail().isSkippedByRecovery(name.position()))
             .limit(MAX_FALLBACK_BATCH_COUNT));
   }
 
@@ -269,12 +272,7 @@ public final class BackupEndChecker {
     return lastTrailers.stream().anyMatch(this::differsFromTail)
         || lastTrailers.stream()
             .skip(1)
-            .anyMatch(trailer -> isSkippedByRecovery(trailer.position()));
-  }
-
-  private boolean isSkippedByRecovery(long position) {
-    var fullBackup = new BackupName(context.shard, 0, position, Kind.FULL_BACKUP);
-    return position <= basePosition && backup.tail().isBeyondPosition(fullBackup.toItemId());
+            .anyMatch(trailer -> backup.tail().isSkippedByRecovery(trailer.position()));
   }
 
   private boolean differsFromTail(BatchTrailer trailer) {

@@ -13,6 +13,7 @@ import com.vadelma.vault.directory.Directory;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.LogEntry;
 import com.vadelma.vault.directory.LogEntryCodec;
+import com.vadelma.vault.directory.RecordTable;
 import com.vadelma.vault.protocol.ShareCode;
 import com.vadelma.vault.protocol.StorageTransport;
 import com.vadelma.vault.shard.store.backup.BackupName.Kind;
@@ -186,8 +187,7 @@ public final class BackupRestorer {
       if (!name.isFullBackup()
           || name.position() >= fullBackupPosition
           || name.position() < fullBackupPosition - POSITION_MARGIN / 2
-          || !IntStream.range(0, Membership.PROVIDER_COUNT)
-              .allMatch(provider -> source.hasAnsweringQuorum(name, provider))) {
+          || !isAtAllProviders(name.toItemId())) {
         continue;
       }
       if (isSeparateHistory(replayHistory(factory, membership, name).directory)) {
@@ -201,11 +201,10 @@ public final class BackupRestorer {
   }
 
   /**
-   * Returns whether {@code older} has another extent under a number of the directory, or has only
-   * extents that the directory lacks and the providers still list.
+   * Returns whether {@code older} has another extent under a number of the directory, or has
+   * neither an extent nor a record version of it, although all providers still list its extents.
    */
   private boolean isSeparateHistory(Directory older) {
-    Set<ItemId> listedExtents = Set.copyOf(source.getListedExtents(ItemId.KIND_DATA));
     boolean isDisjoint = older.getRecordCount() > 0;
     for (Extent extent : older.getPages().getExtents()) {
       Extent current = directory.getPages().findExtent(extent.getNumber());
@@ -213,9 +212,22 @@ public final class BackupRestorer {
         return true;
       }
       var id = new ItemId(ItemId.KIND_DATA, shard, extent.getEpoch(), extent.getNumber());
-      isDisjoint &= current == null && (extent.getPageCount() == 0 || listedExtents.contains(id));
+      isDisjoint &= current == null && (extent.getPageCount() == 0 || isAtAllProviders(id));
     }
-    return isDisjoint;
+    return isDisjoint && !sharesRecordVersion(older.getRecords());
+  }
+
+  private boolean isAtAllProviders(ItemId extent) {
+    return IntStream.range(0, Membership.PROVIDER_COUNT)
+        .allMatch(provider -> source.hasAnsweringQuorum(extent, provider));
+  }
+
+  /** Each leader's versions count from a random origin, so separate histories share none. */
+  private boolean sharesRecordVersion(RecordTable older) {
+    return IntStream.range(0, RecordTable.PARTITION_COUNT)
+        .mapToObj(older::listTags)
+        .flatMap(List::stream)
+        .anyMatch(tag -> older.findVersion(tag) == directory.getRecords().findVersion(tag));
   }
 
   private static BackupRestorer replayHistory(
@@ -261,7 +273,7 @@ public final class BackupRestorer {
             .anyMatch(
                 end ->
                     end.getValue() >= position
-                        && !source.hasAnsweringQuorum(end.getKey(), node.provider()))
+                        && !source.hasAnsweringQuorum(end.getKey().toItemId(), node.provider()))
         || directory.getPages().getExtents().stream()
             .filter(extent -> extent.getState() != Extent.State.RELEASED)
             .flatMapToInt(extent -> IntStream.of(extent.getReplicas(node.provider())))

@@ -74,10 +74,10 @@ final class BackupSource {
     return silent;
   }
 
-  /** Returns whether a write quorum of the copies of {@code name} at {@code provider} answers. */
-  boolean hasAnsweringQuorum(BackupName name, int provider) {
+  /** Returns whether a write quorum of the copies of {@code extent} at {@code provider} answers. */
+  boolean hasAnsweringQuorum(ItemId extent, int provider) {
     List<StorageMember> holders =
-        getHolders(name.toItemId()).stream()
+        getHolders(extent).stream()
             .filter(node -> node.provider() == provider && !silentNodes.contains(node))
             .toList();
     return holders.stream()

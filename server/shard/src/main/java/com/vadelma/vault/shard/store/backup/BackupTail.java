@@ -112,11 +112,11 @@ public final class BackupTail {
 
   /**
    * Returns whether this directory is restored, has no backup of its own yet, and was read from a
-   * backup that ended before {@code backupPosition}. Every leader starts a full backup, so one at
-   * such a position shows that the old group served afterwards. Only the lower half of the skipped
-   * positions counts, because {@link #MAX_BYTES} can advance the start of the tail.
+   * backup that ended before {@code backupPosition}. A full backup or a trailer at such a position
+   * shows that the old group served afterwards. Only the lower half of the skipped positions
+   * counts, because {@link #MAX_BYTES} can advance the start of the tail.
    */
-  private boolean isSkippedByRecovery(long backupPosition) {
+  boolean isSkippedByRecovery(long backupPosition) {
     long readPosition = position - logEntries.size() - BackupRestorer.POSITION_MARGIN;
     return confirmedPosition == 0
         && readPosition >= 0
