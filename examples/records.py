@@ -35,11 +35,15 @@ class Vault:
     def send_request(self, method, record_id, body=None, if_match=None):
         """Returns (status, ETag, body) for a success, 404 or 412, and raises otherwise.
 
-        body is bytes, text or an open file.
+        body is bytes, text (stored as UTF-8) or a file that is open in binary mode.
         """
         if hasattr(body, "read"):
             body = body.read()
-        if not isinstance(body, (bytes, bytearray, memoryview, str, type(None))):
+            if isinstance(body, str):
+                raise TypeError("body is a file in text mode, which may change its bytes; open it with 'rb'")
+        if isinstance(body, str):
+            body = body.encode()
+        if not isinstance(body, (bytes, bytearray, memoryview, type(None))):
             raise TypeError(f"body is a {type(body).__name__}; give bytes, which a retry can send again")
         if if_match == "":
             raise ValueError("if_match is empty; give the record's ETag")

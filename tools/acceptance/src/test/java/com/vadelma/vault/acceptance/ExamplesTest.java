@@ -57,6 +57,24 @@ class ExamplesTest {
     CommandResult.run(builder, new byte[0]).assertSuccess();
   }
 
+  @Test
+  void pythonExampleStoresTextAsUtf8AndRejectsATextFile(TestCluster cluster) throws IOException {
+    String script =
+        """
+        import io, runpy, sys, unittest
+        vault = runpy.run_path("examples/records.py")["Vault"](sys.argv[1])
+        vault.send_request("PUT", "python-text", "M\\xe4ki")
+        with unittest.TestCase().assertRaisesRegex(TypeError, "text mode"):
+            vault.send_request("PUT", "python-text", io.TextIOWrapper(io.BytesIO(b"a")))
+        assert vault.send_request("GET", "python-text")[2] == b"M\\xc3\\xa4ki"
+        vault.send_request("DELETE", "python-text")
+        """;
+    var builder =
+        new ProcessBuilder("python3", "-c", script, cluster.nodes.getClusterFile().toString());
+
+    CommandResult.run(builder, new byte[0]).assertSuccess();
+  }
+
   private static void assertOutput(String... command) throws IOException {
     var builder = new ProcessBuilder(command);
     builder.environment().put("no_proxy", "127.0.0.1");
