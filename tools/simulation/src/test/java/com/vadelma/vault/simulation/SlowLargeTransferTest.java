@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Providers that answer probes, but no transfer for 2 s, as on a busy machine. */
+/** Providers that answer probes at once and transfers late, as on a busy machine. */
 class SlowLargeTransferTest {
   private static final byte[] ID = {'a'};
 
@@ -27,6 +27,7 @@ class SlowLargeTransferTest {
   private final Operation store =
       new Operation.Store(tag, Precondition.NONE, null, ID, new byte[Operation.MAX_BODY_BYTES]);
   private long pauseEndNanos;
+  private long latencyNanos;
   private final ShardReplica leader =
       shard.startLeader(
           ShardSettings.DEFAULT,
@@ -45,7 +46,9 @@ class SlowLargeTransferTest {
                               computeDelayNanos(request), () -> callback.accept(response))));
 
   private long computeDelayNanos(Request request) {
-    return request instanceof Request.Probe ? 0 : Math.max(0, pauseEndNanos - shard.getNowNanos());
+    return request instanceof Request.Probe
+        ? 0
+        : Math.max(latencyNanos, pauseEndNanos - shard.getNowNanos());
   }
 
   private Outcome runOperation(Operation operation, int pauseSeconds) {
@@ -63,5 +66,12 @@ class SlowLargeTransferTest {
   @Test
   void largeStoreOutlastsThePause() {
     assertThat(runOperation(store, 2)).isInstanceOf(Outcome.Stored.class);
+  }
+
+  @Test
+  void longStoreDoesNotSpendTheIdleWriteBudget() {
+    latencyNanos = MILLISECONDS.toNanos(600);
+
+    assertThat(runOperation(store, 0)).isInstanceOf(Outcome.Stored.class);
   }
 }

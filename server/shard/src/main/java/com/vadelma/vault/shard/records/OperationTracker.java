@@ -46,9 +46,12 @@ public class OperationTracker {
     return !pending.stream().allMatch(PendingOperation::isProposed);
   }
 
-  /** Returns whether an operation of any type arrived within the timeout. */
+  /**
+   * Returns whether an operation of any type arrived within the timeout, or is still in progress. A
+   * large record takes longer than that, and writes more than the budget of an idle shard.
+   */
   public boolean hasRecentArrival() {
-    return context.nanoTime() - lastArrivalNanos < TIMEOUT_NANOS;
+    return !pending.isEmpty() || context.nanoTime() - lastArrivalNanos < TIMEOUT_NANOS;
   }
 
   public PendingOperation trackOperation(
