@@ -4,6 +4,7 @@ import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.PreconditionFailedException;
 import com.vadelma.vault.client.RefusedException;
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes.Grant;
 import com.vadelma.vault.gateway.endpoints.CredentialRoutes.IssuedToken;
@@ -70,20 +71,44 @@ final class CredentialChanges {
             "DELETE",
             CredentialsCommand.PATH + "/" + URLEncoder.encode(name, StandardCharsets.UTF_8));
     while (true) {
-      Optional<ListedGrant> listed =
-          fetchListing().credentials().stream().filter(each -> each.name().equals(name)).findAny();
+      Listing listing = fetchListing();
+      Optional<ListedGrant> listed = findGrant(listing, name);
       // An unlisted name is sent too, because the listing may be outdated. It then gets 409.
       String id = listed.isEmpty() ? "none" : listed.get().id();
       try {
         client.call(id == null ? request : request.withHeader(Route.CREDENTIAL_ID_HEADER, id));
         return;
-      } catch (RefusedException e) {
-        if (listed.isPresent() || e.getStatus() != 409) {
+      } catch (VaultException e) {
+        // A retry, by the client or by a proxy, gets 404 if the first attempt took effect.
+        if (listed.isPresent() && e.getStatus() == 404 && isRevokedSince(listing, name)) {
+          return;
+        }
+        if (listed.isPresent()
+            || e.getStatus() != 409
+            || !(e instanceof RefusedException refusal)) {
           throw e;
         }
-        waitForNewerListing(e);
+        waitForNewerListing(refusal);
       }
     }
+  }
+
+  private static Optional<ListedGrant> findGrant(Listing listing, String name) {
+    return listing.credentials().stream().filter(each -> each.name().equals(name)).findAny();
+  }
+
+  private boolean isRevokedSince(Listing earlier, String name) {
+    Listing current;
+    try {
+      current = fetchListing();
+    } catch (RefusedException _) {
+      // The revocation's own failure is the one to report.
+      return false;
+    }
+    return earlier.version() != null
+        && current.version() != null
+        && current.version() > earlier.version()
+        && findGrant(current, name).isEmpty();
   }
 
   /** Throws {@code refusal} after the timeout. */

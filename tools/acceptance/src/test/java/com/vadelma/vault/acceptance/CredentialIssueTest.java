@@ -118,6 +118,16 @@ class CredentialIssueTest {
   }
 
   @Test
+  void revocationWhoseReplyIsLostSucceeds(TestCluster cluster, @TempDir Path directory)
+      throws Exception {
+    cluster.runCli("credentials", "issue", "revoked-twice", "--rights", "read").assertSuccess();
+
+    runWithLostReply(cluster, directory, () -> {}, "revoke", "revoked-twice").assertSuccess();
+
+    assertThat(cluster.runCli("credentials", "list").getText()).doesNotContain("revoked-twice");
+  }
+
+  @Test
   void repeatedRevocationKeepsALaterCredentialOfTheName(
       TestCluster cluster, @TempDir Path directory) throws Exception {
     byte[] grant = "{\"name\":\"reissued\",\"rights\":[\"READ\"]}".getBytes(UTF_8);
