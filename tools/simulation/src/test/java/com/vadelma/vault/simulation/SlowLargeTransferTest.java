@@ -24,8 +24,6 @@ class SlowLargeTransferTest {
 
   private final VirtualShard shard = new VirtualShard(1, new SplittableRandom(1));
   private final RecordTag tag = shard.createLocator().computeTag(ID);
-  private final Operation store =
-      new Operation.Store(tag, Precondition.NONE, null, ID, new byte[Operation.MAX_BODY_BYTES]);
   private long pauseEndNanos;
   private long latencyNanos;
   private final ShardReplica leader =
@@ -51,6 +49,10 @@ class SlowLargeTransferTest {
         : Math.max(latencyNanos, pauseEndNanos - shard.getNowNanos());
   }
 
+  private Operation createStore(int size) {
+    return new Operation.Store(tag, Precondition.NONE, null, ID, new byte[size]);
+  }
+
   private Outcome runOperation(Operation operation, int pauseSeconds) {
     var outcomes = new ArrayList<Outcome>();
     leader.submit(operation, outcomes::add);
@@ -64,14 +66,17 @@ class SlowLargeTransferTest {
   }
 
   @Test
-  void largeStoreOutlastsThePause() {
-    assertThat(runOperation(store, 2)).isInstanceOf(Outcome.Stored.class);
+  void largeStoreAndFetchOutlastAPause() {
+    assertThat(runOperation(createStore(8 << 20), 2)).isInstanceOf(Outcome.Stored.class);
+    assertThat(runOperation(new Operation.Fetch(tag, Precondition.NONE, false), 2))
+        .isInstanceOf(Outcome.Found.class);
   }
 
   @Test
   void longStoreDoesNotSpendTheIdleWriteBudget() {
     latencyNanos = MILLISECONDS.toNanos(600);
 
-    assertThat(runOperation(store, 0)).isInstanceOf(Outcome.Stored.class);
+    assertThat(runOperation(createStore(Operation.MAX_BODY_BYTES), 0))
+        .isInstanceOf(Outcome.Stored.class);
   }
 }

@@ -290,6 +290,7 @@ public final class FetchTable {
 
     void addWaiter(PendingOperation pending) {
       waiters.add(pending);
+      pending.recordBytes = location.size();
       pending.trace.enterStage(stage, context.nanoTime());
       pending.onAbandoned =
           () -> {
