@@ -13,7 +13,8 @@ The parent deletes a moved record only if the child has no placeholder for it. I
 
 **Test.** `SplitAvailabilityTest.splitFinishesDespiteQuarantinedPages` and `unreadableRecordsReachTheChildrenOnceTheirPagesReturn`.
 
-**Cost.** A new directory command and three split requests, so a split needs release 0.4.0 at every gateway. Dropping waits for the child.
+**Cost.** A new directory command and three split requests. A parent sends no placeholder until its gateway has seen release 0.4.0 at every gateway, so a gateway that
+is down can still delay such a split. Dropping waits for the child, and for its leader to run 0.4.0.
 Each leader of a parent scans its records once for each finished handover, and repeats that while it retains a record.
 
 **Attempts that failed.** None.

@@ -37,6 +37,19 @@ final class SplitCluster {
 
   private record Edge(int parent, Handover handover) {}
 
+  /** A decorator that returns a lambda disallows placeholders, like a gateway of release 0.3.0. */
+  private final class ShardTransport implements SplitEnvironment.Transport {
+    @Override
+    public CompletableFuture<byte[]> sendRequest(int child, byte[] request) {
+      return SplitCluster.this.sendRequest(child, request);
+    }
+
+    @Override
+    public boolean allowsPlaceholders() {
+      return true;
+    }
+  }
+
   SplitCluster(SimulatedCluster root, UnaryOperator<SplitEnvironment.Transport> decorator) {
     this.root = root;
     for (int index = 0; index <= EDGES.size(); index++) {
@@ -46,7 +59,7 @@ final class SplitCluster {
           new SplitEnvironment(
               () -> shardIndex == 0,
               () -> listHandovers(shardIndex),
-              decorator.apply(this::sendRequest));
+              decorator.apply(new ShardTransport()));
       SimulatedSuccessors.enableSuccessors(shard);
       shards.add(shard);
     }

@@ -14,24 +14,19 @@ import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
-import com.vadelma.vault.shard.api.SplitEnvironment;
-import com.vadelma.vault.shard.split.SplitCodec;
-import com.vadelma.vault.shard.split.SplitReply;
-import com.vadelma.vault.shard.split.SplitRequest;
 import com.vadelma.vault.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
  * The providers guess that a request's record moves if the child puts a log batch just after it.
- * One of them withholds a few shares, and the child takes no placeholder for their records. That
- * keeps the split in its copy phase without copy traffic.
+ * One of them withholds a few shares, and the transport allows no placeholders. That keeps the
+ * split in its copy phase without copy traffic.
  */
 class SplitWriteLeakageTest {
   private static final String MEASURE = "advantage in guessing that a record moves";
@@ -47,7 +42,7 @@ class SplitWriteLeakageTest {
   @BeforeEach
   void startSplit() {
     parentRecorder.attachTo(root);
-    cluster = new SplitCluster(root, SplitWriteLeakageTest::rejectPlaceholders);
+    cluster = new SplitCluster(root, transport -> transport::sendRequest);
     childRecorder.attachTo(cluster.shards.get(1));
     var clients = new SimulatedClients(root, new HistoryRecorder(1, root.events::getNowNanos), "r");
     assertThat(clients.storeAllRecords(SECONDS.toNanos(60))).isTrue();
@@ -116,15 +111,6 @@ class SplitWriteLeakageTest {
       }
     }
     callback.accept(response);
-  }
-
-  private static SplitEnvironment.Transport rejectPlaceholders(
-      SplitEnvironment.Transport transport) {
-    return (child, request) ->
-        SplitCodec.decodeRequest(request).body() instanceof SplitRequest.PutPlaceholder
-            ? CompletableFuture.completedFuture(
-                SplitCodec.encodeReply(SplitReply.of(SplitReply.Status.FAILED)))
-            : transport.sendRequest(child, request);
   }
 
   private static Scenario createScenario() {

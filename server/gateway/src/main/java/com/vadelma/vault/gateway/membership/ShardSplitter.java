@@ -23,7 +23,6 @@ import com.vadelma.vault.network.ChildShard;
 import com.vadelma.vault.shard.api.SplitStatus;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -126,12 +125,7 @@ public final class ShardSplitter implements AutoCloseable {
     }
     checkMapIsComplete();
     ShardMap plan = planSplit(shardMap.get(), target.shardCount());
-    ClusterReport report = inspector.inspectCluster();
-    var obstacles = new ArrayList<>(new SpaceCheck(report).listSplitObstacles(plan));
-    // An earlier release cannot apply a placeholder, and would drop the record behind it.
-    report.gateways().stream()
-        .filter(gateway -> Release.VERSIONS_BEFORE_0_4.contains(String.valueOf(gateway.version())))
-        .forEach(gateway -> obstacles.add("upgrade " + gateway.name() + " to release 0.4.0 first"));
+    List<String> obstacles = new SpaceCheck(inspector.inspectCluster()).listSplitObstacles(plan);
     if (!obstacles.isEmpty()) {
       throw new ProblemException(
           Problem.CONFLICT, "The split is refused: " + String.join("; ", obstacles) + ".");
@@ -175,6 +169,11 @@ public final class ShardSplitter implements AutoCloseable {
       try {
         Thread.sleep(POLL_INTERVAL);
         ShardMap map = shardMap.get();
+        if (map.hasUnfinishedSplit()
+            && !shards.allowsPlaceholders()
+            && supportsPlaceholdersEverywhere()) {
+          shards.enablePlaceholders();
+        }
         LeaderClaim leader = router.getLeaders().get(0);
         if (map.hasUnfinishedSplit()
             && leader != null
@@ -187,6 +186,21 @@ public final class ShardSplitter implements AutoCloseable {
         LOG.warn("Cannot update the shard map; retrying: {}", e.getMessage());
       }
     }
+  }
+
+  /** Returns whether every gateway answers, with release 0.4.0 or later. */
+  private boolean supportsPlaceholdersEverywhere() throws InterruptedException {
+    for (String gateway : membership.get().listGatewayNames()) {
+      try {
+        if (Release.VERSIONS_BEFORE_0_4.contains(
+            router.callGateway(gateway, GatewayStatus.FETCH, true).get().version())) {
+          return false;
+        }
+      } catch (ExecutionException e) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void advanceSplit(ShardMap map) throws InterruptedException {

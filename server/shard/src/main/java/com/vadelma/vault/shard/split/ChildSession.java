@@ -35,6 +35,10 @@ final class ChildSession {
     this.child = child;
   }
 
+  boolean allowsPlaceholders() {
+    return transport.allowsPlaceholders();
+  }
+
   boolean hasEnded() {
     return hasEnded;
   }

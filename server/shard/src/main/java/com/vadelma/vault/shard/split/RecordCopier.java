@@ -200,6 +200,7 @@ final class RecordCopier {
     }
     RecordLocation location = records.findRecord(copy.tag);
     if (location != null
+        && session.allowsPlaceholders()
         && records.isUnreadable(copy.tag, location)
         && context.nanoTime() - firstUnreadableNanos > QUARANTINE_TIMEOUT_NANOS) {
       sendCopy(
