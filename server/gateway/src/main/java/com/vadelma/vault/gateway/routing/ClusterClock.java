@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterClock {
   private record Reference(ClusterTime time, long nanos) {}
 
+  /** Exceeds the time that a heartbeat and its reply take on a link that stays open. */
+  private static final long TIE_MILLIS = 3000;
+
   private final LongSupplier nanoTime;
   private final long initialClockId = new SecureRandom().nextLong();
 
@@ -60,6 +63,11 @@ public final class ClusterClock {
       isShared = true;
       var mergedTime = new ClusterTime(peerTime.clockId(), peerTime.millis() + unsharedMillis);
       reference = new Reference(mergedTime, nanoTime.getAsLong());
+    } else if (localTime.clockId() > peerTime.clockId()
+        && localTime.millis() - peerTime.millis() < TIE_MILLIS) {
+      // Breaks a tie, in which the latency makes each clock look earlier to the other.
+      var laterTime = new ClusterTime(localTime.clockId(), localTime.millis() + TIE_MILLIS);
+      reference = new Reference(laterTime, nanoTime.getAsLong());
     }
   }
 }

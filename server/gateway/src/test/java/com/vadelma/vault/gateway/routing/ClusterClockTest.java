@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,5 +88,22 @@ class ClusterClockTest {
       arrivals.recordTick();
     }
     assertThat(arrivals.getEarliestArrival()).isEqualTo(localClock.getTime());
+  }
+
+  @Test
+  void clocksThatStartTogetherAgreeOnAnIdDespiteLatency() {
+    var nanos = new AtomicLong();
+    var firstClock = new ClusterClock(nanos::get);
+    var secondClock = new ClusterClock(nanos::get);
+
+    for (int heartbeat = 0; heartbeat < 2; heartbeat++) {
+      ClusterTime firstTime = firstClock.getTime();
+      ClusterTime secondTime = secondClock.getTime();
+      nanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(5));
+      firstClock.mergeTime(secondTime);
+      secondClock.mergeTime(firstTime);
+    }
+
+    assertThat(firstClock.getTime().clockId()).isEqualTo(secondClock.getTime().clockId());
   }
 }
