@@ -28,6 +28,7 @@ needs one heartbeat from another gateway to catch up.
 ## Test
 
 `RequestIdentityTest`, `ClusterClockTest`, `WriteDeadlineTest`, `WriteEncodingTest`.
+`RequestIdentityTest.keyedWriteWithoutAStartTimeIsNotAppliedAfterItsKeyIsForgotten` shows the open part, and is expected to fail.
 
 ## Cost
 

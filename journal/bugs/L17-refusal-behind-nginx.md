@@ -19,7 +19,7 @@ The Java client, the command line and `records.py` send writes as POST with `Vad
 Twin: urllib3 and OkHttp resend a PUT, so generated clients applied a write twice. `openapi.yaml` makes the idempotency key a required parameter.
 
 For other clients, `ProxyRetries` treats a plain PUT or DELETE as a possible copy if it shows a proxy: by HTTP/1.0, the default of nginx 1.22, or by a forwarding header.
-Its 408, 429 and 503 become 504. A conditional one is recorded under a hash of the request, and a copy's 412 becomes 504. HAProxy by default repeats only requests that it never sent.
+Its 408, 429 and 503 become 504. A conditional one is recorded under a hash of the request, and an identical request gets 504 without running. HAProxy by default repeats only requests that it never sent.
 
 Open: a proxy that repeats over HTTP/1.1 and adds no header. Its copy is byte for byte a direct request, and a gateway without a quorum cannot learn
 of the first one. The only remedy is to answer no PUT or DELETE with 503, which would take the explicit refusal from every direct client.
@@ -33,8 +33,8 @@ A token that is revoked between the two copies still gets 401.
 ## Cost
 
 Proxies must allow POST on record paths. During a rolling upgrade, a write to an old gateway can take two requests. Newly generated clients need the key as an argument.
-Behind a visible proxy, a plain PUT or DELETE gets 504 for refusals that were true too, also in metrics and the audit log. A conditional one takes the memory of an idempotency key.
+Behind a visible proxy, a plain PUT or DELETE gets 504 for refusals that were true too, also in metrics and the audit log. A conditional one takes the memory of an idempotency key, and cannot be sent again unchanged for about ten minutes.
 
 ## Attempts that failed
 
-None.
+Running an identical request, and only turning its 412 into 504. A model that wrote none of the code showed that the proxy's first copy can arrive last: it revived a deleted record, after the client had got 412.

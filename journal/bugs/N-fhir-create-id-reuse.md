@@ -19,12 +19,12 @@ Reusing the key with another body thus still gives 422, and repeating a create o
 
 ## Test
 
-`FhirClientTest.repeatedCreateWithAnIdempotencyKeyMakesOneResource`.
+`FhirClientTest.repeatedCreateWithAnIdempotencyKeyMakesOneResource`, `BodyInterpretationTest.fhirCreateWhoseKeyIsReusedAfterItsExpiryGetsAnotherId`, `LinkLivenessTest.peerIsOlderUntilItShowsItsClock`.
 
 ## Cost
 
-A keyed create takes two log entries and parses its body twice. During a rolling upgrade, a gateway of 0.3.0 answers the repetition of a create of 0.4.0 with 412, and creates nothing.
+A keyed create takes two log entries and parses its body twice. While a gateway of 0.3.0 is connected, ids derive from the key alone.
 
 ## Attempts that failed
 
-None.
+Recording the key that way during a rolling upgrade too. A gateway of 0.3.0 answered a repetition with the 412 of the delete, as a model that wrote none of the code showed.

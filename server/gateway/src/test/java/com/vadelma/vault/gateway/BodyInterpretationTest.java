@@ -121,4 +121,27 @@ class BodyInterpretationTest extends FakeClusterTestBase {
       assertThat(socket.readOutcome()).contains("urn:vadelma:problem:malformed_request");
     }
   }
+
+  @Test
+  void fhirCreateWhoseKeyIsReusedAfterItsExpiryGetsAnotherId() throws IOException {
+    String firstPath = createPatient("male");
+    assertThat(createPatient("male")).isEqualTo(firstPath);
+    cluster.send(cluster.createRequest(1, firstPath).DELETE());
+    cluster.store.forgetIdempotencyKeys();
+
+    assertThat(createPatient("female")).isNotEqualTo(firstPath);
+    assertThat(cluster.send(cluster.createRequest(1, firstPath)).statusCode()).isEqualTo(404);
+  }
+
+  private String createPatient(String gender) throws IOException {
+    String patient = "{\"resourceType\":\"Patient\",\"gender\":\"" + gender + "\"}";
+    var request =
+        cluster
+            .createRequest(1, "/fhir/Patient")
+            .header("Idempotency-Key", "reused")
+            .POST(BodyPublishers.ofString(patient));
+    var response = cluster.send(request);
+    assertThat(response.statusCode()).as("%s", new String(response.body(), UTF_8)).isEqualTo(201);
+    return response.headers().firstValue("location").orElseThrow().replaceFirst("/_history/.*", "");
+  }
 }

@@ -40,6 +40,10 @@ final class FakeShard implements Shard {
       return lastVersion;
     }
 
+    synchronized void forgetIdempotencyKeys() {
+      firstResults.clear();
+    }
+
     synchronized void replaceFingerprints(long fingerprint) {
       firstResults.replaceAll((_, first) -> new FirstResult(fingerprint, first.outcome()));
     }

@@ -44,13 +44,16 @@ class ProxyRetryTest extends FakeClusterTestBase {
   }
 
   @Test
-  void conditionThatFailsBecauseOfAnEarlierCopyIsUnknown() throws IOException {
+  void copyOfAConditionalWriteIsUnknownAndHasNoEffect() throws IOException {
     String head = "PUT /v1/records/created HTTP/1.0\r\nIf-None-Match: *";
     assertThat(sendRequest(1, head, "first")).isEqualTo(201);
 
     assertThat(sendRequest(2, head, "first")).as("the status of a copy").isEqualTo(504);
     assertThat(sendRequest(2, head, "other")).as("the status of another body").isEqualTo(412);
     cluster.send(cluster.createRequest(1, "/v1/records/created").DELETE());
-    assertThat(sendRequest(2, head, "first")).as("the status after a delete").isEqualTo(201);
+    assertThat(sendRequest(2, head, "first")).as("the status of a delayed copy").isEqualTo(504);
+    assertThat(cluster.send(cluster.createRequest(1, "/v1/records/created")).statusCode())
+        .isEqualTo(404);
+    assertThat(sendRequest(2, head + "\r\nIdempotency-Key: new", "first")).isEqualTo(201);
   }
 }

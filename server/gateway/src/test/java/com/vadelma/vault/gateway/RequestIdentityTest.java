@@ -168,4 +168,30 @@ class RequestIdentityTest extends FakeClusterTestBase {
 
     assertThat(response.headers().allValues("vadelma-request-id")).containsExactly("a-1");
   }
+
+  /** The copy is byte for byte a new request that reuses the key, which the API allows. */
+  @Test
+  @ExpectedFailure(issue = "L2", message = "the record after a delayed copy of an older store")
+  void keyedWriteWithoutAStartTimeIsNotAppliedAfterItsKeyIsForgotten() throws IOException {
+    waitUntilUntimedWritesAreAdmitted();
+    var request = cluster.createPut(1, "untimed", BODY).header("Idempotency-Key", "k");
+    assertThat(cluster.send(request).statusCode()).isEqualTo(201);
+    cluster.send(cluster.createPut(1, "untimed", new byte[] {2}));
+    skipTime(0);
+    waitUntilTime(1, skipTime(0));
+    cluster.store.forgetIdempotencyKeys();
+    waitUntilUntimedWritesAreAdmitted();
+
+    cluster.send(request);
+
+    assertThat(cluster.send(cluster.createRequest(1, "/v1/records/untimed")).body())
+        .as("the record after a delayed copy of an older store")
+        .containsExactly(2);
+  }
+
+  /** A gateway counts a request's age from a few seconds before it reads it. */
+  private void waitUntilUntimedWritesAreAdmitted() throws IOException {
+    var request = cluster.createPut(1, "admitted", BODY).header("Idempotency-Key", "k");
+    FakeCluster.waitUntil(() -> cluster.send(request).statusCode() < 300);
+  }
 }

@@ -200,21 +200,28 @@ class RecordCall extends ApiCall {
     RecordTag recordTag = Objects.requireNonNull(tag);
     byte[] fingerprint =
         ByteBuffer.allocate(Long.BYTES).putLong(computeFingerprint(body, true)).array();
-    ProxyRetries.routeConditionalWrite(
-        context.getRouter(),
-        // The empty part is no valid Idempotency-Key, so no caller's key has this hash.
-        context.getIdempotencyHash().computeHash(encodeText(callerName), id, NO_ID, fingerprint),
-        (key, keyDeadline) ->
-            action == Action.STORE
-                ? new Operation.Store(
-                    recordTag, precondition, key, id, body, mediaType, keyDeadline)
-                : new Operation.Delete(recordTag, precondition, key, keyDeadline),
+    // The empty part is no valid Idempotency-Key, so no caller's key has this hash.
+    IdempotencyKey key =
+        ProxyRetries.createKey(
+            context
+                .getIdempotencyHash()
+                .computeHash(encodeText(callerName), id, NO_ID, fingerprint));
+    Router router = context.getRouter();
+    // Starts after the upload, which may take any time without an Idempotency-Key.
+    var keyDeadline = new ClusterDeadline(router.getClock(), router.getClock().getTime());
+    router.routeOperation(
+        action == Action.STORE
+            ? new Operation.Store(recordTag, precondition, key, id, body, mediaType, keyDeadline)
+            : new Operation.Delete(recordTag, precondition, key, keyDeadline),
         callback);
   }
 
   /**
    * Records the idempotency key of a store of {@code body} without changing the record, and runs
    * {@code action}. Answers the request instead if the key has another result.
+   *
+   * <p>A gateway of 0.3.0 would answer a repetition with the failed condition of that reservation.
+   * So while one is connected, this makes the store itself, as that gateway does.
    */
   final void reserveIdempotencyKey(byte[] body, Exchange exchange, Runnable action) {
     long[] anyVersion = {Precondition.ANY_VERSION};
@@ -227,7 +234,7 @@ class RecordCall extends ApiCall {
     context
         .getRouter()
         .routeOperation(
-            impossibleDelete,
+            context.getRouter().hasOlderPeer() ? createStore(body, true) : impossibleDelete,
             outcome -> {
               if (outcome instanceof Outcome.PreconditionFailed) {
                 action.run();
@@ -320,7 +327,10 @@ class RecordCall extends ApiCall {
           head.ifMatch != null && head.ifMatch.contains("W/")
               ? WEAK_TAG_FAILED
               : Reply.ofProblem(Problem.PRECONDITION_FAILED);
-      case Outcome.IdempotencyConflict() -> Reply.ofProblem(Problem.IDEMPOTENCY_CONFLICT);
+      case Outcome.IdempotencyConflict() ->
+          head.idempotencyKey == null
+              ? ProxyRetries.POSSIBLE_COPY
+              : Reply.ofProblem(Problem.IDEMPOTENCY_CONFLICT);
       case Outcome.Refused(var cause) ->
           Reply.ofProblem(
               deadline.hasExpired() ? Problem.WRITE_EXPIRED : Problem.fromRefusal(cause));

@@ -147,6 +147,10 @@ abstract class Link extends ByteToMessageDecoder {
     return isPeerIncompatible;
   }
 
+  final boolean sendsClockFrames() {
+    return sendsClockFrames;
+  }
+
   final boolean hasPartialMessage() {
     return partialMessage != null;
   }

@@ -51,6 +51,11 @@ final class OutboundLink extends Link {
     return claimsByGateway.containsKey(target);
   }
 
+  /** Returns whether the peer sends heartbeats without a clock, as releases before 0.4.0 do. */
+  boolean isPeerOlder() {
+    return canReach(gateway) && !sendsClockFrames();
+  }
+
   List<LeaderClaim> getClaims(String target) {
     return claimsByGateway.getOrDefault(target, List.of());
   }

@@ -107,6 +107,13 @@ public final class Router implements PeerCaller {
         : map.getChild(shard).parent();
   }
 
+  /** Returns whether a connected gateway runs a release before 0.4.0. */
+  public boolean hasOlderPeer() {
+    return environment.membership().get().listGatewayNames().stream()
+        .map(peers::getDirectLink)
+        .anyMatch(link -> link != null && link.isPeerOlder());
+  }
+
   /** Returns the known leaders by shard. Thread-safe. */
   public Map<Integer, LeaderClaim> getLeaders() {
     return status.leaders();

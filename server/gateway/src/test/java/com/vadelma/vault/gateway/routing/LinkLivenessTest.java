@@ -7,6 +7,7 @@ import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.ArrayList;
@@ -109,5 +110,14 @@ class LinkLivenessTest implements Scheduler {
     channel.finishAndReleaseAll();
 
     assertThat(outcomes).containsExactly(Router.UNKNOWN);
+  }
+
+  @Test
+  void peerIsOlderUntilItShowsItsClock() {
+    assertThat(link.isPeerOlder()).isFalse();
+    link.handleHeartbeat(Unpooled.copyInt(0));
+    assertThat(link.isPeerOlder()).isTrue();
+    link.enableClockFrames();
+    assertThat(link.isPeerOlder()).isFalse();
   }
 }
