@@ -39,6 +39,10 @@ final class BackupEvidence {
     return position <= provenPosition;
   }
 
+  long getMarkedPosition() {
+    return markedPosition;
+  }
+
   /** Runs {@code action} once {@code position} is proven. Positions must not decrease. */
   void awaitProof(long position, Runnable action) {
     waiters.add(new Waiter(position, action));

@@ -450,8 +450,8 @@ public final class BackupWriter implements DirectoryBackup {
 
   private boolean isFullBackupDue() {
     // Waits until the fallback pads of old keys are replaced, because a full backup lets those keys
-    // be retired.
-    if (fallbackWriter.hasPadsOfOldKey()) {
+    // be retired. For the same reason it must pass the last marker, and so make it garbage.
+    if (fallbackWriter.hasPadsOfOldKey() || tail.getPosition() <= evidence.getMarkedPosition()) {
       return false;
     }
     if (fullBackup == null || isInterrupted()) {
