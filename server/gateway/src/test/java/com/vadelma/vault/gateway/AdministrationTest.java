@@ -91,8 +91,9 @@ class AdministrationTest extends FakeClusterTestBase {
     assertProblem(revokeCredential(0, "admin"), 409, "conflict");
   }
 
-  @Test
-  void gatewayThatMissedARevocationNeverAdmitsTheToken() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gatewayThatMissedARevocationNeverAdmitsTheToken(boolean usesOverride) throws IOException {
     String token = issueToken("{'name':'revoked','rights':['READ']}");
     cluster.stopGateway(2);
     assertThat(revokeCredential(1, "revoked").statusCode()).isEqualTo(204);
@@ -106,8 +107,12 @@ class AdministrationTest extends FakeClusterTestBase {
     assertThat(sendAs(token, cluster.createRequest(2, "/v1/routing"))).isEqualTo(503);
     cluster.startGateway(0);
     assertThat(sendAs(token, cluster.createRequest(2, "/v1/records/r"))).isEqualTo(503);
-    cluster.getFrontEnd(0).getDocuments().overrideVoteThreshold();
-    cluster.getFrontEnd(2).getDocuments().overrideVoteThreshold();
+    if (usesOverride) {
+      cluster.getFrontEnd(0).getDocuments().overrideVoteThreshold();
+      cluster.getFrontEnd(2).getDocuments().overrideVoteThreshold();
+    } else {
+      cluster.startGateway(1);
+    }
     cluster.waitUntilReady();
     assertThat(sendAs(token, cluster.createRequest(2, "/v1/records/r"))).isEqualTo(401);
   }

@@ -133,19 +133,19 @@ class BatchGetTest extends FakeClusterTestBase {
   @Test
   void fullReplyOmitsRecordsWithoutReadingThem() throws IOException {
     cluster.send(cluster.createPut(0, "large", createBody(1 << 20)));
-    var fetchCount = new AtomicInteger();
+    var bodyReadCount = new AtomicInteger();
+    var lookupCount = new AtomicInteger();
     cluster.store.outcomeEditor =
         outcome -> {
-          if (outcome instanceof Outcome.Found) {
-            fetchCount.incrementAndGet();
-          }
+          (outcome instanceof Outcome.Found ? bodyReadCount : lookupCount).incrementAndGet();
           return outcome;
         };
 
     JsonNode records = fetchResults(createBatch(0, Collections.nCopies(1024, "large")));
     assertThat(records.findValues("body_base64")).hasSize(8);
     assertThat(records.findValuesAsText("code")).hasSize(1016).containsOnly("reply_too_large");
-    assertThat(fetchCount).hasValueLessThanOrEqualTo(8 + 64);
+    assertThat(bodyReadCount).hasValue(8);
+    assertThat(lookupCount).hasValueLessThanOrEqualTo(1024);
   }
 
   @Test
