@@ -2,6 +2,7 @@ package com.vadelma.vault.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.vadelma.vault.crypto.MediaType;
 import com.vadelma.vault.directory.IdempotencyKey;
 import com.vadelma.vault.directory.Precondition;
 import com.vadelma.vault.directory.RecordTag;
@@ -15,6 +16,7 @@ import com.vadelma.vault.history.Workload.Request;
 import com.vadelma.vault.shard.api.Operation;
 import com.vadelma.vault.shard.api.Outcome;
 import com.vadelma.vault.shard.api.RecordLocator;
+import com.vadelma.vault.shard.api.WriteDeadline;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link Workload} against the gateways' shard replicas and records the history. */
 final class SimulatedClients {
+  /** The time for which a caller may repeat an idempotency key. */
+  private static final long KEY_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /** The time from a write's start to the deadline that a gateway gives it. */
+  private static final long WRITE_DEADLINE_NANOS = TimeUnit.MINUTES.toNanos(4);
+
+  private static final long MAX_TRANSIT_NANOS = TimeUnit.MINUTES.toNanos(10);
+  static final long MAX_REPETITION_DELAY_NANOS = KEY_RETENTION_NANOS + MAX_TRANSIT_NANOS;
+
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int SCAN_CLIENT_COUNT = 32;
@@ -39,6 +50,7 @@ final class SimulatedClients {
   private final Map<String, Request> firstKeyedRequests = new HashMap<>();
   private boolean recording = true;
   private boolean running;
+  private boolean delaysRepetitions;
   private int activeClientCount;
 
   SimulatedClients(SimulatedCluster cluster, HistoryRecorder recorder, String idPrefix) {
@@ -66,6 +78,14 @@ final class SimulatedClients {
 
   List<String> getRecordIds() {
     return workload.getRecordIds();
+  }
+
+  /**
+   * From now on, each keyed write is repeated while its key is valid. The repetition then waits on
+   * its way to the leader, often until after its deadline and its key's expiry.
+   */
+  void enableDelayedRepetitions() {
+    delaysRepetitions = true;
   }
 
   void startClients() {
@@ -159,6 +179,22 @@ final class SimulatedClients {
   }
 
   private void sendRequest(Request request, Consumer<Answer> callback) {
+    if (delaysRepetitions && request.invocation().idempotencyKey() != null) {
+      scheduleRepetition(request);
+    }
+    sendRequest(request, WriteDeadline.NONE, callback);
+  }
+
+  private void scheduleRepetition(Request request) {
+    // Leaves time for the attempts that have preceded this one.
+    long startDelayNanos = cluster.random.nextLong(KEY_RETENTION_NANOS - 6 * TIMEOUT_NANOS);
+    long deadlineNanos = cluster.events.getNowNanos() + startDelayNanos + WRITE_DEADLINE_NANOS;
+    cluster.events.schedule(
+        startDelayNanos + cluster.random.nextLong(MAX_TRANSIT_NANOS),
+        () -> sendRequest(request, () -> cluster.events.getNowNanos() > deadlineNanos, _ -> {}));
+  }
+
+  private void sendRequest(Request request, WriteDeadline deadline, Consumer<Answer> callback) {
     var attempt = new Attempt(request.invocation(), callback);
     if (request.invocation().idempotencyKey() != null) {
       firstKeyedRequests.putIfAbsent(request.invocation().recordId(), request);
@@ -166,7 +202,7 @@ final class SimulatedClients {
     cluster.events.schedule(
         TIMEOUT_NANOS,
         () -> attempt.finishAttempt(Answer.createFailure(Status.UNKNOWN, "timeout")));
-    Operation operation = toOperation(request);
+    Operation operation = toOperation(request, deadline);
     submitOperation(attempt, operation, listShards.apply(operation.tag()));
   }
 
@@ -211,7 +247,7 @@ final class SimulatedClients {
     }
   }
 
-  private Operation toOperation(Request request) {
+  private Operation toOperation(Request request, WriteDeadline deadline) {
     Invocation invocation = request.invocation();
     byte[] id = invocation.recordId().getBytes(UTF_8);
     RecordTag tag = locator.computeTag(id);
@@ -225,8 +261,9 @@ final class SimulatedClients {
     return switch (invocation.method()) {
       case GET -> new Operation.Fetch(tag, precondition, false);
       case HEAD -> new Operation.Fetch(tag, precondition, true);
-      case PUT -> new Operation.Store(tag, precondition, key, id, request.body());
-      case DELETE -> new Operation.Delete(tag, precondition, key);
+      case PUT ->
+          new Operation.Store(tag, precondition, key, id, request.body(), MediaType.NONE, deadline);
+      case DELETE -> new Operation.Delete(tag, precondition, key, deadline);
     };
   }
 
