@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.DAYS;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.PeerGroup;
-import com.vadelma.vault.common.Redundancy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -92,8 +90,7 @@ record LastingFault(Failure failure, List<SimulatedStorageNode> nodes, Set<Reply
     return IntStream.range(0, Membership.PROVIDER_COUNT)
         .allMatch(
             provider ->
-                allowsService(
-                    provider, PeerGroup.listEligibleNodes(membership.listActiveNodes(provider))));
+                allowsService(provider, ExpectedLayout.listEligibleNodes(membership, provider)));
   }
 
   private boolean allowsService(int provider, List<StorageMember> members) {
@@ -105,7 +102,7 @@ record LastingFault(Failure failure, List<SimulatedStorageNode> nodes, Set<Reply
             .toList();
     List<StorageMember> healthy =
         members.stream().filter(member -> !faultyIds.contains(member.id())).toList();
-    int quorum = Redundancy.forStripes(members).getWriteQuorum();
+    int quorum = ExpectedLayout.getWriteQuorum(countMachines(members));
     return healthy.size() >= quorum
         && countMachines(healthy) >= Math.min(quorum, countMachines(members))
         && (failure != Failure.FORGE_REPLIES || faultyIds.size() <= 1);

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
-import com.vadelma.vault.common.PeerGroup;
 import com.vadelma.vault.directory.Extent;
 import com.vadelma.vault.directory.PageTable;
 import com.vadelma.vault.directory.Slots;
@@ -101,7 +100,7 @@ final class RedundancyChecker {
   }
 
   private List<StorageMember> listActiveNodes(int provider) {
-    return PeerGroup.listEligibleNodes(cluster.getMembership().listActiveNodes(provider));
+    return ExpectedLayout.listEligibleNodes(cluster.getMembership(), provider);
   }
 
   private static List<Long> countNodesByMachine(List<StorageMember> nodes) {
