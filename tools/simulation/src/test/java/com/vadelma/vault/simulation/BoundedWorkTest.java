@@ -93,7 +93,10 @@ class BoundedWorkTest {
    * per second, repair task, or round of 40 operations or pages.
    */
   private static double getNegligibleSteps(Unit unit) {
-    return unit == Unit.OPERATION || unit == Unit.INHERITED_PAGE ? 3 : 120;
+    return switch (unit) {
+      case OPERATION, EARLY_OPERATION, INHERITED_PAGE -> 3;
+      case IDLE_SECOND, IDLE_SECOND_WITH_SCAN, REPAIR_TASK -> 120;
+    };
   }
 
   private static Process startMeter(List<String> options, int recordCount, Path resultFile)

@@ -98,6 +98,10 @@ class ProviderFaultTest {
         .isEqualTo(fallbackBatchCount);
   }
 
+  /**
+   * The provider has no write quorum, so stores continue only on the log extents that were ready.
+   * The load takes 120 to 128 slots, and in about 1 of 150 other runs no more are ready.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void noStoreWaitsForALateProviderWithoutSpareNodes(int provider) {

@@ -42,6 +42,8 @@ final class WorkMeter {
   /** What steps are divided by. */
   enum Unit {
     OPERATION,
+    /** The same at a fixed time after the uniform load, when a larger shard is still cold. */
+    EARLY_OPERATION,
     /** One second of the ticks and status polls of a shard without requests. */
     IDLE_SECOND,
     /** The same, with one scan of the extents added. */
@@ -72,12 +74,18 @@ final class WorkMeter {
 
   private Map<Unit, Work> measureAllUnits() {
     var work = new EnumMap<Unit, Work>(Unit.class);
+    int warmUpSeconds = (int) shard.getRecordCount() / RECORDS_PER_WARM_UP_SECOND;
+    shard.runHospitalLoad(RATE, PHASE_SECONDS);
+    // The periods are primes, so that they do not coincide with the length of a loop.
+    Work operationWork = measureWork(499, this::runOperations);
+    work.put(Unit.EARLY_OPERATION, operationWork);
     // The uniform load has left the cache cold and the sweep in live pages. The number of
     // operations that ends this phase grows with the shard.
-    shard.runHospitalLoad(
-        RATE, Math.max(PHASE_SECONDS, (int) shard.getRecordCount() / RECORDS_PER_WARM_UP_SECOND));
-    // The periods are primes, so that they do not coincide with the length of a loop.
-    work.put(Unit.OPERATION, measureWork(499, this::runOperations));
+    if (warmUpSeconds > PHASE_SECONDS) {
+      shard.runHospitalLoad(RATE, Math.max(0, warmUpSeconds - 2 * PHASE_SECONDS));
+      operationWork = measureWork(499, this::runOperations);
+    }
+    work.put(Unit.OPERATION, operationWork);
     runIdle();
     work.put(Unit.IDLE_SECOND, measureWork(7, this::runIdle));
     work.put(Unit.IDLE_SECOND_WITH_SCAN, measureWork(7, this::runIdleWithScan));
