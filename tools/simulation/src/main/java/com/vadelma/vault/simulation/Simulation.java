@@ -331,8 +331,8 @@ final class Simulation {
   }
 
   /**
-   * A leader releases no extent during its refill. Only the extents that await their release may
-   * exceed the bound, and only while the refill advances.
+   * A leader releases no extent that its refill reads. Only earlier leaders' extents that await
+   * their release may exceed the bound, and only while the refill advances.
    */
   private void waitForDeferredReleases() {
     int neededSlotCount =
@@ -340,6 +340,7 @@ final class Simulation {
             .filter(
                 extent ->
                     extent.getState() == Extent.State.OPEN
+                        || cluster.logChecker.isLogOfCurrentLeader(extent)
                         || extent.isReferenced()
                         || extent.hasRecentlyRetiredPage())
             .mapToInt(Extent::getWrittenSlotCount)

@@ -71,7 +71,7 @@ class RecordHistoryTest {
         case KEEP -> assertion.isEqualTo(current);
         case UNRESTORABLE ->
             assertThat(
-                    unorderedPercent > 0
+                    isUndetermined(writes, backupSecond == 0 && history.backupEtag != null)
                         || (expected != null && !expected.equals(history.backupEtag)))
                 .as("trial %d: %s", trial, step)
                 .isTrue();
@@ -139,6 +139,17 @@ class RecordHistoryTest {
     history.addEarlierWrite(createWrite(1, "other", null, 204, "p1", "draft", null, null));
 
     assertThat(history.planStep(Instant.EPOCH).action()).isEqualTo(RestoreStep.Action.RESTORE);
+  }
+
+  /**
+   * Writes without positions determine a plan if all are the intruder's, have known outcomes, and
+   * follow a backup that has the record.
+   */
+  private static boolean isUndetermined(List<AuditEntry> writes, boolean hasEarlierBackupVersion) {
+    return writes.stream().anyMatch(write -> write.position() == null && write.repeated() == null)
+        && (!hasEarlierBackupVersion
+            || writes.stream()
+                .anyMatch(write -> write.caller().equals("other") || write.status() == 504));
   }
 
   private static AuditEntry createWrite(int second, String caller, String etag, int status) {

@@ -45,6 +45,7 @@ class ErasureTrackerTest {
   private long listedBackupPosition = 101;
   private long incarnation;
   private boolean rejectsRequests;
+  private boolean isUnreachable;
   private List<Label> nodeTokens = List.of();
   private List<Label> databaseTokens = OLD_TOKENS;
 
@@ -113,6 +114,15 @@ class ErasureTrackerTest {
   }
 
   @Test
+  void timeWaitsForTheEndOfAnOutage() {
+    isUnreachable = true;
+    observeHourly(25);
+    assertThat(tracker.getErasedBefore()).isNull();
+    isUnreachable = false;
+    assertTimeAdvances();
+  }
+
+  @Test
   void erasureIsNotLateWithinTheDeadline() {
     assertThat(tracker.describeLateErasure(START.plusSeconds(DEADLINE_SECONDS))).isEmpty();
   }
@@ -150,6 +160,9 @@ class ErasureTrackerTest {
 
   private Response answerRequest(StorageMember node, Request request) {
     var state = new Response.NodeState(incarnation, false);
+    if (isUnreachable) {
+      return new Response.Unreachable("timeout");
+    }
     if (rejectsRequests) {
       return new Response.Rejected(state, "unsupported");
     }
