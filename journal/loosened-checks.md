@@ -1,0 +1,34 @@
+# Checks that were loosened after a failure
+
+A model that wrote none of the code read each change. "Confirmed" means that the old check was wrong, and that the present one
+excuses only the wrong case.
+
+| Check | Verdict | Reason |
+| --- | --- | --- |
+| Read-once (fb7b30f2, 0e44de19) | Confirmed | A share whose nodes are unreachable fails without a get, so its retry is a first read. That retry adds no allowed get at any node. |
+| `LOG_IS_BOUNDED`, lost flush (6022d9c8) | Confirmed | No leader can know of a lost put before its timeout. Only the pages retired meanwhile are excused, and the whole bound holds 3 s later. |
+| `LOG_IS_BOUNDED`, refill (54e59d85) | Product fixed, check narrowed | It hid that [the log grew during a refill](bugs/A16-unbounded-disk-use.md). Only earlier leaders' extents are excused, whose release would show the refill's dead pages. |
+| Pad checker (c2cd4cf7) | Confirmed | A piece counts only if a scan found it on that disk before the bits flipped, as an acknowledged piece always did. Mutation 27 fails 1 of 20 seeds. |
+| `WorkMeter` (96a6fccb) | Restored | `EARLY_OPERATION` is the old measurement with the old limits, and passes. It would fail with `vadelma.workRecords` at 10 million, where [the two shards are in different phases](bounded-work-check.md#the-cause). |
+| `ClusterGrowthTest` (9bccc550) | Confirmed | Only a node's repeated put of a document's label is dropped. It concerns no record, and `DocumentCipherTest` shows that the bytes are equal. |
+| Mutation 4 (90883785) | Confirmed | No check changed. The added rule ends 19 of 20 seeds first; without it, 2 of 20 fail by an original rule. |
+| The split's timeout (6caf98e9) | Confirmed | The 4 s were the load's setting and no promise. One attempt must succeed within the command line's 10 s. Why the call once took over 4 s is unknown. |
+| Null samples (b048b3ad), read only | Confirmed for records; **open for charts** | The provider knows the time, so the null sample must share it. Only a neighbour with the same first round is excluded. One that overlaps a chart's later rounds has some of its reads, which can raise the threshold. |
+| Control of relocations (870b4e6b), read only | **Weaker control** | The product's row is unchanged. The control removes a third mechanism, so no row shows that the loss of the relocation floor and the pad pool alone is detected. |
+| Popular records (43b96791), read only | Stricter | Three standard errors of all batches are a lower rate than those of a sample. |
+| `BatchGetTest` | Replaced | The old bound forbade the lookups that W5 needs for a 404. Body reads must be exactly 8, not at most 72, and lookups at most one for each id. |
+| `AdministrationTest` | Replaced | It expected service from two restarted gateways of three, which was H3. It checks both ways back: the third gateway and the override. |
+| `KeyringReplicationTest` | Confirmed | Only two waits changed, for the same reason. A direct update shows that the vote, and not the admission, refuses. |
+| `RecordHistoryTest` | Replaced | The old model trusted audit times, which was L8. A plan is required for each ordered history, and for unordered writes of the intruder alone after the backup. |
+| `RedundancyChecker`, `LastingFault` | Replaced | `ExpectedLayout` repeats the documented rules, without `PeerGroup` and `Redundancy`. |
+| `ErasureTrackerTest` | Replaced | `onOutage` restarted a timer that H7 removed. An unreachable node must hold the time back. |
+| `CredentialSizeTest` | Restored | No other test revokes through the API at the largest size. |
+| Repeated writes (00ea9c8f) | Stricter | The version and the creation flag must still be equal, and the mark of a repetition is required too. |
+
+## Results that varied
+
+| Observation | Cause |
+| --- | --- |
+| `noStoreWaitsForALateProviderWithoutSpareNodes` fails with about 1 of 150 other random sequences | With two of its three nodes paused, the provider has no write quorum, so no log extent becomes ready. The load takes 120 to 128 slots, and at times only 128 are ready: 2 of 300 trials waited for the nodes. Nothing promises stores without a quorum. The test is unchanged, and its seed fixes its result. |
+| 5 of 300 seeds differed between two runs | Most likely the order of `Set.copyOf`, in which a recovery tried the key generations; c8206996 fixed that and `ReplayTest` checks it. Those five seeds were not recorded. On 2ca8af89, 152 of 152 seeds were equal in two JVMs with different identity hashes. |
+| The eighth failure of 71,600 seeds on ab193ab6 | Unknown. No commit or file names the seed, its rule or the exact ranges, and a replay would take tens of core-hours. |
