@@ -729,6 +729,10 @@ components:
         crl:
           description: An X.509 CRL in DER and base64; empty if nothing is revoked.
           type: string
+        conflicting_crls:
+          description: Other members' lists with revocations that `crl` lacks. The next list must have those too.
+          type: [array, "null"]
+          items: {type: string}
     Membership:
       type: object
       required: [version, gateways, nodes]

@@ -24,7 +24,8 @@ number, also stops a list signed from a restored backup from dropping an entry.
 ## How it spreads
 
 The list is signed, so it needs no Paxos round, and provider nodes could not take part in one. Each Raft
-and storage connection sends it before its first request and after each change. A cluster that has
+and storage connection sends it before its first request and after each change. A provider node also sends
+its own list ahead of a reply, for gateways that were recovered from an old copy. A cluster that has
 revoked nothing sends nothing to providers. A separate connection with its own ALPN protocol was
 rejected: it needs a reconnect loop and a heartbeat that the existing connections already have.
 

@@ -16,9 +16,11 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The cluster's X.509 certificate revocation list, verified against the gateways' authority, which
@@ -35,7 +37,7 @@ public final class RevocationList {
   public static final String NODE_NAME_OID = RevocationFormat.NODE_NAME_OID;
 
   /** The list of a cluster that has revoked nothing. Its encoding has zero bytes. */
-  public static final RevocationList EMPTY = new RevocationList(new byte[0], Set.of());
+  public static final RevocationList EMPTY = new RevocationList(new byte[0], Set.of(), List.of());
 
   /** Enough for 7,000 revocations. */
   private static final int MAX_BYTES = 1 << 20;
@@ -45,9 +47,16 @@ public final class RevocationList {
 
   private final byte[] encoded;
   private final Set<Revocation> revocations;
+  private final List<RevocationList> conflictingLists;
   private final Map<String, Long> validGenerations = new HashMap<>();
 
-  private RevocationList(byte[] encoded, Set<Revocation> revocations) {
+  private RevocationList(
+      byte[] encoded, Set<Revocation> revocations, List<RevocationList> conflictingLists) {
+    this.conflictingLists = conflictingLists;
+    for (RevocationList other : conflictingLists) {
+      other.validGenerations.forEach(
+          (name, generation) -> validGenerations.merge(name, generation, Math::max));
+    }
     this.encoded = encoded;
     this.revocations = Set.copyOf(revocations);
     for (Revocation revocation : revocations) {
@@ -80,7 +89,7 @@ public final class RevocationList {
         Objects.requireNonNullElse(list.getRevokedCertificates(), Set.<X509CRLEntry>of())) {
       revocations.add(parseRevocation(crlEntry));
     }
-    return new RevocationList(list.getEncoded(), revocations);
+    return new RevocationList(list.getEncoded(), revocations, List.of());
   }
 
   /** Reads the PEM {@code file}, or returns {@link #EMPTY} if it does not exist. */
@@ -118,6 +127,35 @@ public final class RevocationList {
   /** Returns whether this list has every revocation of {@code other}. */
   public boolean containsAll(RevocationList other) {
     return revocations.containsAll(other.revocations);
+  }
+
+  /**
+   * Returns the lists that a node has seen with revocations that this one lacks. {@link #isRevoked}
+   * covers them, but the encoding does not: only the authority can sign the union.
+   */
+  public List<RevocationList> getConflictingLists() {
+    return conflictingLists;
+  }
+
+  /** Returns the list that also enforces {@code offered}; this instance if that adds nothing. */
+  RevocationList combineWith(RevocationList offered) {
+    if (containsAll(offered)) {
+      return this;
+    }
+    if (offered.containsAll(this)) {
+      return new RevocationList(
+          offered.encoded, offered.revocations, listConflictsOutside(offered).toList());
+    }
+    return conflictingLists.stream().anyMatch(other -> other.containsAll(offered))
+        ? this
+        : new RevocationList(
+            encoded,
+            revocations,
+            Stream.concat(listConflictsOutside(offered), Stream.of(offered)).toList());
+  }
+
+  private Stream<RevocationList> listConflictsOutside(RevocationList other) {
+    return conflictingLists.stream().filter(conflict -> !other.containsAll(conflict));
   }
 
   public boolean isEmpty() {

@@ -36,9 +36,10 @@ public final class RevocationStore {
   }
 
   /**
-   * Enforces and saves the list {@code der} if it is newer than the current one.
+   * Enforces and saves the list {@code der} if it is newer than the current one. One that conflicts
+   * with it is enforced too, but not saved.
    *
-   * @return whether every revocation of {@code der} is now in effect
+   * @return whether the current list now has every revocation of {@code der}
    * @throws CRLException if the cluster's authority did not sign {@code der}
    */
   public boolean offerList(byte[] der) throws CRLException {
@@ -55,10 +56,14 @@ public final class RevocationStore {
   }
 
   private synchronized boolean adoptIfNewer(RevocationList offered) {
-    if (offered.containsAll(list) && !list.containsAll(offered)) {
-      list = offered;
+    RevocationList combined = list.combineWith(offered);
+    if (!combined.equals(list)) {
+      list = combined;
       isSaved = false;
-      LOG.info("Enforcing a list of {} certificate revocations", offered.getRevocations().size());
+      LOG.info("Enforcing a list of {} certificate revocations", list.getRevocations().size());
+      if (!list.getConflictingLists().isEmpty()) {
+        LOG.warn("Members have conflicting revocation lists; run 'vadelma certificates publish'");
+      }
     }
     if (file != null && (!isSaved || (!list.getRevocations().isEmpty() && Files.notExists(file)))) {
       try {

@@ -3,20 +3,24 @@ package com.vadelma.vault.cli;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ClientConfig;
 import com.vadelma.vault.client.VaultClient;
+import com.vadelma.vault.client.VaultException;
 import com.vadelma.vault.common.Json;
 import com.vadelma.vault.deployment.Deployment;
 import com.vadelma.vault.gateway.membership.RevocationRoutes.Distribution;
 import com.vadelma.vault.gateway.membership.RevocationRoutes.EncodedList;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 
 /** Exchanges the revocation list between a deployment's directory and its running cluster. */
 final class RevocationPublisher implements AutoCloseable {
   private static final String PATH = "/v1/admin/revocations";
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_ATTEMPTS = 3;
 
   private final Deployment deployment;
   private final VaultClient client;
@@ -47,20 +51,40 @@ final class RevocationPublisher implements AutoCloseable {
 
   /** Adds the revocations of the cluster's list to the directory's. */
   void mergeClusterList() throws IOException {
-    deployment.getRevocations().mergeList(fetchList(client));
+    EncodedList lists = fetchLists(client);
+    deployment.getRevocations().mergeList(lists.crl());
+    for (byte[] der : Objects.requireNonNullElse(lists.conflictingCrls(), List.<byte[]>of())) {
+      deployment.getRevocations().mergeList(der);
+    }
   }
 
   /** Returns the cluster's list in DER. */
   static byte[] fetchList(VaultClient client) {
-    return Json.fromBytes(client.call(ApiRequest.of("GET", PATH)).getBody(), EncodedList.class)
-        .crl();
+    return fetchLists(client).crl();
+  }
+
+  private static EncodedList fetchLists(VaultClient client) {
+    return Json.fromBytes(client.call(ApiRequest.of("GET", PATH)).getBody(), EncodedList.class);
   }
 
   /** Sends the list to the bundles and the cluster, and returns the members that may lack it. */
   List<String> publishList() throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return mergeAndSendList();
+      } catch (VaultException e) {
+        // A gateway may learn of a member's conflicting list only while it distributes this one.
+        if (e.getStatus() != HttpURLConnection.HTTP_CONFLICT || attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private List<String> mergeAndSendList() throws IOException {
     mergeClusterList();
     deployment.writeBundles();
-    var list = new EncodedList(deployment.getRevocations().readList().getEncoded());
+    var list = new EncodedList(deployment.getRevocations().readList().getEncoded(), null);
     byte[] body = client.call(ApiRequest.of("PUT", PATH).withBody(Json.toBytes(list))).getBody();
     return Json.fromBytes(body, Distribution.class).pendingMembers();
   }

@@ -8,6 +8,7 @@ import com.vadelma.vault.common.KeyWrapping;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.RevocationList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
@@ -76,7 +77,12 @@ public final class RecoveryCopy {
       Deployment staged = Deployment.open(staging);
       staged.getRevocations().mergeList(revocationList);
       staged.recordMembership(membership);
+      RevocationList revocations = staged.getRevocations().readList();
       for (Path bundle : new RecoveryCopy(staged).listBundles(membership)) {
+        if (!revocations.isEmpty()) {
+          revocations.writeDurably(
+              bundle.resolve(BundleWriter.TLS_DIRECTORY).resolve(RevocationList.FILE_NAME));
+        }
         updater.updateBundleDurably(bundle);
       }
       Files.move(staging, target, StandardCopyOption.ATOMIC_MOVE);
@@ -183,7 +189,13 @@ public final class RecoveryCopy {
       }
     }
     NodeTls tls = NodeTls.load(config.tlsDirectory());
-    tls.getRevocations().offerList(revocationList);
+    RevocationList savedList = tls.getRevocations().getList();
+    boolean isContained =
+        tls.getRevocations().offerList(revocationList)
+            && savedList.containsAll(tls.getRevocations().getList());
     tls.checkOwnCertificate();
+    if (!isContained) {
+      throw new ConfigException("its revocation list lacks revocations that are in effect");
+    }
   }
 }

@@ -117,6 +117,25 @@ class RevocationListTest {
   }
 
   @Test
+  void conflictingListIsEnforcedUntilAMergedListReplacesBoth() throws Exception {
+    RevocationStore store = loadStore();
+    RevocationList inEffect = revokeCertificates("g0");
+    store.offerList(inEffect.getEncoded());
+    Files.delete(deployment.getAuthorityFile(RevocationList.FILE_NAME));
+
+    store.offerList(revokeCertificates("g1").getEncoded());
+    for (String name : List.of("g0", "g1")) {
+      assertThat(store.getList().isRevoked(NodeCertificate.fromCertificate(readCertificate(name))))
+          .as(name)
+          .isTrue();
+    }
+
+    deployment.getRevocations().mergeList(inEffect.getEncoded());
+    store.offerList(deployment.getRevocations().readList().getEncoded());
+    assertThat(store.getList().getConflictingLists()).isEmpty();
+  }
+
+  @Test
   void listOfAnotherClusterIsRefused() throws Exception {
     RevocationStore store = loadStore();
     deployment = createDeployment("b");

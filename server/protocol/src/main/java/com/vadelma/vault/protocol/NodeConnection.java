@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
+import java.security.cert.CRLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -250,13 +251,17 @@ final class NodeConnection {
 
   private final class ReplyHandler extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws CRLException {
       long requestId = WireFormat.readRequestId(frame);
       if (nodeState == null) {
         finishHandshake(requestId, frame);
         return;
       }
       Call call = calls.get(requestId);
+      if (call == null && RevocationFrame.isRevocationFrame(frame)) {
+        revocations.offerList(RevocationFrame.decode(frame));
+        return;
+      }
       Response.Reply reply =
           call == null ? null : ReplyCodec.decode(frame, call.request(), nodeState.release());
       calls.remove(requestId);

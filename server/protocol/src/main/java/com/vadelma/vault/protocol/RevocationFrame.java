@@ -5,15 +5,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 
 /**
- * The frame that carries the cluster's revocation list to a node. It has no reply. The node applies
- * it before the next frame, so any later reply on the connection confirms it.
+ * The frame that carries a revocation list, in either direction. It has no reply. The receiver
+ * applies it before the next frame, and a node sends its own list before its next reply. Clients
+ * before release 0.4.0 ignore it, as the reply to an unknown request.
  *
  * <pre>
  * body: length (4) | X.509 CRL in DER
  * </pre>
  */
 public final class RevocationFrame {
-  /** Outside the range of the types in {@link RequestCodec}. */
+  /** Outside the range of the types in {@link RequestCodec} and {@link ReplyCodec}. */
   private static final int TYPE = 0x80;
 
   private RevocationFrame() {}
@@ -30,7 +31,8 @@ public final class RevocationFrame {
     return der;
   }
 
-  static ByteBuf encode(ByteBufAllocator allocator, RevocationList list) {
+  /** Returns a whole frame, which the caller must release. */
+  public static ByteBuf encode(ByteBufAllocator allocator, RevocationList list) {
     byte[] der = list.getEncoded();
     ByteBuf frame = allocator.buffer(WireFormat.HEADER_BYTES + Integer.BYTES + der.length);
     WireFormat.startFrame(frame, 0);

@@ -2,6 +2,7 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.NodeCertificate;
 import com.vadelma.vault.common.NodeIdentity;
+import com.vadelma.vault.common.RevocationList;
 import com.vadelma.vault.common.RevocationStore;
 import com.vadelma.vault.protocol.ReleaseHandshake;
 import com.vadelma.vault.protocol.ReplyCodec;
@@ -21,6 +22,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.security.cert.CRLException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private final Queue<Runnable> delayedRequests = new ArrayDeque<>();
 
   private @Nullable NodeCertificate peerCertificate;
+
+  /** The last of this node's lists that the peer is known to have seen. */
+  private RevocationList peerList = RevocationList.EMPTY;
 
   ConnectionHandler(
       StorageService service,
@@ -70,7 +75,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
     NodeCertificate peer = peerCertificate;
     long requestId = WireFormat.readRequestId(frame);
     if (RevocationFrame.isRevocationFrame(frame)) {
-      revocations.offerList(RevocationFrame.decode(frame));
+      byte[] der = RevocationFrame.decode(frame);
+      revocations.offerList(der);
+      RevocationList list = revocations.getList();
+      if (Arrays.equals(der, list.getEncoded())) {
+        peerList = list;
+      }
       return;
     }
     Request request = RequestCodec.decode(frame);
@@ -150,9 +160,15 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
     context.close();
   }
 
-  private static void sendReply(ChannelHandlerContext context, long requestId, Reply reply) {
+  private void sendReply(ChannelHandlerContext context, long requestId, Reply reply) {
     // Encodes on the event loop, so that the buffer comes from that thread's own pool.
     if (context.executor().inEventLoop()) {
+      // A gateway that was recovered from an old copy learns of revocations only in this way.
+      RevocationList list = revocations.getList();
+      if (!list.equals(peerList)) {
+        peerList = list;
+        context.write(RevocationFrame.encode(context.alloc(), list));
+      }
       context.writeAndFlush(ReplyCodec.encode(context.alloc(), requestId, reply));
     } else {
       context.executor().execute(() -> sendReply(context, requestId, reply));

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.vadelma.vault.cli.VadelmaCommand;
 import com.vadelma.vault.common.DurableFiles;
 import com.vadelma.vault.common.GatewayConfig;
+import com.vadelma.vault.common.PemFiles;
+import com.vadelma.vault.common.RevocationList;
+import com.vadelma.vault.deployment.RevocationAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +73,11 @@ class RecoveryCopyTest {
       // A delete is acknowledged once everything before it is backed up.
       cluster.client.delete("old/0");
       records.remove("old/0");
+      cluster.runCliInDirectory("certificates", "revoke", "--removed", "former").assertSuccess();
+      assertThat(checkOutdatedCopy(cluster, third))
+          .contains("lacks revocations that are in effect");
+      RevocationAuthority authority = cluster.nodes.getDeployment().getRevocations();
+      var expectedRevocations = new HashSet<>(authority.readList().getRevocations());
 
       cluster.nodes.killNodes(cluster.nodes.getGatewayNames());
       replaceGateways(cluster, third);
@@ -77,9 +88,27 @@ class RecoveryCopyTest {
           .contains("revoked");
       DurableFiles.deleteRecursively(tls);
       Files.move(currentTls, tls);
+      // Only the provider nodes still have the last revocation. The copy gets a conflicting one.
+      Files.copy(
+          third.resolve("authority/revocations.crl"),
+          cluster.nodes.getDeployment().getDirectory().resolve("authority/revocations.crl"),
+          StandardCopyOption.REPLACE_EXISTING);
+      authority.revokeCertificates(List.of("later"));
+      expectedRevocations.addAll(authority.readList().getRevocations());
+      for (String name : cluster.nodes.getGatewayNames()) {
+        authority.readList().writeDurably(getBundle(cluster, name).resolve("tls/revocations.crl"));
+      }
       TestCluster.runRecover(cluster.nodes).assertSuccess();
       cluster.nodes.startAll();
       cluster.assertRecords(records);
+
+      cluster.runCliInDirectory("certificates", "publish").assertSuccess();
+      assertThat(
+              RevocationList.read(
+                      cluster.nodes.getDataDirectory("p1-n0").resolve(RevocationList.FILE_NAME),
+                      PemFiles.readCertificate(cluster.getCaFile()))
+                  .getRevocations())
+          .isEqualTo(expectedRevocations);
     }
   }
 

@@ -3,6 +3,7 @@ package com.vadelma.vault.gateway.membership;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.NodeTls;
+import com.vadelma.vault.common.RevocationList;
 import com.vadelma.vault.gateway.audit.AuditEvent.Action;
 import com.vadelma.vault.gateway.http.Problem;
 import com.vadelma.vault.gateway.http.ProblemException;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a revocation list from the operator, and reports which members enforce it. The members that
@@ -33,8 +35,13 @@ public final class RevocationRoutes {
   private static final PeerMethod<byte[], Boolean> OFFER =
       new PeerMethod<>("revocations.offer", byte[].class, Boolean.class);
 
-  /** A revocation list in DER; it has zero bytes if nothing is revoked. */
-  public record EncodedList(byte[] crl) {}
+  /**
+   * A revocation list in DER; it has zero bytes if nothing is revoked.
+   *
+   * @param conflictingCrls other members' lists with revocations that {@code crl} lacks; null in a
+   *     request, and from release 0.3.0
+   */
+  public record EncodedList(byte[] crl, @Nullable List<byte[]> conflictingCrls) {}
 
   /** The members that have not confirmed that they enforce the list. */
   public record Distribution(List<String> pendingMembers) {}
@@ -64,7 +71,12 @@ public final class RevocationRoutes {
   }
 
   private Reply describeList() {
-    return Reply.ofJson(200, new EncodedList(tls.getRevocations().getList().getEncoded()));
+    RevocationList list = tls.getRevocations().getList();
+    return Reply.ofJson(
+        200,
+        new EncodedList(
+            list.getEncoded(),
+            list.getConflictingLists().stream().map(RevocationList::getEncoded).toList()));
   }
 
   private boolean offerList(byte[] der) {
@@ -79,9 +91,7 @@ public final class RevocationRoutes {
 
   private Distribution distributeList(byte[] der) {
     if (!offerList(der)) {
-      throw new ProblemException(
-          Problem.CONFLICT,
-          "The list lacks revocations that are in effect. Run 'vadelma certificates publish'.");
+      throw createConflict();
     }
     byte[] newest = tls.getRevocations().getList().getEncoded();
     Membership members = membership.get();
@@ -95,18 +105,28 @@ public final class RevocationRoutes {
     try (var transport = new NettyStorageTransport(loops, tls)) {
       for (Membership.StorageMember node : members.nodes()) {
         if (node.kind() == StorageKind.NATIVE) {
-          // The transport sends the list ahead of the probe, so a reply confirms it.
+          // The list precedes the probe, and a node's conflicting list precedes the reply.
           var response = transport.sendAsync(node, new Request.Probe(), NODE_TIMEOUT_NANOS);
           confirmations.put(node.name(), response.thenApply(Response.Reply.class::isInstance));
         }
       }
-      return new Distribution(
+      List<String> pendingMembers =
           confirmations.entrySet().stream()
               .filter(confirmation -> !confirmation.getValue().join())
               .map(Map.Entry::getKey)
-              .toList());
+              .toList();
+      if (!tls.getRevocations().getList().getConflictingLists().isEmpty()) {
+        throw createConflict();
+      }
+      return new Distribution(pendingMembers);
     } finally {
       var _ = loops.shutdownGracefully();
     }
+  }
+
+  private static ProblemException createConflict() {
+    return new ProblemException(
+        Problem.CONFLICT,
+        "The list lacks revocations that are in effect. Run 'vadelma certificates publish'.");
   }
 }
