@@ -364,6 +364,19 @@ paths:
               schema: {$ref: "#/components/schemas/Membership"}
         4XX: {$ref: "#/components/responses/Rejected"}
         5XX: {$ref: "#/components/responses/AdminFailed"}
+  /v1/admin/membership/check:
+    post:
+      operationId: checkMembership
+      summary: Check all steps from the present membership to this one, whose version is ignored
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Membership"}
+      responses:
+        "204": {description: No step would be refused now.}
+        4XX: {$ref: "#/components/responses/Rejected"}
+        5XX: {$ref: "#/components/responses/AdminFailed"}
   /v1/admin/shards:
     get:
       operationId: getShardMap

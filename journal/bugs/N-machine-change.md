@@ -15,11 +15,11 @@ Going from six machines to three was accepted, and stores then got `disk_full`. 
 ## Fix
 
 The check also runs for a step that changes a node's machine. The command waits for the repair backlog, in which all extents count
-until their leader has assessed the new machines. Added nodes are not checked, since they report no space before they are members.
+until their leader has assessed the new machines. So is an addition that changes the layout, with the space that a probe of each new node reports.
 
 ## Test
 
-`SpaceCheckTest.changeOfMachinesThatDoesNotFitIsRefused`, `MembershipMovesTest` and `MachineRedundancyTest.backlogShowsAChangeOfMachinesBeforeTheLeadersNextTick`.
+`SpaceCheckTest.changeOfMachinesThatDoesNotFitIsRefused`, `MembershipChangeTest`, `MembershipExitCodeTest` and `MachineRedundancyTest.backlogShowsAChangeOfMachinesBeforeTheLeadersNextTick`.
 
 ## Cost
 

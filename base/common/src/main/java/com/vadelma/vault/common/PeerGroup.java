@@ -17,22 +17,28 @@ public record PeerGroup(List<StorageMember> nodes) {
    * copy, and among them those that lack the fewest machines.
    */
   public static List<PeerGroup> listEligibleGroups(List<StorageMember> activeNodes) {
-    List<PeerGroup> groups =
-        activeNodes.stream()
-            .collect(
-                Collectors.groupingBy(
-                    node -> List.of(node.operator(), node.kind()),
-                    LinkedHashMap::new,
-                    Collectors.toList()))
-            .values()
-            .stream()
-            .map(PeerGroup::new)
-            .filter(group -> group.nodes.size() >= group.getRedundancy(1).nodeCount())
-            .toList();
+    List<PeerGroup> groups = listCompleteGroups(activeNodes);
     int minMissingCount =
         groups.stream().mapToInt(group -> group.countMissingMachines(1)).min().orElse(0);
     return groups.stream()
         .filter(group -> group.countMissingMachines(1) == minMissingCount)
+        .toList();
+  }
+
+  /**
+   * Returns the groups of {@code activeNodes} with a node for each copy, which may hold extents.
+   */
+  public static List<PeerGroup> listCompleteGroups(List<StorageMember> activeNodes) {
+    return activeNodes.stream()
+        .collect(
+            Collectors.groupingBy(
+                node -> List.of(node.operator(), node.kind()),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .values()
+        .stream()
+        .map(PeerGroup::new)
+        .filter(group -> group.nodes.size() >= group.getRedundancy(1).nodeCount())
         .toList();
   }
 

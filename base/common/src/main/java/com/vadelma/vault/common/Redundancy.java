@@ -47,7 +47,7 @@ public record Redundancy(int width, int nodeCount) {
 
   /** Returns whether an extent on {@code activeNodes} has several copies on one machine. */
   public static boolean sharesMachines(List<StorageMember> activeNodes) {
-    return PeerGroup.listEligibleGroups(activeNodes).stream()
+    return PeerGroup.listCompleteGroups(activeNodes).stream()
         .anyMatch(group -> group.countMissingMachines(1) > 0);
   }
 

@@ -1,5 +1,6 @@
 package com.vadelma.vault.cli;
 
+import com.vadelma.vault.cli.transfer.IncompleteRunException;
 import com.vadelma.vault.client.ApiRequest;
 import com.vadelma.vault.client.ApiResponse;
 import com.vadelma.vault.client.ClientConfig;
@@ -45,7 +46,8 @@ final class MembershipCommand {
       description = {
         "Make the running cluster's members those of the topology. It is safe to repeat.",
         "It revokes the certificates of the members that it removes.",
-        "Exit code: 0 when all data has moved, 7 while it still moves, 5 if the change is refused."
+        "Exit code: 0 when all data has moved, 7 while it still moves, 5 if the change is refused,",
+        "6 if the command stopped after a part of it."
       })
   int applyTopology(@Mixin DirectoryOption directory, @Mixin WaitOption waitOption)
       throws IOException, InterruptedException {
@@ -63,24 +65,68 @@ final class MembershipCommand {
         System.err.println("vadelma: " + MembershipChange.describeRefusal(obstacles));
         return ExitCode.REFUSED;
       }
+      if (MembershipChange.planStep(current, target).isPresent()) {
+        checkTarget(observer, target, waitOption.getTimeout());
+      }
+      return applySteps(deployment, observer, current, target, waitOption.getTimeout());
+    }
+  }
+
+  /** Has a gateway check all steps to {@code target}, with the state and space of every member. */
+  private static void checkTarget(ClusterObserver observer, Membership target, Duration timeout)
+      throws IOException, InterruptedException {
+    ApiRequest request =
+        ApiRequest.of("POST", "/v1/admin/membership/check").withBody(Json.toBytes(target));
+    try {
+      callUntilAccepted(observer, request, Long.MAX_VALUE, timeout);
+    } catch (VaultException e) {
+      // A gateway before release 0.4.0 checks each step only when it receives that step.
+      if (e.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
+        throw e;
+      }
+    }
+  }
+
+  /** A failure after the first committed step is no refusal, because the membership has changed. */
+  private static int applySteps(
+      Deployment deployment,
+      ClusterObserver observer,
+      Membership initial,
+      Membership target,
+      Duration timeout)
+      throws IOException, InterruptedException {
+    Membership current = initial;
+    try {
       for (Optional<MembershipChange> step = MembershipChange.planStep(current, target);
           step.isPresent();
           step = MembershipChange.planStep(current, target)) {
-        current = putMembership(observer, step.get().next(), waitOption.getTimeout());
+        current = putMembership(observer, step.get().next(), timeout);
         waitForAddedNodes(observer, step.get());
         deployment.recordMembership(current);
       }
-      long version = current.version();
-      System.out.println("The cluster has the topology's members (version " + version + ").");
-      publishRevocations(deployment);
-      List<String> moves =
-          observer.waitUntilClear(waitOption.getTimeout(), report -> listMoves(report, version));
-      System.out.println(
-          moves.isEmpty()
-              ? "Nothing is left to move."
-              : "Still moving: " + String.join("; ", moves) + ". Repeat with --wait SECONDS.");
-      return moves.isEmpty() ? ExitCode.OK : ExitCode.DEGRADED;
+      return waitForMoves(deployment, observer, current.version(), timeout);
+    } catch (VaultException | ClusterObserver.UnreachableException e) {
+      if (current.equals(initial)) {
+        throw e;
+      }
+      throw new IncompleteRunException(
+          "the command stopped after it had changed the membership %s; keep the disks of all members, and repeat it"
+              .formatted(new MembershipChange(initial, current).describeDifference()),
+          e);
     }
+  }
+
+  private static int waitForMoves(
+      Deployment deployment, ClusterObserver observer, long version, Duration timeout)
+      throws IOException, InterruptedException {
+    System.out.println("The cluster has the topology's members (version " + version + ").");
+    publishRevocations(deployment);
+    List<String> moves = observer.waitUntilClear(timeout, report -> listMoves(report, version));
+    System.out.println(
+        moves.isEmpty()
+            ? "Nothing is left to move."
+            : "Still moving: " + String.join("; ", moves) + ". Repeat with --wait SECONDS.");
+    return moves.isEmpty() ? ExitCode.OK : ExitCode.DEGRADED;
   }
 
   /** Sends the list, to which {@link Deployment#recordMembership} has added the removed members. */
@@ -92,17 +138,23 @@ final class MembershipCommand {
     }
   }
 
-  /**
-   * Repeats a refused change until {@code timeout}. Waiting first would not suffice: after a change
-   * of leader, no node counts as drained or in service until the new leader has checked it.
-   *
-   * @return the committed value, whose version is higher than that of {@code next} after an
-   *     override
-   */
+  /** Returns the committed value, whose version exceeds that of {@code next} after an override. */
   private static Membership putMembership(
       ClusterObserver observer, Membership next, Duration timeout)
       throws IOException, InterruptedException {
     ApiRequest request = ApiRequest.of("PUT", "/v1/admin/membership").withBody(Json.toBytes(next));
+    return Json.fromBytes(
+        callUntilAccepted(observer, request, next.version(), timeout).getBody(), Membership.class);
+  }
+
+  /**
+   * Repeats a refused {@code request} until {@code timeout}, or until the membership has {@code
+   * nextVersion}. Waiting first would not suffice: after a change of leader, no node counts as
+   * drained or in service until the new leader has checked it.
+   */
+  private static ApiResponse callUntilAccepted(
+      ClusterObserver observer, ApiRequest request, long nextVersion, Duration timeout)
+      throws IOException, InterruptedException {
     var response = new AtomicReference<ApiResponse>();
     List<String> refusals =
         observer.waitUntilClear(
@@ -113,14 +165,13 @@ final class MembershipCommand {
                 return List.of();
               } catch (VaultException e) {
                 if (e.getStatus() != HttpURLConnection.HTTP_CONFLICT
-                    || report.membership().version() >= next.version()) {
+                    || report.membership().version() >= nextVersion) {
                   throw e;
                 }
                 return List.of(String.valueOf(e.getMessage()));
               }
             });
-    ApiResponse last = refusals.isEmpty() ? response.get() : observer.getClient().call(request);
-    return Json.fromBytes(last.getBody(), Membership.class);
+    return refusals.isEmpty() ? response.get() : observer.getClient().call(request);
   }
 
   /**
@@ -152,6 +203,11 @@ final class MembershipCommand {
     long unbalancedCount = report.shards().stream().filter(shard -> !shard.balanced()).count();
     if (unbalancedCount > 0) {
       moves.add(unbalancedCount + " shards are not yet on their gateways");
+    }
+    int backlogCount =
+        report.shards().stream().mapToInt(ClusterReport.ShardReport::repairBacklogExtents).sum();
+    if (backlogCount > 0) {
+      moves.add(backlogCount + " extents await copying");
     }
     return moves;
   }

@@ -55,13 +55,23 @@ class MembershipTest {
   @Test
   void wholeProviderIsReplaced() throws IOException {
     try (var _ = new BackgroundLoad(cluster.client, "provider")) {
-      for (String name : List.of("new-n0", "new-n1", "new-n2")) {
+      String[] newNames = {"new-n0", "new-n1", "new-n2"};
+      for (String name : newNames) {
         topology.addNode(name, 2, "successor");
       }
 
       topology.markDraining("p2-n0", "p2-n1", "p2-n2");
 
-      topology.startNewMembers("new-n0", "new-n1", "new-n2");
+      topology.replaceInTopology("operator = 'successor'\n", "$0capacity_mib = 1\n");
+      topology.startNewMembers(newNames);
+      long version = waitUntilHealthy().membership().version();
+      assertThat(cluster.runCliInDirectory("membership", "apply").assertExitCode(5).errorText())
+          .contains("provider 2 would need");
+      assertThat(waitUntilHealthy().membership().version()).isEqualTo(version);
+
+      cluster.nodes.killNodes(List.of(newNames));
+      topology.replaceInTopology("capacity_mib = 1\n", "");
+      topology.startNewMembers(newNames);
       topology.applyTopology();
       topology.removeMembers("p2-n0", "p2-n1", "p2-n2");
     }

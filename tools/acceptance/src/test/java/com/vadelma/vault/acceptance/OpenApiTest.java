@@ -64,6 +64,9 @@ class OpenApiTest {
         assertResponse(200, ApiRequest.of("GET", "/v1/cluster")).parseJson().get("membership");
     assertResponse(
         200, ApiRequest.of("PUT", "/v1/admin/membership").withBody(Json.toBytes(membership)));
+    assertResponse(
+        204,
+        ApiRequest.of("POST", "/v1/admin/membership/check").withBody(Json.toBytes(membership)));
 
     int shardCount =
         assertResponse(200, ApiRequest.of("GET", "/v1/routing"))

@@ -2,7 +2,7 @@ package com.vadelma.vault.cli.transfer;
 
 /** A command with many writes stopped after some of them took effect, or may have. */
 public final class IncompleteRunException extends RuntimeException {
-  IncompleteRunException(String message, Throwable cause) {
+  public IncompleteRunException(String message, Throwable cause) {
     super(message, cause);
   }
 }

@@ -128,6 +128,21 @@ public record ClusterReport(
             .noneMatch(shard -> shard.refusalCause() == RefusalCause.RECOVERY_REQUIRED);
   }
 
+  ClusterReport withNodes(List<NodeReport> otherNodes) {
+    return new ClusterReport(
+        health,
+        redundancyComplete,
+        problems,
+        warnings,
+        erasedBefore,
+        gateways,
+        shards,
+        providers,
+        otherNodes,
+        membership,
+        splitSteps);
+  }
+
   public Optional<GatewayReport> findGateway(String name) {
     return gateways.stream().filter(gateway -> gateway.name().equals(name)).findFirst();
   }

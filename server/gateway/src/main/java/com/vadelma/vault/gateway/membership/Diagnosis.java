@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Collects what is wrong with a cluster, as sentences for its operator. */
@@ -30,6 +32,10 @@ final class Diagnosis {
   private final int replicaCount;
   private final List<String> problems = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
+
+  /** The draining nodes that were added after all active nodes of their provider. */
+  private final Set<String> possibleSuccessorNames = new HashSet<>();
+
   private boolean available = true;
   private boolean redundancyComplete = true;
 
@@ -41,7 +47,7 @@ final class Diagnosis {
   void checkGateway(GatewayReport gateway, @Nullable GatewayStatus status, NodeProbe.Result probe) {
     String subject = "gateway " + gateway.name();
     if (gateway.drained()) {
-      warnDrained(subject);
+      warnDrained(subject, "");
     } else if (status == null) {
       addRedundancyProblem(subject + " is unreachable" + probe.formatFailure());
     } else {
@@ -84,6 +90,12 @@ final class Diagnosis {
   }
 
   void checkMachines(Membership membership) {
+    membership.nodes().stream()
+        .filter(
+            node ->
+                membership.listActiveNodes(node.provider()).stream()
+                    .allMatch(active -> active.id() < node.id()))
+        .forEach(node -> possibleSuccessorNames.add(node.name()));
     for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
       List<StorageMember> activeNodes = membership.listActiveNodes(provider);
       List<StorageMember> eligibleNodes = PeerGroup.listEligibleNodes(activeNodes);
@@ -93,6 +105,11 @@ final class Diagnosis {
               "node %s takes no extents, because its operator has too few nodes or machines; add some or drain it"
                   .formatted(node.name()));
         }
+      }
+      if (PeerGroup.listCompleteGroups(activeNodes).size() > 1) {
+        warnings.add(
+            "provider %d has active nodes of several operators or kinds, so its replacement is half applied; drain the outgoing ones with 'vadelma membership apply'"
+                .formatted(provider));
       }
       if (eligibleNodes.isEmpty()) {
         addRedundancyProblem(
@@ -117,7 +134,12 @@ final class Diagnosis {
   void checkNode(NodeReport node, NodeProbe.Result probe, boolean hasLeader) {
     String subject = "node " + node.name();
     if (node.drained()) {
-      warnDrained(subject);
+      warnDrained(
+          subject,
+          possibleSuccessorNames.contains(node.name())
+              ? "; but if it is new, a replacement is half applied, so repeat 'vadelma membership"
+                  + " apply'"
+              : "");
       return;
     }
     if (!node.reachable()) {
@@ -198,9 +220,11 @@ final class Diagnosis {
     problems.add(problem);
   }
 
-  private void warnDrained(String subject) {
+  private void warnDrained(String subject, String suffix) {
     warnings.add(
-        subject + " is drained; remove it from the topology, apply that, and then stop it");
+        subject
+            + " is drained; remove it from the topology, apply that, and then stop it"
+            + suffix);
   }
 
   private void checkVersion(String subject, @Nullable String version) {

@@ -5,6 +5,7 @@ import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.PeerGroup;
+import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.gateway.membership.ClusterReport.GatewayReport;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import java.util.ArrayList;
@@ -25,12 +26,18 @@ import java.util.stream.Stream;
 public record MembershipChange(Membership current, Membership next) {
   private static final int MAX_PORT = 65_535;
 
-  /** Returns the next step towards {@code target}: additions, then attributes, then removals. */
+  /**
+   * Returns the next step towards {@code target}: additions, then attributes, then removals. Nodes
+   * that replace others are added as draining, so they take no extents until the step that drains
+   * their predecessors.
+   */
   public static Optional<MembershipChange> planStep(Membership current, Membership target) {
     var whole = new MembershipChange(current, target);
     var gateways = new ArrayList<>(current.gateways());
     var nodes = new ArrayList<>(current.nodes());
-    nodes.addAll(whole.listAddedNodes());
+    for (StorageMember node : whole.listAddedNodes()) {
+      nodes.add(whole.startsDrain(node.provider()) ? markDraining(node) : node);
+    }
     whole.listAddedGateways().stream().findFirst().ifPresent(gateways::add);
     if (gateways.equals(current.gateways()) && nodes.equals(current.nodes())) {
       gateways.replaceAll(old -> target.findGateway(old.name()).orElse(old));
@@ -45,6 +52,29 @@ public record MembershipChange(Membership current, Membership next) {
     }
     return Optional.of(
         new MembershipChange(current, new Membership(current.version() + 1, gateways, nodes)));
+  }
+
+  /** Returns all steps from {@code current} to {@code target}. */
+  static List<MembershipChange> planSteps(Membership current, Membership target) {
+    return Stream.iterate(
+            planStep(current, target),
+            Optional::isPresent,
+            step -> planStep(step.orElseThrow().next(), target))
+        .map(Optional::orElseThrow)
+        .toList();
+  }
+
+  private static StorageMember markDraining(StorageMember node) {
+    return new StorageMember(
+        node.id(),
+        node.name(),
+        node.provider(),
+        node.operator(),
+        node.kind(),
+        node.machine(),
+        node.host(),
+        node.port(),
+        true);
   }
 
   public List<GatewayMember> listAddedGateways() {
@@ -81,10 +111,12 @@ public record MembershipChange(Membership current, Membership next) {
    */
   public static List<String> listPlanObstacles(
       Membership current, Membership target, int replicaCount) {
-    for (Optional<MembershipChange> step = planStep(current, target);
-        step.isPresent();
-        step = planStep(step.get().next(), target)) {
-      List<String> obstacles = step.get().listPermanentObstacles(replicaCount);
+    return listPlanObstacles(planSteps(current, target), replicaCount);
+  }
+
+  static List<String> listPlanObstacles(List<MembershipChange> steps, int replicaCount) {
+    for (MembershipChange step : steps) {
+      List<String> obstacles = step.listPermanentObstacles(replicaCount);
       if (!obstacles.isEmpty()) {
         return obstacles;
       }
@@ -118,7 +150,9 @@ public record MembershipChange(Membership current, Membership next) {
       return obstacles;
     }
     return IntStream.range(0, Membership.PROVIDER_COUNT)
-        .filter(provider -> startsDrain(provider) || changesMachine(provider))
+        .filter(
+            provider ->
+                startsDrain(provider) || changesMachine(provider) || changesLayout(provider))
         .mapToObj(provider -> new SpaceCheck(report).findObstacle(next, provider, 1))
         .flatMap(Optional::stream)
         .toList();
@@ -236,6 +270,19 @@ public record MembershipChange(Membership current, Membership next) {
     return !subtractByName(
             current.listActiveNodes(provider), next.listActiveNodes(provider), StorageMember::name)
         .isEmpty();
+  }
+
+  /** Returns whether new extents get another layout, or leave nodes that took them so far. */
+  private boolean changesLayout(int provider) {
+    List<StorageMember> currentNodes = current.listActiveNodes(provider);
+    List<StorageMember> nextNodes = next.listActiveNodes(provider);
+    return !Redundancy.forStripes(currentNodes).equals(Redundancy.forStripes(nextNodes))
+        || Redundancy.sharesMachines(currentNodes) != Redundancy.sharesMachines(nextNodes)
+        || !subtractByName(
+                PeerGroup.listEligibleNodes(currentNodes),
+                PeerGroup.listEligibleNodes(nextNodes),
+                StorageMember::name)
+            .isEmpty();
   }
 
   private boolean changesMachine(int provider) {

@@ -13,9 +13,7 @@ import com.vadelma.vault.gateway.http.Route;
 import com.vadelma.vault.gateway.monitoring.GatewayMetrics;
 import com.vadelma.vault.gateway.routing.PeerCaller;
 import com.vadelma.vault.protocol.StorageTransport;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /** Reports on the whole cluster, and changes its membership. */
@@ -61,6 +59,11 @@ public final class MembershipRoutes {
         splitter.getRoute(inspector),
         splitter.getMapRoute(),
         Route.ofAdmin(
+            "POST",
+            "membership/check",
+            Action.INSPECT,
+            request -> checkTarget(request.parseBody(Membership.class))),
+        Route.ofAdmin(
             "PUT",
             "membership",
             Action.CHANGE_MEMBERSHIP,
@@ -71,7 +74,8 @@ public final class MembershipRoutes {
   private Membership changeMembership(Membership next) throws InterruptedException {
     ClusterReport report = inspector.inspectCluster();
     var change = new MembershipChange(report.membership(), next);
-    List<String> obstacles = listObstacles(change, report);
+    List<String> obstacles =
+        new ChangeCheck(report, probe, replicaCount).listObstacles(List.of(change), next);
     return membership.updateValue(
         current -> {
           if (current.equals(next)) {
@@ -91,31 +95,15 @@ public final class MembershipRoutes {
         });
   }
 
-  private List<String> listObstacles(MembershipChange change, ClusterReport report) {
-    var obstacles = new ArrayList<>(change.listObstacles(report, replicaCount));
-    if (obstacles.isEmpty()) {
-      for (Membership.GatewayMember gateway : change.listAddedGateways()) {
-        OptionalInt port = probe.findClosedPort(gateway);
-        if (port.isPresent()) {
-          obstacles.add(
-              describeUnreachable(gateway.name(), NodeProbe.Result.SILENT)
-                  + ", and open its port %d to the other gateways".formatted(port.getAsInt()));
-          break;
-        }
-      }
-      for (Membership.StorageMember node : change.listAddedNodes()) {
-        NodeProbe.Result result = probe.probeNode(node);
-        if (!result.reachable()) {
-          obstacles.add(describeUnreachable(node.name(), result));
-          break;
-        }
-      }
+  /** Refuses {@code target} if one of the steps to it would be refused now. Changes nothing. */
+  private Reply checkTarget(Membership target) {
+    ClusterReport report = inspector.inspectCluster();
+    List<String> obstacles =
+        new ChangeCheck(report, probe, replicaCount)
+            .listObstacles(MembershipChange.planSteps(report.membership(), target), target);
+    if (!obstacles.isEmpty()) {
+      throw new ProblemException(Problem.CONFLICT, MembershipChange.describeRefusal(obstacles));
     }
-    return obstacles;
-  }
-
-  private static String describeUnreachable(String name, NodeProbe.Result result) {
-    return "the new member %s does not answer%s; start it first"
-        .formatted(name, result.formatFailure());
+    return Reply.NO_CONTENT;
   }
 }

@@ -91,6 +91,36 @@ class ClusterReportTest {
   }
 
   @Test
+  void machineWithAllCopiesMayNotStopWhileAnotherOperatorTakesTheWrites() {
+    for (int index = 0; index < 3; index++) {
+      cluster.setMachine("p0-n" + index, "rack1");
+      cluster.nodes.add(TestCluster.createNode(0, 3 + index, "other", false));
+    }
+    ClusterReport report = cluster.createReport();
+    assertThat(StopCheck.listObstacles(report, "rack1"))
+        .containsExactly("provider 0 has fewer machines than copies");
+    assertThat(report.warnings())
+        .anyMatch(warning -> warning.startsWith("provider 0 has fewer than three machines"))
+        .anyMatch(warning -> warning.contains("its replacement is half applied"));
+  }
+
+  @Test
+  void unusedSuccessorIsReportedAsAHalfAppliedReplacement() {
+    cluster.nodes.add(TestCluster.createNode(0, 3, "other", true));
+    cluster.emptyNodeNames.add("p0-n3");
+    assertThat(cluster.createReport().warnings())
+        .singleElement()
+        .asString()
+        .contains("p0-n3", "half applied");
+
+    cluster.nodes.add(TestCluster.createNode(0, 4, false));
+    assertThat(cluster.createReport().warnings())
+        .singleElement()
+        .asString()
+        .doesNotContain("half applied");
+  }
+
+  @Test
   void machineWithAGatewayIsNotReportedAsSafe() {
     cluster.setMachine("p0-n0", "host3");
     cluster.gateways.add(new GatewayMember("g3", "host3", 1, 2, 3, false));

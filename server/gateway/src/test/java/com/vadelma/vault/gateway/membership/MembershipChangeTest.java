@@ -96,6 +96,39 @@ class MembershipChangeTest {
   }
 
   @Test
+  void successorsTakeNoExtentsUntilTheStepThatDrainsTheirPredecessors() {
+    MembershipChange whole =
+        createChange(
+            next -> {
+              for (int index = 0; index < 3; index++) {
+                next.nodes().set(4 * index, createNode(0, index, true));
+                next.nodes().add(createNode(0, 3 + index, "other", false));
+              }
+            });
+    MembershipChange first = MembershipChange.planStep(whole.current(), whole.next()).orElseThrow();
+    assertThat(first.listAddedNodes()).hasSize(3);
+    assertThat(first.next().listActiveNodes(0)).isEqualTo(whole.current().listActiveNodes(0));
+    assertThat(MembershipChange.planStep(first.next(), whole.next()).orElseThrow().next().nodes())
+        .isEqualTo(whole.next().nodes());
+  }
+
+  @Test
+  void additionThatWidensTheLayoutNeedsSpaceOnTheNewNodes() {
+    List<Membership.StorageMember> added =
+        List.of(createNode(0, 3, false), createNode(0, 4, false));
+    MembershipChange change = createChange(next -> next.nodes().addAll(added));
+    cluster.nodes.addAll(added);
+    assertThat(change.listObstacles(cluster.createReport(), 3)).isEmpty();
+
+    // Each node then has about a tenth of the space that its column needs.
+    added.forEach(node -> cluster.spareBytesByNode.put(node.name(), 50 - TestCluster.USED_BYTES));
+    assertThat(change.listObstacles(cluster.createReport(), 3))
+        .singleElement()
+        .asString()
+        .contains("in the layout 2+2");
+  }
+
+  @Test
   void malformedChangeIsRefused() {
     assertRefused(next -> next.gateways().add(createGateway(0, false)), "names must be unique");
     assertRefused(next -> next.nodes().add(createNode(4, 9, false)), "from 0 to 3");
