@@ -88,16 +88,7 @@ class RecoveryCopyTest {
           .contains("revoked");
       DurableFiles.deleteRecursively(tls);
       Files.move(currentTls, tls);
-      // Only the provider nodes still have the last revocation. The copy gets a conflicting one.
-      Files.copy(
-          third.resolve("authority/revocations.crl"),
-          cluster.nodes.getDeployment().getDirectory().resolve("authority/revocations.crl"),
-          StandardCopyOption.REPLACE_EXISTING);
-      authority.revokeCertificates(List.of("later"));
-      expectedRevocations.addAll(authority.readList().getRevocations());
-      for (String name : cluster.nodes.getGatewayNames()) {
-        authority.readList().writeDurably(getBundle(cluster, name).resolve("tls/revocations.crl"));
-      }
+      expectedRevocations.addAll(installConflictingList(cluster, third).getRevocations());
       TestCluster.runRecover(cluster.nodes).assertSuccess();
       cluster.nodes.startAll();
       cluster.assertRecords(records);
@@ -110,6 +101,22 @@ class RecoveryCopyTest {
                   .getRevocations())
           .isEqualTo(expectedRevocations);
     }
+  }
+
+  /** Only the provider nodes keep the revocations that {@code copy} lacks. */
+  private static RevocationList installConflictingList(TestCluster cluster, Path copy)
+      throws IOException {
+    RevocationAuthority authority = cluster.nodes.getDeployment().getRevocations();
+    Files.copy(
+        copy.resolve("authority/revocations.crl"),
+        cluster.nodes.getDeployment().getDirectory().resolve("authority/revocations.crl"),
+        StandardCopyOption.REPLACE_EXISTING);
+    authority.revokeCertificates(List.of("later"));
+    for (String name : cluster.nodes.getGatewayNames()) {
+      authority.readList().writeDurably(getBundle(cluster, name).resolve("tls/revocations.crl"));
+    }
+
+    return authority.readList();
   }
 
   private Path saveCopy(TestCluster cluster, String name) throws IOException {
