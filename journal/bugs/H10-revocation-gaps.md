@@ -41,4 +41,4 @@ leaders repeat them. A gateway without a majority exports no metrics.
 
 ## Attempts that failed
 
-None.
+Rejecting the deletes of write probes too left them on the node for good, which `RepairTest` showed.

@@ -18,6 +18,10 @@ public record Label(long high, long low) implements Comparable<Label> {
     return new Label(nodeId, 0);
   }
 
+  public boolean isWriteProbeExtent() {
+    return low == 0;
+  }
+
   public byte[] toBytes() {
     return ByteBuffer.allocate(BYTES).putLong(high).putLong(low).array();
   }

@@ -130,7 +130,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
       String address = String.valueOf(context.channel().remoteAddress());
       requestLog.appendRequest(peer.name(), address, requestId, request);
     }
-    if (peer.isGateway() && request instanceof Request.Delete && !gate.allowsDeletes()) {
+    if (peer.isGateway()
+        && request instanceof Request.Delete delete
+        && !gate.allowsDelete(delete)) {
       sendReply(
           context,
           requestId,

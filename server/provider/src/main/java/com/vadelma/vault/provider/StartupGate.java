@@ -2,6 +2,8 @@ package com.vadelma.vault.provider;
 
 import com.vadelma.vault.common.NodeIdentity;
 import com.vadelma.vault.common.Scheduler;
+import com.vadelma.vault.protocol.Label;
+import com.vadelma.vault.protocol.Request;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,8 +51,9 @@ final class StartupGate {
     }
   }
 
-  boolean allowsDeletes() {
-    return allowsDeletes;
+  /** Write probes hold no data, and nobody repeats their deletion. */
+  boolean allowsDelete(Request.Delete delete) {
+    return allowsDeletes || delete.extents().stream().allMatch(Label::isWriteProbeExtent);
   }
 
   boolean isOpen() {

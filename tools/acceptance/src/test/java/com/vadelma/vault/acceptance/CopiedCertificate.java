@@ -69,15 +69,15 @@ final class CopiedCertificate implements AutoCloseable {
 
   /** Deletes an extent that does not exist, on the connection of the last call if it is open. */
   boolean isDeleteAnswered(String nodeName) {
-    return sendDelete(nodeName) instanceof Response.Reply;
+    return sendDelete(nodeName, new Label(1, 2)) instanceof Response.Reply;
   }
 
-  Response sendDelete(String nodeName) {
+  Response sendDelete(String nodeName, Label extent) {
     var node = membership.findNode(nodeName).orElseThrow();
     var response =
         transport.sendAsync(
             node,
-            new Request.Delete(List.of(new Label(1, 2))),
+            new Request.Delete(List.of(extent)),
             TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS));
     return response.join();
   }

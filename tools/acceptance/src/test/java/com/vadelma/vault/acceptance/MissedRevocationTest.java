@@ -19,6 +19,7 @@ import com.vadelma.vault.consensus.group.ConsensusServer;
 import com.vadelma.vault.deployment.FreePorts;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
+import com.vadelma.vault.protocol.Label;
 import com.vadelma.vault.protocol.Response;
 import com.vadelma.vault.provider.ProviderNode;
 import com.vadelma.vault.testing.ExpectedFailure;
@@ -74,13 +75,16 @@ class MissedRevocationTest {
   void providerNodeThatNoGatewayReachesRefusesTheDelete() throws Exception {
     var config = ProviderConfig.load(nodes.getNode("p0-n0").bundleDirectory());
     ProviderNode.start(config).close();
+    var extent = new Label(1, 2);
     try (var revoked = new CopiedCertificate(nodes, "g0", directory.resolve("g0"));
         var first = new CopiedCertificate(nodes, "g1", directory.resolve("g1"));
         var _ = ProviderNode.start(config)) {
-      assertThat(revoked.sendDelete("p0-n0"))
+      assertThat(revoked.sendDelete("p0-n0", extent))
           .as("delete with a revoked certificate")
           .isInstanceOf(Response.Rejected.class);
-      assertThat(first.sendDelete("p0-n0")).isInstanceOf(Response.Done.class);
+      assertThat(revoked.sendDelete("p0-n0", Label.getWriteProbeExtent(1)))
+          .isInstanceOf(Response.Done.class);
+      assertThat(first.sendDelete("p0-n0", extent)).isInstanceOf(Response.Done.class);
       assertThat(revoked.isDeleteAnswered("p0-n0")).isFalse();
     }
   }
