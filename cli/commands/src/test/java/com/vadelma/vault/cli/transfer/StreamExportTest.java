@@ -79,7 +79,7 @@ class StreamExportTest {
     String output = exportResources();
     Path file = directory.resolve(fileName);
 
-    for (int length = output.indexOf('{') + 1; length < output.indexOf('\r'); length++) {
+    for (int length = output.indexOf('{') + 1; length < output.length() - 2; length++) {
       assertThat(importer.importFiles(Files.writeString(file, output.substring(0, length))))
           .as("rejections of the first %d bytes", length)
           .isOne();
