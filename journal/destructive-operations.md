@@ -15,6 +15,8 @@ Models compiled these tables by reading the code while they fixed those bugs.
 | `Cleaner.eraseGarbage` | zeroes ranges, unlinks files | only garbage ranges; a file only with no live chunk (unreadable shares are live) |
 | `SegmentPool.activateSegment`, `SegmentSummary` | overwrite a file or its summary | no live chunk; the summary is redundant |
 | `Sweeper.releaseExtents`, `LogExtents.releaseExtents`, `ExtentDeleter` | delete an extent | its release is committed (no reference, not pinned) and backed up |
+| `Sweeper.releaseDroppedPads` | deletes an extent out of write order | it never held a share of a page; the directory rejects the release of a referenced extent |
+| `RecordDropper` | deletes a parent's copy of a record | the active child's backed-up state has no placeholder for it |
 | `OrphanCollector` | deletes a node's copy | the extent is released, or all its named copies are listed complete; after the barrier and the backup |
 | `Inventory.markDegraded` | drops unused pads | no page refers to them |
 | `WriteMonitor.sendProbe` | deletes the probe extent | it holds only random bytes |

@@ -316,9 +316,9 @@ public final class BackupRestorer {
       if (!batches.isEmpty() && batches.getLast().data().length == 0) {
         var streams =
             batches.stream().map(batch -> new ByteArrayInputStream(batch.data())).toList();
-        directory =
-            new Directory(
-                new DataInputStream(new SequenceInputStream(Collections.enumeration(streams))));
+        var input = new DataInputStream(new SequenceInputStream(Collections.enumeration(streams)));
+        directory = new Directory(input);
+        directory.readCopyDigests(input);
         position = name.position();
         fullBackupPosition = position;
         backupTime = Instant.ofEpochMilli(batches.getFirst().timeMillis());
