@@ -12,6 +12,9 @@ import java.util.function.UnaryOperator;
 
 /** The production gateway with a checkpoint every few seconds, so that faults hit checkpoints. */
 public final class CheckpointingGatewayMain {
+  /** If this environment variable is set, the log has the production deadline for its erasure. */
+  static final String KEEP_LOG_VARIABLE = "VADELMA_FAULTS_KEEP_LOG";
+
   private static final long CHECKPOINT_INTERVAL_BYTES = 512 << 10;
 
   /** Makes every member close and erase its log every 5 s. */
@@ -37,6 +40,8 @@ public final class CheckpointingGatewayMain {
                     config.membership(),
                     config.tls(),
                     CHECKPOINT_INTERVAL_BYTES,
-                    LOG_ERASURE_DEADLINE)));
+                    System.getenv(KEEP_LOG_VARIABLE) == null
+                        ? LOG_ERASURE_DEADLINE
+                        : config.erasureDeadline())));
   }
 }

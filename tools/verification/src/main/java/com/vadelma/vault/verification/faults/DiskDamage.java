@@ -40,12 +40,16 @@ enum DiskDamage {
       case ROLL_BACK -> copyDirectory(image, directory);
       case FLIP_BITS, TEAR_TAILS -> {
         for (Path file : listFiles(directory)) {
-          try (var channel =
-              FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            damageFile(channel, random);
-          }
+          damageFile(file, random);
         }
       }
+    }
+  }
+
+  /** For {@link #FLIP_BITS} and {@link #TEAR_TAILS}. */
+  void damageFile(Path file, RandomGenerator random) throws IOException {
+    try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      damageFile(channel, random);
     }
   }
 

@@ -74,6 +74,7 @@ final class FaultSuite {
     run.checkService();
     run.checkRedundancy();
     long healedNanos = recorder.getElapsedNanos();
+    new VerdictChecker(cluster, run).checkHealthAndReadiness();
     run.checkHistory();
     cluster.checkNoUnexpectedExit();
     output.printf(

@@ -8,6 +8,8 @@ import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.MembershipFile;
 import com.vadelma.vault.common.ShardSettings;
+import com.vadelma.vault.consensus.ConsensusConfig;
+import com.vadelma.vault.consensus.ratis.GroupStorage;
 import com.vadelma.vault.deployment.ClusterFile;
 import com.vadelma.vault.deployment.LocalCluster;
 import com.vadelma.vault.deployment.LocalClusterOptions;
@@ -53,6 +55,9 @@ final class FaultyCluster implements AutoCloseable {
   private final Set<String> pausedNames = new HashSet<>();
   private final Set<String> fullDiskNames = new HashSet<>();
 
+  /** The gateway that is starting with the production deadline for the erasure of its log. */
+  private volatile @Nullable String nameWithoutLogErasure;
+
   private interface Action<T> {
     void applyTo(T target) throws IOException;
   }
@@ -82,7 +87,7 @@ final class FaultyCluster implements AutoCloseable {
                 .setGatewayHeapMib(768)
                 .setProviderHeapMib(256)
                 .setGatewayMainClass(CheckpointingGatewayMain.class.getName())
-                .setEnvironment(clocks::getEnvironment));
+                .setEnvironment(this::getEnvironment));
     List<Path> membershipFiles =
         getGatewayNames().stream()
             .map(name -> GatewayConfig.load(cluster.getNode(name).bundleDirectory()))
@@ -113,6 +118,14 @@ final class FaultyCluster implements AutoCloseable {
     Path file = cluster.getNode(name).bundleDirectory().resolve(GatewayConfig.FILE_NAME);
     var config = (ObjectNode) Json.MAPPER.readTree(file.toFile());
     Json.writeFileDurably(file, config.put("cache_mib", 1));
+  }
+
+  private Map<String, String> getEnvironment(String name) {
+    var environment = new HashMap<>(clocks.getEnvironment(name));
+    if (name.equals(nameWithoutLogErasure)) {
+      environment.put(CheckpointingGatewayMain.KEEP_LOG_VARIABLE, "1");
+    }
+    return environment;
   }
 
   private GatewayMember addProxies(GatewayMember gateway) {
@@ -208,6 +221,28 @@ final class FaultyCluster implements AutoCloseable {
     return cluster.getGatewayNames();
   }
 
+  List<String> listRunningGatewayNames() {
+    return getGatewayNames().stream().filter(this::isRunning).toList();
+  }
+
+  /** Returns the files of {@code gateway} for each of the initial shards. */
+  List<GroupStorage> listRaftGroups(String gateway) {
+    Path directory =
+        ConsensusConfig.getDirectory(
+            GatewayConfig.load(cluster.getNode(gateway).bundleDirectory()));
+    return IntStream.range(0, SHARD_COUNT)
+        .mapToObj(shard -> GroupStorage.locateGroup(directory, shard))
+        .toList();
+  }
+
+  /** Until its next restart, {@code gateway} then closes a log segment only when it is full. */
+  void restartWithoutLogErasure(String gateway) throws IOException {
+    killNodes(List.of(gateway));
+    nameWithoutLogErasure = gateway;
+    startNodes(List.of(gateway));
+    nameWithoutLogErasure = null;
+  }
+
   /** Starts those of {@code names} that do not run, without waiting for them. */
   void startNodes(List<String> names) throws IOException {
     for (String name : names) {
@@ -258,6 +293,16 @@ final class FaultyCluster implements AutoCloseable {
   void blockBothWays(List<String> first, List<String> second) {
     blockOneWay(first, second);
     blockOneWay(second, first);
+  }
+
+  void blockConnections(List<String> clients, List<String> servers) {
+    recorder.recordEvent("block the connections from " + clients + " to " + servers);
+    network.blockConnections(clients, servers);
+  }
+
+  void closeBlockedConnections() {
+    recorder.recordEvent("close the blocked connections");
+    network.closeBlockedConnections();
   }
 
   void unblockAllTraffic() {

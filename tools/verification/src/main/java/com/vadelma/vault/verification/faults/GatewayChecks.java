@@ -13,8 +13,10 @@ import com.vadelma.vault.gateway.membership.ShardSplitter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -53,6 +55,20 @@ record GatewayChecks(Path clusterFile, VaultClient client, List<String> names) {
     if (!Polling.waitUntil(BALANCE_TIMEOUT, () -> fetchReport().splitSteps().isEmpty())) {
       throw new CheckFailedException("SPLIT_FINISHES: " + fetchReport().splitSteps());
     }
+  }
+
+  /** Returns the leader of shard 0. */
+  String waitForLeader() throws IOException {
+    var leaders = new ArrayList<String>();
+    Polling.Condition hasLeader =
+        () -> {
+          Optional.ofNullable(fetchReport().shards().getFirst().leader()).ifPresent(leaders::add);
+          return !leaders.isEmpty();
+        };
+    if (!Polling.waitUntil(BALANCE_TIMEOUT, hasLeader)) {
+      throw new CheckFailedException("SERVICE_RETURNS: shard 0 has no leader");
+    }
+    return leaders.getFirst();
   }
 
   private boolean isBalanced() {

@@ -6,8 +6,11 @@ import com.vadelma.vault.history.Workload.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -41,6 +44,23 @@ final class LoadGenerator {
   /** Fetches every record once, and returns whether all fetches were answered in time. */
   boolean fetchAllRecords(Duration timeout) {
     return sendToRecords(workload.getRecordIds(), Request::createFetch, timeout);
+  }
+
+  /** Sends one request for each of {@code recordIds} at once, and returns the answered ids. */
+  Set<String> sendOnce(
+      int gatewayIndex, List<String> recordIds, Function<String, Request> createRequest) {
+    Set<String> answeredIds = ConcurrentHashMap.newKeySet();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String recordId : recordIds) {
+        threads.execute(
+            () -> {
+              if (sendRequest(gatewayIndex, createRequest.apply(recordId)).status().isDefinite()) {
+                answeredIds.add(recordId);
+              }
+            });
+      }
+    }
+    return answeredIds;
   }
 
   void startClients() {

@@ -81,6 +81,25 @@ final class PartitionSteps {
     checks.checkRevocation(token, first.getFirst(), REVOCATION_TIME);
   }
 
+  /** {@code gateway} loses its shard, and must not get it back while it can open no connection. */
+  void blockOutgoingConnections(List<String> gateway, List<String> others)
+      throws IOException, InterruptedException {
+    checks.waitUntilBalanced();
+    cluster.blockConnections(gateway, others);
+    new VerdictChecker(cluster, run)
+        .waitForService(others, "SERVICE_CONTINUES: while " + gateway + " opens no connections");
+    Map<Integer, Long> terms = checks.fetchTerms();
+    checks.checkReadiness(others, OBSERVATION_TIME);
+    checks.checkTermsEqual(terms);
+  }
+
+  /** {@code gateway} still sends heartbeats, but must give up the shards that it leads. */
+  void blockIncomingConnections(List<String> gateway, List<String> others) throws IOException {
+    cluster.blockConnections(others, gateway);
+    new VerdictChecker(cluster, run)
+        .waitForService(others, "SERVICE_CONTINUES: while " + gateway + " accepts no connections");
+  }
+
   /** Of four gateways, one misses a revocation. Then two are killed. */
   void loseHalfOfGateways() throws IOException, InterruptedException {
     List<String> names = cluster.getGatewayNames();
@@ -102,6 +121,7 @@ final class PartitionSteps {
         call ->
             recordIds.contains(call.invocation().recordId())
                 && survivors.contains(RecordingClient.getGatewayName(call)));
+    new VerdictChecker(cluster, run).checkHealthAndReadiness();
   }
 
   private void checkService(List<String> readyGateways, Predicate<Call> isSelected)

@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,12 @@ final class ProxyNetwork implements AutoCloseable {
 
   private final SocketOwners owners;
   private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
+
+  /** From the node that opens a connection to the node that accepts it. */
+  private final Set<Direction> blockedConnections = ConcurrentHashMap.newKeySet();
+
+  /** Incremented to close the connections whose bytes are being held. */
+  private final AtomicInteger closeRequestCount = new AtomicInteger();
 
   /** Virtual threads, because interrupting one closes the socket on which it blocks. */
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -57,18 +65,34 @@ final class ProxyNetwork implements AutoCloseable {
 
   /** Holds all bytes from {@code senders} to {@code receivers}, whichever side connected. */
   void blockTraffic(Collection<String> senders, Collection<String> receivers) {
+    addDirections(blockedDirections, senders, receivers);
+  }
+
+  /** Holds all bytes of the connections that {@code clients} open to {@code servers}. */
+  void blockConnections(Collection<String> clients, Collection<String> servers) {
+    addDirections(blockedConnections, clients, servers);
+  }
+
+  /** Closes each connection whose bytes are being held, so that they are never delivered. */
+  void closeBlockedConnections() {
+    closeRequestCount.incrementAndGet();
+  }
+
+  private void addDirections(
+      Set<Direction> directions, Collection<String> senders, Collection<String> receivers) {
     // Scans first, because a connection of unknown origin waits for the scan even if it is not to
     // be blocked.
-    if (blockedDirections.isEmpty()) {
+    if (directions.isEmpty()) {
       owners.refreshOwners();
     }
     for (String sender : senders) {
-      receivers.forEach(receiver -> blockedDirections.add(new Direction(sender, receiver)));
+      receivers.forEach(receiver -> directions.add(new Direction(sender, receiver)));
     }
   }
 
   void unblockAllTraffic() {
     blockedDirections.clear();
+    blockedConnections.clear();
   }
 
   @Override
@@ -120,8 +144,12 @@ final class ProxyNetwork implements AutoCloseable {
         InputStream input = source.getInputStream();
         while (true) {
           int count = input.read(buffer);
+          int initialCloseRequestCount = closeRequestCount.get();
           while (isBlocked(toServer)) {
             Thread.sleep(POLL_INTERVAL);
+            if (closeRequestCount.get() != initialCloseRequestCount) {
+              return;
+            }
           }
           if (count < 0) {
             return;
@@ -134,7 +162,8 @@ final class ProxyNetwork implements AutoCloseable {
     }
 
     private boolean isBlocked(boolean toServer) throws IOException {
-      if (blockedDirections.stream().noneMatch(direction -> direction.hasEndpoint(serverName))) {
+      if (Stream.concat(blockedDirections.stream(), blockedConnections.stream())
+          .noneMatch(direction -> direction.hasEndpoint(serverName))) {
         return false;
       }
       String name = clientName;
@@ -146,8 +175,9 @@ final class ProxyNetwork implements AutoCloseable {
                 .orElseThrow(() -> new IOException("no running node owns the connection"));
         clientName = name;
       }
-      return blockedDirections.contains(
-          toServer ? new Direction(name, serverName) : new Direction(serverName, name));
+      return blockedConnections.contains(new Direction(name, serverName))
+          || blockedDirections.contains(
+              toServer ? new Direction(name, serverName) : new Direction(serverName, name));
     }
   }
 }

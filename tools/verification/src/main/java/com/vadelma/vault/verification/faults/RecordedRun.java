@@ -36,6 +36,7 @@ public final class RecordedRun implements AutoCloseable {
   private final HistoryRecorder recorder;
   private final VaultClient client;
   private final LoadGenerator load;
+  private final Workload workload;
   private final int recordCount;
   private final List<String> recordIds;
 
@@ -54,7 +55,7 @@ public final class RecordedRun implements AutoCloseable {
                 .setRouteCacheSize(0)
                 .setAttemptTimeout(Duration.ofSeconds(4)));
     String idPrefix = "verify-faults/" + UUID.randomUUID().toString().substring(0, 8) + "/";
-    var workload = new Workload(settings.seed(), idPrefix, recordCount, settings.pageBytes());
+    workload = new Workload(settings.seed(), idPrefix, recordCount, settings.pageBytes());
     recordIds = workload.getRecordIds();
     load =
         new LoadGenerator(new RecordingClient(client, recorder), workload, settings.clientCount());
@@ -120,9 +121,27 @@ public final class RecordedRun implements AutoCloseable {
 
   /** Waits until stores on all shards and a fetch of every record have succeeded. */
   void checkService() {
-    int probeCount = Math.min(recordCount, PROBE_RECORD_COUNT);
-    checkCompleted(load.storeRecords(probeCount, TIMEOUT), "storing records");
+    checkCompleted(load.storeRecords(getSampleSize(), TIMEOUT), "storing records");
     checkAllRecordsReadable();
+  }
+
+  int getSampleSize() {
+    return Math.min(recordCount, PROBE_RECORD_COUNT);
+  }
+
+  /** Fetches a sample of the records at one gateway, once each, and returns the answered ids. */
+  Set<String> fetchSample(int gatewayIndex) {
+    return load.sendOnce(gatewayIndex, listSampleIds(), Workload.Request::createFetch);
+  }
+
+  /** Stores that sample at one gateway, once each, and returns whether all stores succeeded. */
+  boolean storeSample(int gatewayIndex) {
+    return load.sendOnce(gatewayIndex, listSampleIds(), workload::createStore).size()
+        == getSampleSize();
+  }
+
+  private List<String> listSampleIds() {
+    return recordIds.subList(0, getSampleSize());
   }
 
   /** Waits until the gateways report every node reachable and nothing left to repair. */

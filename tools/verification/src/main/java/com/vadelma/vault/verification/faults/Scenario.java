@@ -28,6 +28,9 @@ public enum Scenario {
   TWO_WIPED_DISKS(ScenarioSteps::wipeTwoDisksOfEachProvider),
   MIXED(ScenarioSteps::mixFaults),
   ROLLED_BACK_PROVIDER(ScenarioSteps::rollBackProvider),
+  ONE_WAY_CONNECTIONS(ScenarioSteps::blockConnectionsOneWay),
+  LOST_UNCOMMITTED_LOG(ScenarioSteps::loseUncommittedEntries),
+  REOPENED_DAMAGED_LOG(ScenarioSteps::reopenDamagedLogs),
   HALF_OF_GATEWAYS_DOWN(4, ScenarioSteps::loseHalfOfGateways),
   SHARD_SPLIT(4, ScenarioSteps::splitShards);
 

@@ -21,6 +21,7 @@ final class ScenarioSteps {
   private final RecordedRun run;
   private final HistoryRecorder recorder;
   private final RandomGenerator random;
+  private final VerdictChecker verdicts;
 
   ScenarioSteps(
       FaultyCluster cluster, RecordedRun run, HistoryRecorder recorder, RandomGenerator random) {
@@ -28,6 +29,7 @@ final class ScenarioSteps {
     this.run = run;
     this.recorder = recorder;
     this.random = random;
+    verdicts = new VerdictChecker(cluster, run);
   }
 
   void runWithoutFaults() throws InterruptedException {
@@ -35,8 +37,15 @@ final class ScenarioSteps {
   }
 
   void killReplicas() throws IOException {
-    cluster.killNodes(drawReplicas());
+    List<String> names = drawReplicas();
+    for (String name : names) {
+      verdicts.waitUntilStopIsApproved(name);
+    }
+    cluster.killNodes(names);
     run.checkService();
+    verdicts.checkHealthAndReadiness();
+    List<String> nativeNames = listOthers(cluster.getAllNames(), cluster.getPostgresqlNames());
+    verdicts.killFirstApprovedNode(listOthers(nativeNames, names));
   }
 
   void pauseReplicas() throws IOException {
@@ -60,11 +69,12 @@ final class ScenarioSteps {
    * Cuts a leader off from the other gateways but not from clients and providers, so that only the
    * log can prevent stale answers.
    */
-  void isolateLeader() throws InterruptedException {
+  void isolateLeader() throws IOException, InterruptedException {
     List<String> gateway = drawGateway();
     cluster.blockBothWays(gateway, listOthers(cluster.getGatewayNames(), gateway));
     Thread.sleep(FAULT_DURATION);
     run.checkService();
+    verdicts.checkHealthAndReadiness();
   }
 
   void partitionOneWay() throws InterruptedException {
@@ -92,6 +102,7 @@ final class ScenarioSteps {
     run.checkService();
     cluster.killNodes(drawProvider());
     observeOutage();
+    verdicts.checkHealthAndReadiness();
   }
 
   private void observeOutage() throws InterruptedException {
@@ -110,6 +121,35 @@ final class ScenarioSteps {
     List<String> pair = listOthers(cluster.getGatewayNames(), drawGateway());
     new PartitionSteps(cluster, run, recorder)
         .breakGatewayLink(pair.subList(0, 1), pair.subList(1, 2));
+    verdicts.checkHealthAndReadiness();
+    verdicts.killFirstApprovedNode(listOthers(cluster.getGatewayNames(), pair));
+  }
+
+  void blockConnectionsOneWay() throws IOException, InterruptedException {
+    List<String> gateway = drawGateway();
+    List<String> others = listOthers(cluster.getGatewayNames(), gateway);
+    var steps = new PartitionSteps(cluster, run, recorder);
+    steps.blockOutgoingConnections(gateway, others);
+    cluster.unblockAllTraffic();
+    // Another gateway, because the first is still held down and leads no shard.
+    List<String> leader = List.of(drawElement(others));
+    steps.blockIncomingConnections(leader, listOthers(cluster.getGatewayNames(), leader));
+  }
+
+  void loseUncommittedEntries() throws IOException {
+    String leader =
+        new GatewayChecks(cluster.getClusterFile(), run.getClient(), cluster.getGatewayNames())
+            .waitForLeader();
+    new RaftSteps(cluster, run, recorder)
+        .loseUncommittedEntries(
+            leader, listOthers(cluster.getGatewayNames(), List.of(leader)), random);
+  }
+
+  void reopenDamagedLogs() throws IOException, InterruptedException {
+    List<String> gateways = new ArrayList<>(cluster.getGatewayNames());
+    Collections.shuffle(gateways, random);
+    new RaftSteps(cluster, run, recorder)
+        .reopenDamagedLogs(gateways.get(0), gateways.get(1), gateways.get(2), random);
   }
 
   void loseHalfOfGateways() throws IOException, InterruptedException {
@@ -221,6 +261,7 @@ final class ScenarioSteps {
     cluster.startNodes(rolledBack);
     cluster.waitUntilListening(rolledBack);
     Thread.sleep(FAULT_DURATION.multipliedBy(2));
+    verdicts.checkHealthAndReadiness();
   }
 
   void fillProviderDisks() throws IOException, InterruptedException {
@@ -231,6 +272,7 @@ final class ScenarioSteps {
     }
     cluster.fillDisks(names);
     Thread.sleep(FAULT_DURATION);
+    verdicts.checkHealthAndReadiness();
   }
 
   void fillGatewayDisks() throws IOException, InterruptedException {

@@ -24,8 +24,9 @@ final class SocketOwners {
   private static final int INODE_COLUMN = 9;
 
   private final Supplier<Map<String, Long>> pidsByName;
-  private Map<Ports, String> owners = Map.of();
-  private long scanStartNanos = System.nanoTime();
+  private volatile Scan lastScan = new Scan(System.nanoTime(), Map.of());
+
+  private record Scan(long startNanos, Map<Ports, String> owners) {}
 
   private record Ports(int clientPort, int serverPort) {}
 
@@ -37,24 +38,32 @@ final class SocketOwners {
   /**
    * Returns the node that owns the client's socket of a connection accepted at {@code acceptNanos}.
    */
-  synchronized Optional<String> findOwner(int clientPort, int serverPort, long acceptNanos) {
-    if (scanStartNanos - acceptNanos <= 0) {
+  Optional<String> findOwner(int clientPort, int serverPort, long acceptNanos) {
+    // Takes no lock for an old connection, which would stall during the scans for new ones.
+    if (lastScan.startNanos() - acceptNanos <= 0) {
+      refreshOwnersSince(acceptNanos);
+    }
+    return Optional.ofNullable(lastScan.owners().get(new Ports(clientPort, serverPort)));
+  }
+
+  private synchronized void refreshOwnersSince(long acceptNanos) {
+    if (lastScan.startNanos() - acceptNanos <= 0) {
       refreshOwners();
     }
-    return Optional.ofNullable(owners.get(new Ports(clientPort, serverPort)));
   }
 
   /**
    * Finds the owners of all open connections, so that {@link #findOwner} need not wait for them.
    */
   synchronized void refreshOwners() {
-    scanStartNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
     // Reads /proc on a platform thread. File reads occupy a virtual thread's carrier, and would
     // stop the other proxies.
-    owners =
+    Map<Ports, String> owners =
         CompletableFuture.supplyAsync(
                 this::scanOwners, task -> Thread.ofPlatform().daemon().start(task))
             .join();
+    lastScan = new Scan(startNanos, owners);
   }
 
   private Map<Ports, String> scanOwners() {
