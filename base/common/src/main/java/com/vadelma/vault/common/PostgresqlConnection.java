@@ -16,6 +16,16 @@ public record PostgresqlConnection(
     String password,
     @Nullable Long capacityMib,
     @Nullable Boolean replicatedStorage) {
+  /** Allows for indexes, the sweep's reserve, and a partition that empties while the next fills. */
+  private static final int CAPACITY_BYTES_PER_SHARE_BYTE = 3;
+
+  /** Returns the bytes of shares from which stores are refused; infinity without a capacity. */
+  public double computeMaxShareBytes() {
+    return capacityMib == null
+        ? Double.POSITIVE_INFINITY
+        : Math.scalb(capacityMib.doubleValue(), 20) / CAPACITY_BYTES_PER_SHARE_BYTE;
+  }
+
   public boolean requiresStandby() {
     return !Boolean.TRUE.equals(replicatedStorage);
   }

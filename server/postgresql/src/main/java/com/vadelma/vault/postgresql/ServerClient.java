@@ -40,9 +40,6 @@ final class ServerClient {
   /** How long a rejected put makes the server count as low on space. */
   private static final long FULL_REPORT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** Allows for indexes, the sweep's reserve, and a partition that empties while the next fills. */
-  private static final int CAPACITY_BYTES_PER_SHARE_BYTE = 3;
-
   /** Covers the handshakes of a new session, and a reply without rows. */
   static final int MAX_OVERHEAD_BYTES = 256 << 10;
 
@@ -228,10 +225,8 @@ final class ServerClient {
     session.deleteUnlockedExtent(writeProbeExtent);
     session.addMissingOwnerColumn();
     session.truncateEmptyPartition();
-    Long capacityMib = config.readPostgresqlConnection(name).capacityMib();
-    isNearCapacity =
-        capacityMib != null
-            && (session.sumShareBytes() * CAPACITY_BYTES_PER_SHARE_BYTE) >> 20 >= capacityMib;
+    double maxBytes = config.readPostgresqlConnection(name).computeMaxShareBytes();
+    isNearCapacity = Double.isFinite(maxBytes) && session.sumShareBytes() >= maxBytes;
   }
 
   private void closeIdleSessions() {

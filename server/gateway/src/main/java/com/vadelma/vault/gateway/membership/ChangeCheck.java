@@ -1,5 +1,6 @@
 package com.vadelma.vault.gateway.membership;
 
+import com.vadelma.vault.common.GatewayConfig;
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.GatewayMember;
 import com.vadelma.vault.common.Membership.StorageKind;
@@ -11,14 +12,14 @@ import java.util.List;
 import java.util.OptionalInt;
 
 /** Checks changes of the membership against {@code report} and probes of the added members. */
-record ChangeCheck(ClusterReport report, NodeProbe probe, int replicaCount) {
+record ChangeCheck(ClusterReport report, NodeProbe probe, GatewayConfig config) {
   /**
    * Returns why {@code steps}, which lead from the report's membership to {@code target}, are
    * refused.
    */
   List<String> listObstacles(List<MembershipChange> steps, Membership target) {
     // A malformed step is refused before any of its addresses is probed.
-    List<String> obstacles = MembershipChange.listPlanObstacles(steps, replicaCount);
+    List<String> obstacles = MembershipChange.listPlanObstacles(steps, config.replicaCount());
     if (!obstacles.isEmpty()) {
       return obstacles;
     }
@@ -41,10 +42,13 @@ record ChangeCheck(ClusterReport report, NodeProbe probe, int replicaCount) {
     }
     ClusterReport expected = report.withNodes(nodes);
     return steps.stream()
-        .map(step -> step.listObstacles(expected, replicaCount))
+        .map(step -> step.listObstacles(expected, config.replicaCount()))
         .filter(each -> !each.isEmpty())
         .findFirst()
-        .orElse(List.of());
+        .orElseGet(
+            () ->
+                new SpaceCheck(expected)
+                    .listPostgresqlObstacles(target, config::readPostgresqlConnection));
   }
 
   /** Returns the report that {@code node} is expected to have after its addition. */

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 /** Reports on the whole cluster, and changes its membership. */
 public final class MembershipRoutes {
   private final ReplicatedDocument<Membership> membership;
-  private final int replicaCount;
+  private final GatewayConfig config;
   private final long erasureDeadlineSeconds;
   private final NodeProbe probe;
   private final ClusterInspector inspector;
@@ -34,7 +34,7 @@ public final class MembershipRoutes {
       StorageTransport transport,
       Supplier<Keyring> keyringSource) {
     this.membership = membership;
-    replicaCount = config.replicaCount();
+    this.config = config;
     erasureDeadlineSeconds = config.shardSettings().erasureDeadlineSeconds();
     probe = new NodeProbe(tls, transport);
     this.splitter = splitter;
@@ -75,7 +75,7 @@ public final class MembershipRoutes {
     ClusterReport report = inspector.inspectCluster();
     var change = new MembershipChange(report.membership(), next);
     List<String> obstacles =
-        new ChangeCheck(report, probe, replicaCount).listObstacles(List.of(change), next);
+        new ChangeCheck(report, probe, config).listObstacles(List.of(change), next);
     return membership.updateValue(
         current -> {
           if (current.equals(next)) {
@@ -99,7 +99,7 @@ public final class MembershipRoutes {
   private Reply checkTarget(Membership target) {
     ClusterReport report = inspector.inspectCluster();
     List<String> obstacles =
-        new ChangeCheck(report, probe, replicaCount)
+        new ChangeCheck(report, probe, config)
             .listObstacles(MembershipChange.planSteps(report.membership(), target), target);
     if (!obstacles.isEmpty()) {
       throw new ProblemException(Problem.CONFLICT, MembershipChange.describeRefusal(obstacles));

@@ -4,18 +4,21 @@ import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageKind;
 import com.vadelma.vault.common.Membership.StorageMember;
 import com.vadelma.vault.common.PeerGroup;
+import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.Redundancy;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.routing.ShardMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
  * Estimates from the nodes' reports whether a provider can hold its shares after a drain or a
  * change of machines, or during a split, without its nodes' reserves. PostgreSQL members report no
- * space, and always pass.
+ * space, so a drain is checked against their configured capacity.
  */
 record SpaceCheck(ClusterReport report) {
   /** A node with less than this fraction of the fullest node's bytes is new, or already drained. */
@@ -65,6 +68,39 @@ record SpaceCheck(ClusterReport report) {
                 (long) Math.ceil(requiredBytes / BYTES_PER_MIB),
                 redundancy,
                 (long) (usableBytes / BYTES_PER_MIB)));
+  }
+
+  /** Returns why the PostgreSQL members that a drain in {@code next} leaves are too small. */
+  List<String> listPostgresqlObstacles(
+      Membership next, Function<String, PostgresqlConnection> settingsReader) {
+    // The live bytes are a lower bound, for a cluster in which no node reports its space.
+    double requiredBytes =
+        Math.max(
+            estimateShareBytes(),
+            report.shards().stream().mapToDouble(ClusterReport.ShardReport::liveBytes).sum());
+    var obstacles = new ArrayList<String>();
+    for (int provider = 0; provider < Membership.PROVIDER_COUNT; provider++) {
+      List<StorageMember> nodes = PeerGroup.listEligibleNodes(next.listActiveNodes(provider));
+      boolean startsDrain =
+          report.membership().listActiveNodes(provider).stream()
+              .anyMatch(
+                  node -> next.findNode(node.name()).filter(StorageMember::draining).isPresent());
+      if (startsDrain && nodes.stream().allMatch(node -> node.kind() == StorageKind.POSTGRESQL)) {
+        double maxBytes =
+            nodes.stream()
+                .mapToDouble(node -> settingsReader.apply(node.name()).computeMaxShareBytes())
+                .sum();
+        if (maxBytes <= requiredBytes) {
+          obstacles.add(
+              "provider %d would need %d MiB for shares, but its capacity_mib allows only %d MiB; add space or delete records first"
+                  .formatted(
+                      provider,
+                      (long) Math.ceil(requiredBytes / BYTES_PER_MIB),
+                      (long) (maxBytes / BYTES_PER_MIB)));
+        }
+      }
+    }
+    return obstacles;
   }
 
   /**

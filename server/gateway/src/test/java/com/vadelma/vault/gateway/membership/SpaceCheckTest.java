@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.vadelma.vault.common.Membership;
 import com.vadelma.vault.common.Membership.StorageMember;
+import com.vadelma.vault.common.PostgresqlConnection;
 import com.vadelma.vault.common.Release;
 import com.vadelma.vault.gateway.membership.ClusterReport.NodeReport;
 import com.vadelma.vault.gateway.routing.ShardMap;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each provider holds 60 MiB of shares, without copies or parity. */
 class SpaceCheckTest {
@@ -79,6 +82,26 @@ class SpaceCheckTest {
     assertThat(new MembershipChange(report.membership(), next).listObstacles(report, 3))
         .as("obstacles to three machines")
         .isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"179, 1", "181, 0", ", 0"})
+  void drainToAPostgresqlMemberNeedsThreeTimesTheShares(Long capacityMib, int obstacleCount) {
+    cluster.nodes.add(
+        new StorageMember(
+            99, "p0-pg", 0, "host", Membership.StorageKind.POSTGRESQL, "pg", "pg", 5432, false));
+    var settings = new PostgresqlConnection("url", "user", "password", capacityMib, null);
+    var check = new SpaceCheck(createReport());
+    var nodes = new ArrayList<>(cluster.nodes);
+    for (int index = 0; index < 3; index++) {
+      nodes.set(nodes.indexOf(createNode(0, index, false)), createNode(0, index, true));
+    }
+
+    assertThat(check.listPostgresqlObstacles(cluster.getMembership(), _ -> settings)).isEmpty();
+    assertThat(
+            check.listPostgresqlObstacles(
+                new Membership(2, cluster.gateways, nodes), _ -> settings))
+        .hasSize(obstacleCount);
   }
 
   @Test
