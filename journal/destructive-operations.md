@@ -71,6 +71,7 @@ Models compiled these tables by reading the code while they fixed those bugs.
 | Place | Destroys | Proof |
 | --- | --- | --- |
 | KeyRoutes.retireKeys | key generations | every gateway answers with a compatible keyring; every shard is mapped and has a serving leader; no live extent, backup page or extent named by the backup needs it |
+| DocumentReplica.replaceDamagedValue | a document | a majority of the gateways have another value with the same version |
 | DocumentReplica.commitValue | previous document | higher committed version from a checksummed file or a sealed provider copy (MembershipLoader); a keyring must descend from the local one |
 | DocumentReplica.saveState | an accepted value | older than, or in conflict with, the committed one |
 | DocumentFile.restoreIfLost | a document's file | missing, empty, or readable and older than memory |
