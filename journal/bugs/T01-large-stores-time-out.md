@@ -18,7 +18,8 @@ The trace showed three such waits, of 1.6 to 2.4 s, with no other request queued
 
 ## Fix
 
-`OperationTracker` counts an operation in progress as a request. It allows 1.5 s more for each 2 MiB of the record, unless a provider is unavailable.
+`OperationTracker` counts an operation in progress as a request. It allows 1.5 s more for each 2 MiB of the record, unless a provider is unavailable. Fetches get the same.
+Under the same load, the store then succeeded in its first attempt, after 193 s (one run, on a machine with a load average of 200).
 
 ## Test
 
